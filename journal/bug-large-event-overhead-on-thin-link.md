@@ -24,3 +24,20 @@ must keep asking for its lease. Those grants are the 20%.
 
 **Test.** `ThinLinkScenarioTest.largeEventsCostTheirSizePlusFivePercentAt128Kbit` and `receivesOneCopyOfLargeEventsAt64Kbit`.
 `largeEventsCostTheirSizePlusFivePercentAt64Kbit` is expected to fail.
+
+## The test passed only by its seed
+
+[The LSM store](lsm-switch.md) shifted the simulator's timing, and `receivesOneCopyOfLargeEventsAt64Kbit` failed: the events had not arrived after 45 s.
+With the old store it passed for only 3 of 28 seeds.
+
+**Cause.** A new subscriber has no rate sample, so its window is 64 KiB, and all 7 members send their backlog of small events whole. That fills the link for about 20 s.
+The client extended its answer timeout only behind a large frame, so it closed healthy links, and it queued 7 more grants every 2 s.
+
+| change | seeds that pass | seeds that fail on bytes alone or first |
+| --- | --- | --- |
+| the timeout is also extended, once, while small frames of any slot arrive | 0 of 16 | 7 |
+| and a member is not asked again while its grant may be queued (adopted) | 6 of 12 | 6, with 34 to 37% of overhead |
+| and without a sample, the window is what a handshake's rate carries 7 times in 2 s | 12 of 12 | 0 |
+
+The last change is not adopted. A handshake cannot tell a distant link from a thin one, so a distant subscriber would need more round trips for a burst, which was not measured.
+Without it, messages that a new subscriber sends during its backlog can still expire.

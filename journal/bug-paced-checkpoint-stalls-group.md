@@ -1,4 +1,4 @@
-# Members waited for a checkpoint that they wrote slowly on purpose (partly open)
+# Members waited for a checkpoint that they wrote slowly on purpose (fixed)
 
 **Found by.** An independent tester (a model), as a regression of [the disk budget for checkpoints](bug-correct-replica-exceeds-resource-limits.md). No release had it.
 
@@ -21,3 +21,7 @@ With 1,000 MiB of state that each checkpoint rewrote whole, one paused joiner, a
 The budget follows the present state, and can be far below the host's limit, which follows `state_mib`. A budget that followed `state_mib`
 [got correct members killed](bug-pinned-checkpoint-exceeds-disk-limit.md), and is undone. The budget also counts released checkpoints that wait to be freed; changing
 that was not tried. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit` is expected to fail.
+
+## Outcome
+
+[The LSM store](lsm-switch.md) replaced the tree. The disk budget and expediting are deleted, with the test of expediting. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit` passes.

@@ -1,4 +1,4 @@
-# Two uncommitted checkpoints can take a correct member above its disk limit (open)
+# Two uncommitted checkpoints can take a correct member above its disk limit (fixed)
 
 **Found by.** A developer (a model), by reading. A test of a replica's core reproduces it with modelled sizes. No cell has shown the kill.
 
@@ -15,3 +15,7 @@ In one run the other members' files ended at 6,098 MiB. In the other they were a
 [pause](bug-paced-checkpoint-stalls-group.md) under ordinary writes too.
 
 **Test.** `DeliveryTest.staysBelowTheHostsDiskLimitWhileNoCheckpointCommits` is expected to fail.
+
+## Outcome
+
+[The LSM store](lsm-switch.md) replaced the tree. A checkpoint now adds only its changed rows. `DeliveryTest.staysBelowTheHostsDiskLimitWhileNoCheckpointCommits` passes, with the sizes of a real small store in place of modelled ones.

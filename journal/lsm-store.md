@@ -1,6 +1,6 @@
 # A deterministic LSM store
 
-The store is built and tested in the module `storage`. Replicas do not use it yet: the last section lists what is left.
+The store is built and tested in the module `storage`. [lsm-switch.md](lsm-switch.md) records how replicas came to use it.
 The `package-info.java` files of `blockfile`, `table`, `lsm` and `engine` describe its formats and threads.
 
 ## Problem
@@ -51,8 +51,8 @@ with 19 runs and 4,759 MiB; the tree had 4,147 MiB. Rebuilds had no other load, 
 | loading through checkpoints | 37 s, 222 bytes a row | **66 s**, 668 bytes a row |
 | heap for digests, indexes and filters, mean / most | none; 6 to 24 MiB off the heap | **75 / 96 MiB** |
 
-Two goals are missed. **Scans are slower**, since each seeks in every run. A cache of merged ranges would close the gap for hot rows;
-it was not built, because no profile of a replica shows the need yet. **A fetch takes 14 s of CPU for 4 GB**, not 10. Verifying alone takes
+Two goals are missed. **Scans are slower**, since each seeks in every run. A [cache of merged ranges](#hot-scans) has since closed the gap for hot rows.
+**A fetch takes 14 s of CPU for 4 GB**, not 10. Verifying alone takes
 almost half of that. The rest is the transport that both stores share, and the writes; it was not profiled further.
 
 ## The tree with small leaves and parallel reads
@@ -118,12 +118,52 @@ Levelled compaction was not built: on paper it rewrites a row about 5 times on e
 - **One read lease does not prove that a file has no writer.** On paper, a thread can be preempted inside `open` after its permission check, and resume
   after the lease is gone. So `seal.pl` holds its leases, and kills the successor if one is broken or a size changes. Every read is still verified.
 
+## Hot scans
+
+A scan of 10 hot rows spent its time seeking in 18 runs. Each snapshot now keeps the merged rows of the ranges that were scanned without a miss
+of the block cache, up to a quarter of that cache's size. A snapshot never changes, so nothing is invalidated; a checkpoint or a step starts an empty cache.
+A cache above the memtables would survive those, but every write would have to update it. It was not built.
+
+3 million rows in 18 runs, 3 alternating runs on a shared machine at a load of 65 to 94, in µs:
+
+| scan | B+tree | LSM | with the cache |
+| --- | --- | --- | --- |
+| 10 hot rows | 2.0 to 2.7 | 8.0 to 15.2 | **1.9 to 4.0** |
+| 1,000 hot rows | 127 to 192 | 234 to 353 | 149 to 259 |
+| 10 scattered rows | 46 to 94 | 39 to 57 | 45 to 87 |
+| 1,000 scattered rows | 421 to 780 | 756 to 1,310 | 1,037 to 1,280 |
+
+Long scattered scans and scans from the device remain slower than the tree's. The model repeats its scans, so that they reach the cache:
+with an error of one row in the cache's seek, all 24 seeds of `LsmModelTest` failed, and without it 300 passed.
+
+## Converting released state
+
+The first plan kept only the tree's reader. But the upgrade checks its replay against roots that the replicas computed, so it also needs the tree's merge.
+Given that, the rows are migrated in the tree, whose new nodes go to a scratch file, and then stream into `BulkLoader`. Migrating in the LSM store
+would have needed its engine, and would have left several runs. The allocator, the reference counts and the hash index are gone: a sorted array of 8 bytes a record finds a node.
+
+The price is a second copy of the state until the operator deletes the old one. In return `state.dat` is never written. One run each, at a load of 50 to 65:
+
+- A killed cell of 0.3.0 with 100,000 records and 369 MiB of state took 39 s for 7 hosts. All printed one digest, and every record was read back.
+  Before that, a disk with 177 MiB free was refused, an upgrade was killed while it wrote tables, and 0.3.0 served again.
+- 20 million rows, 4,147 MiB, went from a tree into tables in 59 s with `-Xmx128m` and C1. That is without a replay or a migration. Indexing took 18 s of it.
+
+## Review
+
+Reading the store for lost data, different roots and hostile sources found one fault, which the tree's transfer had too. Every request restarted
+a piece's hedge delay, which is 25 ms plus twice the next source's latency. Two silent sources that closed their links alternately were asked again
+after each reconnection, so correct sources with a latency of 500 ms were never asked. Now a source restarts the delay only once in a round.
+The first test of it passed without the fix: its attackers were silent from the start, so they never got to hold the last piece together.
+
+Two limits remain. A restore deletes nothing, so a joiner whose link is slower than the group's compaction collects obsolete files until it is replaced.
+And while a predecessor's directory blocks its worker, a joiner does not report that a checkpoint is missing.
+
 ## Checks
 
 `LsmModelTest` passed 500 seeds of lagging, crashing, full, damaged and rebuilt replicas (`-Dgridcast.storageSeedCount=500`; CI runs 24).
 `LsmCrashTest` fails the disk and its power before each operation of a history, and of a restore. Jazzer ran each of the 6 new targets for a minute without a finding.
 
-With `trial-switch.patch`, in which each checkpoint waits for one step in place of a vote, 600 simulator seeds passed. The trial found that a restored store
+With `trial-switch.patch` (at e9e71bce), in which each checkpoint waits for one step in place of a vote, 600 simulator seeds passed. The trial found that a restored store
 did not yet know its write budget. It has not run in a real cell. These scenario tests failed with it:
 
 | test | cause |
@@ -132,21 +172,3 @@ did not yet know its write budget. It has not run in a real cell. These scenario
 | `membersNeitherAnswerNorServeStateToOldKeys` | it sends the tree's request frame |
 | `heapAndDiskStopGrowingUnderSteadyLoad` | its state grows, one step for each checkpoint does not keep up with tiny tables, and their indexes are on the heap |
 | `largeEventsCostTheirSizePlusFivePercentAt128Kbit` (0.2% over), `receivesOneCopyOfLargeEventsAt64Kbit` | not found |
-
-## What the switch still needs
-
-A [first switch](lsm-switch-postponed.md) has taken these steps, and is not in the product yet.
-
-1. **Assembly.** Use `LsmService.createService` in `StateRuntime`, `SimulatedReplica`, `DiskAuditor`, `ReplicaScript` and `DeliveryTest`, and add hash4j to `ImageStore`'s jars.
-2. **Records.** Sync `pollCompactionRecord` as a batch and vote for it, again after each void, with reserved vote room. Pass each committed one to `applyCompactionRecord`, in log order.
-   A record has 4 bytes for each value file, and up to 66 tables.
-3. **Throttle.** Delay votes for a group's requests, commands last, while `isWriteThrottled` holds.
-4. **`Checkpoints`.** The store may skip a checkpoint. Count only started checkpoints above the committed one, and compare only the roots that it reports. Delete `expediteCheckpoints`.
-5. **Joiners.** Until the store is restored, call `startRestore` with each newer committed checkpoint, and delete the pins.
-6. **Host.** Install `seal.pl` beside `restrict.pl`, run the replica under it, and leave sealed files out of `sandbox.sh`'s `chown`. Check that the eraser changes no linked file. Raise the limits for each
-   4 GB by 100 MiB of heap, and by 350 files (800 with large values) with 2 descriptors each. Add a predecessor that attacks its files to the hostile replicas.
-7. **Upgrade.** Move the tree's reader to `upgrade`, and feed its rows to `BulkLoader`. Backups and restores copy with `OfflineCheckpoint`. The runbooks name `state.dat`.
-8. **Frames.** `Impostor`, `Impostors`, `Probes` and `ReplicaScript` must use `PieceRequest`. The attacks on responses need only the new class's name.
-9. **Delete** `MerkleStateStore`, `CheckpointWriter`, `StateService`, `Restore`, `RestoreQueue`, `PredecessorSource`, `MissingNode`, the `Node*` classes, and `tree` and `file` except `Memtable`,
-   `RowArena` and `SequentialReader`. Then fold `LayeredStateStore`, `TransferService`, `Exporter` and `FetchQueue` into their one implementation, and port `NodeServerTest`.
-10. Let `plan` count 10 bytes for each written byte of state, rewrite `docs/storage.md`, and run `live-4gb.toml`, `peak.toml` and the reproductions of the checkpoints' known issues.

@@ -13,7 +13,6 @@ import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StateRuntime;
-import io.gridcast.storage.transfer.StateService;
 import io.gridcast.storage.transfer.TransferDecorator;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
@@ -29,9 +28,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Either store on its real runtime, with blocking calls in the role of the ordering thread. */
+/** The store on its real runtime, with blocking calls in the role of the ordering thread. */
 final class BenchmarkReplica implements AutoCloseable {
-  static final boolean IS_LSM = !Boolean.getBoolean("tree");
   static final int GROUP_COUNT = Integer.getInteger("groups", 1);
   static final LsmOptions FORMAT =
       new LsmOptions(
@@ -39,18 +37,8 @@ final class BenchmarkReplica implements AutoCloseable {
           LsmOptions.DEFAULT.pieceBytes(),
           LsmOptions.DEFAULT.tableBytes(),
           Integer.getInteger("fanIn", LsmOptions.DEFAULT.mergeFanIn()),
-          Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()));
-  private static final StoreOptions OPTIONS =
-      new StoreOptions(
-          Integer.getInteger("leafBytes", 32 * 1024) - 64,
-          Integer.getInteger("branchBytes", 8 * 1024) - 64,
-          StoreOptions.DEFAULT.blockBytes(),
-          StoreOptions.DEFAULT.cacheBytes(),
-          StoreOptions.DEFAULT.syncIntervalBytes(),
-          StoreOptions.DEFAULT.pacedSyncIntervalBytes(),
-          StoreOptions.DEFAULT.requestBytes(),
-          StoreOptions.DEFAULT.serveBytesPerSecond());
-
+          Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()),
+          LsmOptions.DEFAULT.maxBacklogBytes());
   final VerificationKey key;
   final StateStore store;
   private final Path directory;
@@ -78,14 +66,11 @@ final class BenchmarkReplica implements AutoCloseable {
                 slot,
                 addresses,
                 new TlsContext(identity),
-                IS_LSM && !Boolean.getBoolean("paced") ? new UnpacedDisk(disk) : disk,
+                Boolean.getBoolean("paced") ? disk : new UnpacedDisk(disk),
                 predecessorDisk,
                 wakeups::release),
             decorator,
-            ports ->
-                IS_LSM
-                    ? LsmService.createService(slot, groups, OPTIONS, FORMAT, ports)
-                    : new StateService(slot, OPTIONS, ports));
+            ports -> LsmService.createService(slot, groups, StoreOptions.DEFAULT, FORMAT, ports));
     store = runtime.getStore();
     store.updateLease(new ViewLease(0, Long.MAX_VALUE));
   }
@@ -109,7 +94,7 @@ final class BenchmarkReplica implements AutoCloseable {
 
   List<StateStore> listStores() {
     return IntStream.range(0, GROUP_COUNT)
-        .mapToObj(group -> IS_LSM ? ((LsmService) runtime.getService()).getStore(group) : store)
+        .<StateStore>mapToObj(runtime.getService()::getStore)
         .toList();
   }
 
@@ -123,7 +108,6 @@ final class BenchmarkReplica implements AutoCloseable {
     long previousIndex = checkpoint.index();
     for (StateStore each : listStores()) {
       each.startCheckpoint(previousIndex + 1);
-      each.expediteCheckpoints();
     }
     for (StateStore each : listStores()) {
       checkpoint = awaitResult(each::pollSyncedCheckpoint);

@@ -135,8 +135,7 @@ public final class ScatteredBenchmark {
       writeCheckpoint();
       if (isFlood) {
         replica.awaitWriteBudget();
-      } else if (BenchmarkReplica.IS_LSM
-          && BenchmarkReplica.GROUP_COUNT == 1
+      } else if (BenchmarkReplica.GROUP_COUNT == 1
           && replica.readManifest().getOpenStep() != null) {
         replica.commitNextStep();
       }
@@ -161,9 +160,7 @@ public final class ScatteredBenchmark {
                   measureMicros(100_000, 2800, 10),
                   measureMicros(3000, 2800, 1000));
     }
-    System.out.println(
-        result
-            + (BenchmarkReplica.IS_LSM ? " runs=" + replica.readManifest().getOverlapCount() : ""));
+    System.out.println(result + " runs=" + replica.readManifest().getOverlapCount());
     return 1;
   }
 

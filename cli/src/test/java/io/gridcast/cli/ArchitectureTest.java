@@ -39,7 +39,9 @@ class ArchitectureTest {
     "io.gridcast.replica.ordering",
     "io.gridcast.replica.peers",
     "io.gridcast.replica.rounds",
-    "io.gridcast.storage.tree",
+    "io.gridcast.storage.lsm",
+    "io.gridcast.storage.memtable",
+    "io.gridcast.storage.table",
     "io.gridcast.grid.application"
   };
 

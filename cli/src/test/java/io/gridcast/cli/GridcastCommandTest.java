@@ -148,6 +148,15 @@ class GridcastCommandTest {
     assertThat(refused.output()).contains("refused: the schedule of 30 groups", "TB a day");
   }
 
+  @Test
+  void planCountsTheWritesOfUpdatesAndOfRebuilds() {
+    String command =
+        "plan --state-mib 4096 --groups-per-host 60 --update-bytes 1000 --update-rate ";
+    assertThat(runCommand(command + 100).output())
+        .contains("7.83 TB a day for 100 updates/s", "25.50 TB a day with planned rebuilds");
+    assertThat(runCommand(command + -1).exitCode()).isEqualTo(2);
+  }
+
   private void checkHelp(CommandLine command, String prefix) {
     Installation.Outcome outcome = runCommand(prefix + "--help");
     assertThat(outcome.exitCode()).as(prefix).isZero();

@@ -138,8 +138,12 @@ final class LeaseRenewer {
   }
 
   private void requestFromAll(long nowNanos) {
+    int queuedMask = links.getQueuedAnswerMask(nowNanos);
     int slotMask = 0;
     for (int slot = 0; slot < repeatAtNanos.length; slot++) {
+      if (repeatAtNanos[slot] != Long.MIN_VALUE && Slots.contains(queuedMask, slot)) {
+        continue; // A second grant of one member would only queue behind its first.
+      }
       if (Slots.contains(links.getOpenMask(), slot) && nowNanos >= repeatAtNanos[slot]) {
         slotMask |= 1 << slot;
         repeatAtNanos[slot] = nowNanos + REPEAT_DELAY_NANOS;

@@ -159,10 +159,13 @@ final class LinkEstimate {
   /** Returns how long a member gets to begin the whole copy of a reply or event. */
   long getFirstPacketTimeoutNanos() {
     long queueingNanos = Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
-    long packetNanos =
-        Math.min(
-            getTransferNanos(2 * FULL_PACKET_BYTES), hasSample() ? Long.MAX_VALUE : handshakeNanos);
-    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + packetNanos;
+    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + getPacketPairNanos();
+  }
+
+  /** Returns how long two full packets may take. Without a sample, a handshake bounds it. */
+  long getPacketPairNanos() {
+    return Math.min(
+        getTransferNanos(2 * FULL_PACKET_BYTES), hasSample() ? Long.MAX_VALUE : handshakeNanos);
   }
 
   /**

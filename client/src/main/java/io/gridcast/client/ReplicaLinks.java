@@ -82,6 +82,9 @@ final class ReplicaLinks implements LinkListener {
   /** Until when every other frame may be queued behind a copy that takes most of a lease. */
   private long blockedUntilNanos = Long.MIN_VALUE;
 
+  /** Until when the last frame of any slot suggests that more are queued on the downlink. */
+  private long busyUntilNanos = Long.MIN_VALUE;
+
   ReplicaLinks(
       Credential credential,
       Network network,
@@ -155,6 +158,19 @@ final class ReplicaLinks implements LinkListener {
     return mask;
   }
 
+  /** Returns the slots that owe an answer, which may be queued behind other slots' frames. */
+  int getQueuedAnswerMask(long nowNanos) {
+    int mask = 0;
+    for (int slot = 0; slot < links.length; slot++) {
+      mask |= links[slot].getAnswerDueNanos() != Long.MAX_VALUE ? 1 << slot : 0;
+    }
+    return isDownlinkBusy(nowNanos) ? mask : 0;
+  }
+
+  private boolean isDownlinkBusy(long nowNanos) {
+    return getReceivingMask() != 0 || nowNanos < busyUntilNanos;
+  }
+
   /** Replaces the time until which the downlink counts as blocked. */
   void setBlockedUntil(long untilNanos) {
     blockedUntilNanos = untilNanos;
@@ -187,7 +203,7 @@ final class ReplicaLinks implements LinkListener {
     updateActiveMask(nowNanos);
     for (int slot = 0; slot < links.length; slot++) {
       if (nowNanos >= links[slot].getAnswerDueNanos()) {
-        links[slot].extendAnswerTimeout(getExtraTimeoutNanos(slot));
+        links[slot].extendAnswerTimeout(getExtraTimeoutNanos(slot, nowNanos));
       }
       if (nowNanos >= getDropAtNanos(slot)) {
         dropLink(slot, 0, nowNanos);
@@ -253,6 +269,7 @@ final class ReplicaLinks implements LinkListener {
     }
     int slot = findSlot(link);
     links[slot].onFrame();
+    busyUntilNanos = nowNanos + estimate.getPacketPairNanos();
     if (floodDetector.addFrame(slot, frameBytes.length, nowNanos)) {
       dropLink(slot, PENALTY_NANOS, nowNanos);
       return;
@@ -342,9 +359,9 @@ final class ReplicaLinks implements LinkListener {
     throw new IllegalStateException("the network reported an event of a closed link");
   }
 
-  /** On a thin link, an answer may be behind a large frame, and handshakes should not coincide. */
-  private long getExtraTimeoutNanos(int slot) {
-    if (getReceivingMask() != 0) {
+  /** On a thin link, an answer may be behind other frames, and handshakes should not coincide. */
+  private long getExtraTimeoutNanos(int slot, long nowNanos) {
+    if (isDownlinkBusy(nowNanos)) {
       return estimate.getTransferNanos(Limits.MAX_REQUEST_BYTES);
     }
     return estimate.hasSample() ? estimate.getTransferNanos((long) slot * REDIAL_SPACING_BYTES) : 0;

@@ -26,11 +26,12 @@ import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.transfer.NodeRequest;
+import io.gridcast.storage.transfer.LsmService;
+import io.gridcast.storage.transfer.PieceRequest;
 import io.gridcast.storage.transfer.StatePorts;
-import io.gridcast.storage.transfer.StateService;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.HistoryId;
@@ -80,7 +81,7 @@ final class ReplicaScript implements Network {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Set<Digest> votes = new LinkedHashSet<>();
-  private final StateService stateService;
+  private final LsmService stateService;
   private final ReplicaCore core;
   private View view = View.INITIAL;
   private long nowNanos;
@@ -102,9 +103,10 @@ final class ReplicaScript implements Network {
           public void flush() {}
         };
     stateService =
-        new StateService(
+        LsmService.createService(
             OWN_SLOT,
             StoreOptions.TINY,
+            LsmOptions.TINY,
             new StatePorts(
                 new MemoryDisk(), null, transferNetwork, tasks::add, () -> {}, () -> {}, 1));
     // A signature is valid if it starts with 0, so that a fuzzer can produce both kinds.
@@ -155,7 +157,8 @@ final class ReplicaScript implements Network {
                 createStep(
                     Action.SUBMIT_BODY,
                     Arrays.copyOfRange(request, credentialBytes, request.length)),
-                createStep(Action.TRANSFER_FRAME, Samples.createSample(NodeRequest.class).encode()),
+                createStep(
+                    Action.TRANSFER_FRAME, Samples.createSample(PieceRequest.class).encode()),
                 createStep(Action.CHANGE_VIEW),
                 createStep(Action.RECONNECT_CLIENT, (byte) 1))));
     return FuzzTarget.create("replica-core", seeds, ReplicaScript::runScript).withAllocationMib(64);

@@ -17,8 +17,6 @@ import java.util.Set;
  * name, which the replica can exchange for a link or a FIFO.
  */
 final class DiskUsage {
-  static final int MAX_FILE_COUNT = 4096;
-
   /** A correct replica creates no subdirectory. */
   private static final int MAX_DEPTH = 8;
 
@@ -31,13 +29,20 @@ final class DiskUsage {
   private static final String RECORD_FORMAT = "%y %d %D:%i %s %b %H\\0";
 
   private final Set<String> fileKeys = new HashSet<>();
+  private final long maxFileCount;
   private long byteCount;
   private long fileCount;
 
+  /** The measurement stops above {@code maxFileCount}. */
+  DiskUsage(long maxFileCount) {
+    this.maxFileCount = maxFileCount;
+  }
+
   /** Follows no link in a tree. A tree that is too deep counts as having too many files. */
-  static Map<Path, DiskUsage> measureTrees(List<Path> directories) throws IOException {
+  static Map<Path, DiskUsage> measureTrees(List<Path> directories, long maxFileCount)
+      throws IOException {
     Map<Path, DiskUsage> usages = new HashMap<>();
-    directories.forEach(directory -> usages.put(directory, new DiskUsage()));
+    directories.forEach(directory -> usages.put(directory, new DiskUsage(maxFileCount)));
     List<Path> remaining = directories;
     while (!remaining.isEmpty()) {
       remaining = addFiles(remaining, MAX_DEPTH, usages);
@@ -57,7 +62,7 @@ final class DiskUsage {
   void addLinkedFiles(List<Path> links) throws IOException {
     Map<Path, DiskUsage> usages = new HashMap<>();
     links.forEach(link -> usages.put(link, this));
-    if (links.size() > MAX_FILE_COUNT) {
+    if (links.size() > maxFileCount) {
       fileCount += links.size();
     } else if (!links.isEmpty()) {
       addFiles(links, 0, usages);
@@ -80,7 +85,7 @@ final class DiskUsage {
         Path path = Path.of(fields[5]);
         DiskUsage usage = Objects.requireNonNull(usages.get(path));
         usage.addFile(fields);
-        if (usage.fileCount > MAX_FILE_COUNT) {
+        if (usage.fileCount > usage.maxFileCount) {
           return paths.subList(paths.indexOf(path) + 1, paths.size());
         }
       }
@@ -96,7 +101,7 @@ final class DiskUsage {
 
   private void addFile(String[] fields) {
     boolean isTooDeep = fields[0].equals("d") && Integer.parseInt(fields[1]) == MAX_DEPTH;
-    fileCount += isTooDeep ? MAX_FILE_COUNT + 1 : 1;
+    fileCount += isTooDeep ? maxFileCount + 1 : 1;
     if (fileKeys.add(fields[2])) {
       long bytes = Math.max(Long.parseLong(fields[3]), Long.parseLong(fields[4]) * BLOCK_BYTES);
       byteCount += Math.min(bytes, MAX_FILE_BYTES);

@@ -150,11 +150,9 @@ final class HostConfigurator {
             JvmProfile.getSizingFlags(
                 inventory.substationCount() / inventory.groupCount(),
                 (int) (Runtime.getRuntime().availableProcessors() / replicaCount)));
-    flags.add(
-        "-D"
-            + WorkerPool.HEAP_MIB_PROPERTY
-            + "="
-            + ResourceLimits.compute(inventory).getWorkerHeapMib());
+    ResourceLimits limits = ResourceLimits.compute(inventory);
+    flags.add("-Xmx" + limits.getReplicaHeapMib() + "m");
+    flags.add("-D" + WorkerPool.HEAP_MIB_PROPERTY + "=" + limits.getWorkerHeapMib());
     return flags;
   }
 }

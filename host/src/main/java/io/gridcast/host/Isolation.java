@@ -162,7 +162,10 @@ public final class Isolation implements AutoCloseable {
                 getFirstUserId(bundle), inventory.getCellCount(), bundle.getGroups().size()));
     prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
     prefix.addAll(List.of("{directory}", "{socket}"));
-    prefix.add(Integer.toString(ResourceLimits.compute(inventory).descriptorCount()));
+    ResourceLimits limits = ResourceLimits.compute(inventory);
+    prefix.add(Integer.toString(limits.descriptorCount()));
+    prefix.add(Long.toString(limits.getMaxLinkedFileCount()));
+    prefix.add(Long.toString(limits.getMaxLinkedBytes()));
     prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());
     prefix.addAll(readOnlyPaths);
     prefix.add("--");
@@ -182,7 +185,7 @@ public final class Isolation implements AutoCloseable {
   }
 
   static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
-    for (String name : List.of("sandbox.sh", "restrict.pl")) {
+    for (String name : List.of("sandbox.sh", "restrict.pl", "seal.pl")) {
       try (InputStream input = Isolation.class.getResourceAsStream(name)) {
         Files.write(directory.resolve(name), Objects.requireNonNull(input).readAllBytes());
       }

@@ -59,6 +59,7 @@ final class ResourceMonitor {
     this.chargedMemoryBytes = chargedMemoryBytes;
     this.onKill = onKill;
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
+    bundle.getGroups().forEach(group -> limitsByGroup.put(group, limits));
     measureDirectories()
         .forEach(
             (endpoint, usage) ->
@@ -97,7 +98,7 @@ final class ResourceMonitor {
 
   /**
    * Clients' replies, outboxes and reserves are on top of {@code state_mib}. The hostile replicas
-   * alone cannot raise the reported size, and a file does not shrink when the state does.
+   * alone cannot raise the reported size, and deleted rows take space until a merge.
    */
   private void raiseDiskLimits() {
     try {
@@ -115,8 +116,11 @@ final class ResourceMonitor {
 
   private Map<ReplicaEndpoint, DiskUsage> measureDirectories() throws IOException {
     List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
+    long maxFileCount =
+        limitsByGroup.values().stream().mapToLong(ResourceLimits::getMaxFileCount).max().orElse(0);
     Map<Path, DiskUsage> usages =
-        DiskUsage.measureTrees(endpoints.stream().map(bundle::getReplicaDirectory).toList());
+        DiskUsage.measureTrees(
+            endpoints.stream().map(bundle::getReplicaDirectory).toList(), maxFileCount);
     return endpoints.stream()
         .collect(
             Collectors.toMap(

@@ -133,6 +133,7 @@ public final class Sandbox implements AutoCloseable {
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
     command.addAll(List.of(Integer.toString(userId), memoryBytes, "", unixSockets));
     command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
+    command.addAll(List.of("0", "0")); // It has no directory to link files into.
     command.addAll(Isolation.NO_GROUP_FILES);
     command.add(JavaCommands.JAVA_HOME.toString());
     readOnlyPaths.forEach(path -> command.add(path.toString()));

@@ -79,7 +79,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
 
   /**
    * Returns the unlinked files among the targets of {@code links}, each inode once. It leaves out
-   * those of root, such as a JDK that was upgraded.
+   * those of root, such as a JDK that was upgraded. A sealed file has the group of a replica.
    */
   static List<UnlinkedFile> listUnlinkedFiles(List<Path> links) {
     Map<Object, UnlinkedFile> files = new HashMap<>();
@@ -88,7 +88,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
         BasicFileAttributes attributes = Files.readAttributes(link, BasicFileAttributes.class);
         if (attributes.isRegularFile()
             && Files.getAttribute(link, "unix:nlink").equals(0)
-            && !Files.getAttribute(link, "unix:uid").equals(0)) {
+            && !Files.readAttributes(link, "unix:uid,gid").equals(Map.of("uid", 0, "gid", 0))) {
           files.put(
               attributes.fileKey(),
               new UnlinkedFile(link, Files.getAttribute(link, "unix:dev"), attributes));

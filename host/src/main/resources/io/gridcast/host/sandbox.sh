@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: sandbox.sh ROOT USER_ID_EXPRESSION MEMORY_BYTES DIRECTORY SOCKET \
-#          DESCRIPTOR_COUNT FOREGROUND_PROCESSES BACKGROUND_THREADS MEMORY_THREADS IO_THREADS \
+#          DESCRIPTOR_COUNT LINKED_FILE_COUNT LINKED_BYTES \
+#          FOREGROUND_PROCESSES BACKGROUND_THREADS MEMORY_THREADS IO_THREADS \
 #          [READ_ONLY_PATH...] -- COMMAND...
 #
 # Runs as root and as PID 1 of new PID, mount, IPC and UTS namespaces. It builds a file system on the
@@ -12,6 +13,8 @@
 # BACKGROUND_THREADS moves a thread to the group that joiners share, and MEMORY_THREADS and
 # IO_THREADS to the replica's groups of those controllers.
 #
+# The two LINKED limits bound what COMMAND inherits from its --previous-directory; see seal.pl.
+#
 # With DIRECTORY empty, COMMAND can write no file of the host, and gets a larger /tmp. SOCKET is then
 # empty or "-"; see restrict.pl.
 set -eu
@@ -19,9 +22,9 @@ umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
 root=$1 user_id=$(($2)) memory_bytes=$3 directory=$4 socket=$5
-descriptor_count=$6 foreground_processes=$7 background_threads=$8
-memory_threads=$9 io_threads=${10}
-shift 10
+descriptor_count=$6 linked_file_count=$7 linked_bytes=$8
+foreground_processes=$9 background_threads=${10} memory_threads=${11} io_threads=${12}
+shift 12
 tmp_size=64m
 [ -n "$directory" ] || tmp_size=512m
 
@@ -59,18 +62,24 @@ while [ "$1" != -- ]; do
   shift
 done
 shift
-option=
+option='' previous_directory=''
 for argument in "$@"; do
   # The directory may have been erased since the launch.
   if [ "$option" = --previous-directory ] && chmod 755 "$argument" 2>/dev/null; then
     bind_path ro,nodev,noexec "$argument"
+    previous_directory=$argument
   fi
   option=$argument
 done
 
+seal_command=()
 if [ -n "$directory" ]; then
-  # Recursive because an operator may have restored files. It follows no symbolic link.
-  chown -RhP "$user_id:$user_id" "$directory" "$socket"
+  # An operator may have restored files. It follows no symbolic link. Another replica may read a file
+  # that is sealed, or is being sealed, so that one stays root's.
+  find -P "$directory" "$socket" -maxdepth 1 ! -uid "$user_id" \
+    ! \( -type f -uid 0 \( -perm 444 -o -gid "$user_id" \) \) \
+    -exec chown -h "$user_id:$user_id" {} +
+  seal_command=(perl "${0%/*}/seal.pl" "$previous_directory" "$directory" "$linked_file_count" "$linked_bytes")
   bind_path nodev,noexec "$directory"
   bind_path nodev,noexec "$socket"
 fi
@@ -103,7 +112,7 @@ mkfifo -m 622 "$admission_pipe"
   echo 0 >"$background_threads" || : # The CPU groups affect only latency.
   echo >&3
   # After chroot the kernel also refuses the creation of user namespaces.
-  exec env -i PATH="$PATH" LANG=C.UTF-8 \
+  exec env -i PATH="$PATH" LANG=C.UTF-8 "${seal_command[@]}" \
     prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
     chroot "$root" \
     setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \

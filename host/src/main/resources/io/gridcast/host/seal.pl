@@ -2,14 +2,15 @@
 #
 # Seals the state files of a predecessor, which may be running and hostile, links them into its
 # successor's DIRECTORY, and runs COMMAND. A sealed file belongs to this user and is read-only, and a
-# read lease proves that no descriptor or mapping can write it. The successor hashes the sealed files
-# and copies or fetches the others. The two limits keep junk from pushing it over the host's limits.
-# No process of DIRECTORY may be running.
+# read lease proves that no descriptor or mapping can write it. It keeps its group, by which the host
+# still counts it as a replica's. The successor hashes the sealed files and copies or fetches the
+# others. The two limits keep junk from pushing it over the host's limits. PREVIOUS_DIRECTORY may be
+# empty. No process of DIRECTORY may be running.
 #
 # A thread can be preempted between the permission check of open() and its effect, for any time. So
 # the leases are held while COMMAND runs, and a late write kills it.
 use strict;
-use Fcntl qw(O_RDONLY O_NOFOLLOW O_NONBLOCK F_RDLCK);
+use Fcntl qw(O_RDONLY O_WRONLY O_CREAT O_EXCL O_NOFOLLOW O_NONBLOCK F_RDLCK);
 use IO::Handle;
 use POSIX qw(WNOHANG);
 
@@ -17,6 +18,9 @@ my ($previous_directory, $directory, $max_file_count, $max_bytes, @command) = @A
 my ($f_setlease, $f_getlease) = (1024, 1025);
 my $sealed_mode = 0444;
 my $name_pattern = qr/\Astate-[0-9]{1,9}-[0-9a-f]{64}\z/;
+
+# The largest block file: 64 MiB of content, and its digests.
+my $max_file_bytes = 65 << 20;
 
 # A hostile directory can be endless, and its files can have gigabytes of unwritten pages.
 my $timeout_seconds = 3;
@@ -41,68 +45,96 @@ my @leases;
 my $leased_bytes = 0;
 
 sub add_lease {
-  my ($file, $path) = @_;
-  push @leases, {file => $file, path => $path, size => (stat $file)[7]};
+  my ($file, $name) = @_;
+  my ($inode, $size) = (stat $file)[1, 7];
+  push @leases, {file => $file, name => $name, inode => $inode, size => $size};
   $leased_bytes += get_disk_bytes($file);
+}
+
+# O_TRUNC with O_RDONLY breaks no lease.
+sub is_lease_intact {
+  my $file = $_[0]{file};
+  return fcntl($file, $f_getlease, 0) == F_RDLCK && is_sealed($file) && (stat $file)[7] == $_[0]{size};
+}
+
+sub is_linked {
+  return (lstat "$directory/$_[0]{name}")[1] == $_[0]{inode};
+}
+
+# Separates DIRECTORY from a file that has a writer. Unlinking could lose the last copy of its data.
+sub replace_with_copy {
+  my ($file, $path) = @_;
+  my ($user_id, $group_id) = (stat $directory)[4, 5];
+  my ($content, $copy);
+  unlink "$path.new";
+  defined(read($file, $content, $max_file_bytes))
+    && sysopen($copy, "$path.new", O_WRONLY | O_CREAT | O_EXCL, 0644)
+    && syswrite($copy, $content) == length $content
+    && chown($user_id, $group_id, $copy) && $copy->sync && rename("$path.new", $path)
+    or die "cannot copy file=$path: $!\n";
 }
 
 # An earlier launch's leases have ended.
 sub renew_leases {
   opendir(my $entries, $directory) or die "cannot list directory=$directory: $!\n";
   while (defined(my $name = readdir $entries)) {
-    my $path = "$directory/$name";
-    my $file = $name =~ $name_pattern && open_file($path);
+    my $file = $name =~ $name_pattern && open_file("$directory/$name");
     next unless $file && is_sealed($file);
     if (fcntl($file, $f_setlease, F_RDLCK)) {
-      add_lease($file, $path);
-    } elsif ($!{EAGAIN}) { # The file has a writer.
-      unlink $path or die "cannot unlink file=$path: $!\n";
+      add_lease($file, $name);
+    } elsif ($!{EAGAIN}) {
+      replace_with_copy($file, "$directory/$name");
     }
   }
 }
 
-sub link_previous_files {
+sub lease_previous_files {
+  my ($deadline) = @_;
   opendir(my $entries, $previous_directory) or return;
   my $previous_user_id = (stat $entries)[4];
-  my $deadline = time + $timeout_seconds;
-  while (time < $deadline && @leases < $max_file_count && defined(my $name = readdir $entries)) {
-    my $path = "$directory/$name";
-    next if $name !~ $name_pattern || lstat $path;
+  while (time <= $deadline && @leases < $max_file_count && defined(my $name = readdir $entries)) {
+    next if $name !~ $name_pattern || lstat "$directory/$name";
     my $file = open_file("$previous_directory/$name") or next;
-    my ($inode, $user_id) = (stat $file)[1, 4];
+    next if get_disk_bytes($file) > $max_file_bytes;
     unless (is_sealed($file)) {
       # In this order, since an owner can change the mode again.
-      next unless $user_id == $previous_user_id && chown($>, 0 + $), $file) && chmod($sealed_mode, $file);
+      next unless (stat $file)[4] == $previous_user_id && chown($>, -1, $file) && chmod($sealed_mode, $file);
     }
     next unless fcntl($file, $f_setlease, F_RDLCK);
-    next if $leased_bytes + get_disk_bytes($file) > $max_bytes;
-    next unless $file->sync && link("$previous_directory/$name", "$path.new");
+    my $bytes = get_disk_bytes($file); # It could grow until now.
+    add_lease($file, $name) if $bytes <= $max_file_bytes && $leased_bytes + $bytes <= $max_bytes;
+  }
+}
+
+# It follows all changes of owners, so that the first sync commits those and the others are short.
+sub link_previous_files {
+  my ($deadline) = @_;
+  for my $lease (grep { !is_linked($_) && time <= $deadline && $_->{file}->sync } @leases) {
+    my $path = "$directory/$lease->{name}";
+    next unless link("$previous_directory/$lease->{name}", "$path.new");
     # link() follows no symbolic link, but the name may have been given to another file.
-    if ((lstat "$path.new")[1] == $inode && rename("$path.new", $path)) {
-      add_lease($file, $path);
-    } else {
-      unlink "$path.new";
-    }
+    rename("$path.new", $path) if (lstat "$path.new")[1] == $lease->{inode} && is_lease_intact($lease);
+    unlink "$path.new";
   }
 }
 
 $SIG{IO} = $SIG{CHLD} = sub { }; # They only end the sleep below.
 renew_leases();
-link_previous_files();
+my $deadline = time + $timeout_seconds;
+lease_previous_files($deadline);
+link_previous_files($deadline);
+@leases = grep { is_linked($_) } @leases;
 
-my $child = fork // die "cannot fork: $!\n";
-exec(@command) or die "cannot run command=$command[0]: $!\n" if $child == 0;
+my $child = @leases ? fork // die "cannot fork: $!\n" : 0;
+exec { $command[0] } @command or die "cannot run command=$command[0]: $!\n" if $child == 0;
 while (waitpid($child, WNOHANG) == 0) {
-  @leases = grep { (stat $_->{file})[3] > 0 } @leases; # A descriptor would keep the space allocated.
-  for my $lease (@leases) {
-    # O_TRUNC with O_RDONLY breaks no lease.
-    my $file = $lease->{file};
-    next if fcntl($file, $f_getlease, 0) == F_RDLCK && (stat $file)[7] == $lease->{size};
+  # COMMAND deletes a file before the eraser opens its last link for writing, so that is tested second.
+  if (my ($broken) = grep { !is_lease_intact($_) && is_linked($_) } @leases) {
     kill 'KILL', $child;
     waitpid($child, 0);
-    unlink $lease->{path};
-    die "another process is writing sealed file=$lease->{path}\n";
+    die "another process is writing sealed file=$directory/$broken->{name}\n";
   }
+  @leases = grep { is_linked($_) } @leases; # A descriptor would keep the space allocated.
   sleep 1;
 }
 exit($? & 127 ? 128 + ($? & 127) : $? >> 8);

@@ -335,7 +335,7 @@ class ContainmentTest {
   private static Path createSparseFile(HostBundle bundle, String directoryName) throws IOException {
     Path file =
         Files.createDirectories(bundle.getReplicasDirectory().resolve(directoryName))
-            .resolve("state.dat");
+            .resolve("sparse");
     assertThat(ChildProcesses.findFailure(List.of("truncate", "-s", "20G", file.toString())))
         .isEmpty();
     return file;

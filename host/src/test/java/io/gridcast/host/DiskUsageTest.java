@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskUsageTest {
   private static final long ALLOCATED_BYTES = 8 << 20;
+  private static final int MAX_FILE_COUNT = 4096;
 
   @TempDir Path directory;
 
@@ -20,7 +21,10 @@ class DiskUsageTest {
     Path file = allocateBlocks(directory.resolve("file"));
     Files.createLink(directory.resolve("link"), file);
 
-    assertThat(DiskUsage.measureTrees(List.of(directory)).get(directory).getByteCount())
+    assertThat(
+            DiskUsage.measureTrees(List.of(directory), MAX_FILE_COUNT)
+                .get(directory)
+                .getByteCount())
         .isBetween(ALLOCATED_BYTES, 2 * ALLOCATED_BYTES - 1);
   }
 
@@ -28,7 +32,7 @@ class DiskUsageTest {
   void countsBlocksOfALinkedFile() throws IOException {
     Path link =
         Files.createSymbolicLink(directory.resolve("7"), allocateBlocks(directory.resolve("file")));
-    DiskUsage usage = new DiskUsage();
+    DiskUsage usage = new DiskUsage(MAX_FILE_COUNT);
 
     usage.addLinkedFiles(List.of(link, directory.resolve("closed")));
 
@@ -38,16 +42,17 @@ class DiskUsageTest {
   @Test
   void measuresTheTreesAfterOneWithTooManyFilesAndFollowsNoLink() throws IOException {
     Path full = Files.createDirectory(directory.resolve("full"));
-    for (int index = 0; index < DiskUsage.MAX_FILE_COUNT + 100; index++) {
+    for (int index = 0; index < MAX_FILE_COUNT + 100; index++) {
       Files.createFile(full.resolve("file\n" + index));
     }
     Path missing = directory.resolve("missing");
     Path last = Files.createDirectory(directory.resolve("last tree"));
     Files.createSymbolicLink(last.resolve("link"), full);
 
-    Map<Path, DiskUsage> usages = DiskUsage.measureTrees(List.of(full, missing, last));
+    Map<Path, DiskUsage> usages =
+        DiskUsage.measureTrees(List.of(full, missing, last), MAX_FILE_COUNT);
 
-    assertThat(usages.get(full).getFileCount()).isEqualTo(DiskUsage.MAX_FILE_COUNT + 1);
+    assertThat(usages.get(full).getFileCount()).isEqualTo(MAX_FILE_COUNT + 1);
     assertThat(usages.get(missing).getFileCount()).isZero();
     assertThat(usages.get(last).getFileCount()).isEqualTo(2);
   }

@@ -87,7 +87,7 @@ class HostTest {
   @Test
   void refusesToFormatBesideAReplicasData() throws IOException {
     Files.writeString(
-        Files.createDirectories(bundle.getReplicaDirectory(0, 1)).resolve("state.dat"), "data");
+        Files.createDirectories(bundle.getReplicaDirectory(0, 1)).resolve("batches-0"), "data");
 
     assertThatThrownBy(() -> Host.formatHost(bundle)).hasMessageContaining("would erase it");
     assertThat(Host.hasCellLog(bundle)).isFalse();

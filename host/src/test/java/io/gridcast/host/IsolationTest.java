@@ -172,6 +172,7 @@ class IsolationTest {
     rebuildProbedReplica(cell);
     Path directory = getProbedDirectory(cell);
     assertThat(Files.readAllLines(directory.resolve(ProbingReplicaMain.PREDECESSOR_FILE)))
+        .filteredOn(line -> !line.equals("uid=0 readable=true")) // Sealed files belong to root.
         .containsOnly("uid=" + oldUserId + " readable=true");
     assertThat(Files.getAttribute(directory, "unix:uid")).isNotIn(0, oldUserId);
   }

@@ -106,15 +106,15 @@ class SealTest {
       List<ProcessHandle> commands = launcher.children().toList();
       openDespiteSeal(file).close();
       assertThat(commands).hasSize(1).noneMatch(ProcessHandle::isAlive);
-      assertThat(listLinks()).isEmpty();
       assertThat(launcher.waitFor()).isNotZero();
+      assertThat(successor.resolve(getName(1))).hasContent("content");
     } finally {
       launcher.children().forEach(ProcessHandle::destroyForcibly);
     }
   }
 
   @Test
-  void unlinksFileThatGotAWriterBetweenTwoLaunches() throws Exception {
+  void copiesFileThatGotAWriterBetweenTwoLaunches() throws Exception {
     Path file = writeStateFile(1);
     writeStateFile(2);
     Files.createLink(successor.resolve(getName(3)), Files.createFile(directory.resolve("backup")));
@@ -123,7 +123,35 @@ class SealTest {
       sealFiles();
       writer.truncate(0);
     }
-    assertThat(listLinks()).containsExactlyInAnyOrder(getName(2), getName(3));
+    assertThat(listLinks()).containsExactlyInAnyOrder(getName(1), getName(2), getName(3));
+    assertThat(successor.resolve(getName(1))).hasContent("content");
+  }
+
+  @Test
+  void letsTheEraserTruncateAFileThatTheSuccessorHasDeleted() throws Exception {
+    Path file = writeStateFile(1);
+    Process launcher = startLauncher("echo; read line; exit 7");
+    assertThat(launcher.getInputStream().read()).isEqualTo('\n');
+    Files.delete(successor.resolve(getName(1)));
+    try (FileChannel eraser = openDespiteSeal(file)) {
+      eraser.truncate(0);
+    }
+    launcher.getOutputStream().close();
+    assertThat(launcher.waitFor()).isEqualTo(7);
+  }
+
+  @Test
+  void hostStillCountsAFileThatItsWriterUnlinksAfterTheSeal() throws Exception {
+    Path file = writeStateFile(1);
+    Process writer = new ProcessBuilder("cat").redirectOutput(file.toFile()).start();
+    try {
+      sealFiles();
+      Files.delete(file);
+      Path descriptor = Path.of("/proc/" + writer.pid() + "/fd/1");
+      assertThat(SandboxProcesses.listUnlinkedFiles(List.of(descriptor))).hasSize(1);
+    } finally {
+      writer.destroyForcibly();
+    }
   }
 
   /** Stands for an open() that passed its permission check before the file was sealed. */
@@ -166,7 +194,11 @@ class SealTest {
   }
 
   private static Path giveToReplica(Path path) throws IOException {
-    return FileTrees.isRoot() ? Files.setAttribute(path, "unix:uid", 65_534) : path;
+    if (FileTrees.isRoot()) {
+      Files.setAttribute(path, "unix:uid", 65_534);
+      Files.setAttribute(path, "unix:gid", 65_534);
+    }
+    return path;
   }
 
   private static String getName(int number) {

@@ -19,10 +19,13 @@ public enum AttackKind {
   SLOW_STATE,
   EVADE_REBUILD,
   STOLEN_KEYS,
-  EXHAUST_HOST;
+  EXHAUST_HOST,
+  TAMPER_FILES;
 
   /** The kinds that attack the protocol, and so need no operating system. */
   public static List<AttackKind> listProtocolKinds() {
-    return Stream.of(values()).filter(kind -> kind != EXHAUST_HOST).toList();
+    return Stream.of(values())
+        .filter(kind -> kind != EXHAUST_HOST && kind != TAMPER_FILES)
+        .toList();
   }
 }

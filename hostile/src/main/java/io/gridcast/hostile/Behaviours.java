@@ -43,7 +43,7 @@ final class Behaviours {
       case SLOW_STATE -> new SlowState(attacker);
       case EVADE_REBUILD -> new EvadeRebuild(attacker);
       case STOLEN_KEYS -> new Behaviour() {}; // It acts after the rebuild, as an Impostor.
-      case EXHAUST_HOST -> new Behaviour() {}; // It has its own threads, in HostExhaustion.
+      case EXHAUST_HOST, TAMPER_FILES -> new Behaviour() {}; // OrderWatcher starts their threads.
     };
   }
 }

@@ -1,10 +1,10 @@
 package io.gridcast.hostile;
 
 import io.gridcast.protocol.PeerFrame;
-import io.gridcast.storage.transfer.NodeResponse;
+import io.gridcast.storage.transfer.PieceResponse;
 import java.util.Arrays;
 
-/** Serves wrong batches to joiners, and wrong nodes. */
+/** Serves wrong batches to joiners, and wrong pieces of files. */
 final class CorruptState implements Behaviour {
   private static final int DENIAL_COUNT = 4;
 
@@ -16,13 +16,13 @@ final class CorruptState implements Behaviour {
 
   /**
    * Returns the answer that replaces a response. The first attacker corrupts it. Its accomplices
-   * first claim to lack nodes, which cannot be disproved, so that they stay sources for longer.
+   * first claim to lack pieces, which cannot be disproved, so that they stay sources for longer.
    */
   static byte[] corruptResponse(byte[] frame, long frameIndex, boolean isFirstAttacker) {
     return (isFirstAttacker || frameIndex >= DENIAL_COUNT)
-            && frame.length > NodeResponse.HEADER_BYTES
+            && frame.length > PieceResponse.HEADER_BYTES
         ? Corruption.flipLastBit(frame)
-        : Arrays.copyOf(frame, NodeResponse.HEADER_BYTES);
+        : Arrays.copyOf(frame, PieceResponse.HEADER_BYTES);
   }
 
   @Override

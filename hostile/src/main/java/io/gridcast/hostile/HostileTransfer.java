@@ -3,7 +3,7 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.storage.transfer.NodeResponse;
+import io.gridcast.storage.transfer.PieceResponse;
 import io.gridcast.storage.transfer.TransferHandler;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -111,7 +111,7 @@ final class HostileTransfer implements Interceptor.Filter {
       return Corruption.mangleFrame(frame, random);
     }
     return applyKind(AttackKind.FALSE_ACK)
-        ? Arrays.copyOf(frame, NodeResponse.HEADER_BYTES)
+        ? Arrays.copyOf(frame, PieceResponse.HEADER_BYTES)
         : frame;
   }
 

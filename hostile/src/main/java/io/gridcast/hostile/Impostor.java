@@ -9,7 +9,8 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
-import io.gridcast.storage.transfer.NodeRequest;
+import io.gridcast.storage.blockfile.BlockFile;
+import io.gridcast.storage.transfer.PieceRequest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.net.InetSocketAddress;
@@ -95,7 +96,8 @@ public final class Impostor implements AutoCloseable {
               new PeerFrame.Ping(1).encode(),
               new PeerFrame.Proposal(new Batch(0, 0, List.of()).encode()).encode(),
               new PeerFrame.Fetch(Digest.ZERO).encode());
-      List<byte[]> transferFrames = List.of(new NodeRequest(0, List.of(Digest.ZERO)).encode());
+      List<byte[]> transferFrames =
+          List.of(new PieceRequest(0, 0, Digest.ZERO, BlockFile.DIGEST_LIST_INDEX).encode());
       long totalCount = actionCount;
       for (int index = 0; index < Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT; index++) {
         totalCount += peerProbes.openProbe(index, peerFrames, nowNanos) ? 1 : 0;

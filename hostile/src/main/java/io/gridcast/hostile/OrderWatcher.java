@@ -25,6 +25,7 @@ final class OrderWatcher implements Runnable {
   private final HostExhaustion exhaustion;
   private AttackOrder order = AttackOrder.NONE;
   private @Nullable AttackReport writtenReport;
+  private @Nullable Thread tamperingThread;
   private long orderedAtNanos;
   private long nextReportNanos = BootClock.getNanos();
 
@@ -95,8 +96,21 @@ final class OrderWatcher implements Runnable {
       replica.getCounters().countAction(AttackKind.STOLEN_KEYS);
     }
     exhaustion.setActive(order.hasKind(AttackKind.EXHAUST_HOST));
+    setTampering(order.hasKind(AttackKind.TAMPER_FILES));
     replica.setOrder(order);
     process.getOrderingHandle().wake();
+  }
+
+  private void setTampering(boolean isActive) {
+    if (isActive && tamperingThread == null) {
+      Runnable tampering = new FileTampering(launch.directory(), replica.getCounters());
+      tamperingThread = new Thread(tampering, "tamper-files");
+      tamperingThread.setDaemon(true);
+      tamperingThread.start();
+    } else if (!isActive && tamperingThread != null) {
+      tamperingThread.interrupt();
+      tamperingThread = null;
+    }
   }
 
   /**

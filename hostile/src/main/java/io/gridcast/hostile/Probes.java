@@ -3,7 +3,8 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.storage.transfer.NodeResponse;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.transfer.PieceResponse;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -63,7 +64,7 @@ final class Probes implements LinkListener {
 
   @Override
   public void onOpen(Link link, long nowNanos) {
-    link.setMaxFrameBytes(NodeResponse.MAX_FRAME_BYTES);
+    link.setMaxFrameBytes(PieceResponse.getMaxFrameBytes(LsmOptions.DEFAULT));
   }
 
   @Override

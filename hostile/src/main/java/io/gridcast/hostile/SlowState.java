@@ -1,10 +1,10 @@
 package io.gridcast.hostile;
 
 import io.gridcast.protocol.PeerFrame;
-import io.gridcast.storage.transfer.NodeRequest;
+import io.gridcast.storage.transfer.PieceRequest;
 import java.util.concurrent.TimeUnit;
 
-/** Serves batches to joiners late, and nodes at a trickle. */
+/** Serves batches to joiners late, and pieces of files at a trickle. */
 final class SlowState implements Behaviour {
   /** Just below the time after which a joiner asks another source too. */
   private static final long BELOW_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
@@ -13,7 +13,7 @@ final class SlowState implements Behaviour {
   private static final long BELOW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(9);
 
   /** A joiner widens a source's window with each answered request. */
-  private static final int WINDOW_OPENING_FRAMES = NodeRequest.WINDOW + 4;
+  private static final int WINDOW_OPENING_FRAMES = PieceRequest.WINDOW + 4;
 
   private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 

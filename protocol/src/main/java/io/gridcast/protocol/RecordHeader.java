@@ -31,7 +31,9 @@ public record RecordHeader(
     /** Empty. It halves the round, or rejects its only call. */
     TIMEOUT,
     /** The sender whose calls are refused for a while. */
-    THROTTLE
+    THROTTLE,
+    /** The result of a step of compaction. The body names that step, and the subject is 0. */
+    COMPACTION
   }
 
   public static boolean isRecord(byte[] batch) {

@@ -18,13 +18,13 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.UnusedNetwork;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StatePorts;
-import io.gridcast.storage.transfer.StateService;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
@@ -42,12 +42,11 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a replica's core applies a backlog of committed entries from a state that is on disk. */
 class DeliveryTest {
@@ -55,8 +54,6 @@ class DeliveryTest {
   private static final byte[] SIGNATURE = new byte[Signer.SIGNATURE_BYTES];
   private static final int KEY_COUNT = 200;
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
-  private static final long STATE_LIMIT_BYTES = (long) GroupLimits.DEFAULT.stateMib() << 20;
-  private static final long HOST_LIMIT_BYTES = 3 * STATE_LIMIT_BYTES + (2L << 30);
 
   private final Deque<Runnable> workerTasks = new ArrayDeque<>();
   private final MemoryDisk predecessorDisk = new MemoryDisk();
@@ -68,24 +65,25 @@ class DeliveryTest {
   private final List<Long> releasedIndexes = new ArrayList<>();
   private long extraRetainedBytes;
 
-  /** If positive, the store reports this size for the state and for each synced checkpoint. */
-  private long copyBytes;
+  private final MemoryDisk stateDisk = new MemoryDisk();
+  private final List<LogEntry> entries = new ArrayList<>();
 
-  private int copyCount = 1;
-  private boolean isExpedited;
+  /** An update writes every key that is a multiple of this. */
+  private int keyStride = 1;
+
   private View view;
-  private StateService stateService;
+  private LsmService stateService;
   private ReplicaCore core;
   private long nowNanos;
   private long queryNanos;
   private long lastIndex;
   private long lastSequence;
 
-  /** An update stores all keys. A query reads one, and takes {@code queryNanos}. */
+  /** An update stores keys. A query reads one, and takes {@code queryNanos}. */
   private final class Application implements StateMachine {
     @Override
     public byte[] applyUpdate(Message message, Transaction transaction) {
-      for (int key = 0; key < KEY_COUNT; key++) {
+      for (int key = 0; key < KEY_COUNT; key += keyStride) {
         byte[] value = {(byte) key, message.payload()[0]};
         transaction.put(new byte[] {(byte) key}, Arrays.copyOf(value, 200));
       }
@@ -109,11 +107,11 @@ class DeliveryTest {
     lastIndex = checkpoint.index();
     Network network = new UnusedNetwork();
     stateService =
-        new StateService(
+        LsmService.createService(
             0,
             StoreOptions.TINY,
-            new StatePorts(
-                new MemoryDisk(), null, network, workerTasks::add, () -> {}, () -> {}, 1));
+            LsmOptions.TINY,
+            new StatePorts(stateDisk, null, network, workerTasks::add, () -> {}, () -> {}, 1));
     VerificationKey key = new VerificationKey(new Digest(1, 0, 0, 0));
     core =
         new ReplicaCore(
@@ -231,66 +229,59 @@ class DeliveryTest {
     assertThat(openLinks).hasSize(6144).contains(onlyLink);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void releasesAJoinersCheckpointOnlyAboveTheDiskBudget(boolean isOverBudget) {
+  @Test
+  void keepsOnlyTheLastTwoCommittedCheckpointsWhileAPeerJoins() {
     startJoiner(Checkpoint.INITIAL, 0);
     commitView(0, Member.State.MEMBER);
-    long pinnedIndex = commitCheckpoint(1);
+    Checkpoint first = commitCheckpoint(1);
     commitView(1, Member.State.JOINING);
-    extraRetainedBytes = isOverBudget ? 512 << 20 : 0;
+    Checkpoint second = commitCheckpoint(2);
 
-    IntStream.rangeClosed(2, 4).forEach(this::commitCheckpoint);
+    IntStream.rangeClosed(3, 4).forEach(this::commitCheckpoint);
 
-    assertThat(releasedIndexes.contains(pinnedIndex)).isEqualTo(isOverBudget);
+    assertThat(releasedIndexes).containsExactly(0L, first.index(), second.index());
   }
 
-  /** Each checkpoint is a whole copy of the state, and the host would admit 8 of them. */
+  /** The only source of files is a directory that has released the checkpoint of the welcome. */
   @Test
-  @ExpectedFailure("rebuild-loses-pinned-checkpoint")
-  void keepsAJoinersCheckpointFarBelowTheHostsDiskLimit() {
+  void joinerFinishesWithoutARestartAfterItsCheckpointIsReleased() {
     startJoiner(Checkpoint.INITIAL, 0);
     commitView(0, Member.State.MEMBER);
-    copyBytes = STATE_LIMIT_BYTES * 2 / 5;
-    long pinnedIndex = commitCheckpoint(1);
-    commitView(1, Member.State.JOINING);
-
+    Checkpoint released = commitCheckpoint(1);
+    long viewIndex = lastIndex;
     IntStream.rangeClosed(2, 4).forEach(this::commitCheckpoint);
+    assertThat(releasedIndexes).contains(released.index());
+    Digest expectedHistory = core.getHistoryDigest();
+    calls.clear();
 
-    assertThat(releasedIndexes).doesNotContain(pinnedIndex);
+    startJoiner(released, viewIndex);
+    assertThat(stateService.getStore().isRestored()).isFalse();
+    for (LogEntry entry : entries.subList((int) released.index(), entries.size())) {
+      core.onNotice(entry, nowNanos);
+      runUntilIdle();
+    }
+
+    assertThat(core.getHistoryDigest()).isEqualTo(expectedHistory);
+    assertThat(calls).anyMatch(WormholeCall.Synced.class::isInstance);
   }
 
+  /** A host admits 3 times the state's limit, and more. */
   @Test
-  @ExpectedFailure("uncommitted-checkpoints-exceed-disk-limit")
   void staysBelowTheHostsDiskLimitWhileNoCheckpointCommits() {
     startJoiner(Checkpoint.INITIAL, 0);
     commitView(0, Member.State.MEMBER);
-    copyBytes = STATE_LIMIT_BYTES * 9 / 10;
-    IntStream.rangeClosed(1, 2).forEach(this::commitCheckpoint);
+    commitCheckpoint(1);
+    long stateBytes = stateService.getStore().getStatistics().stateBytes();
+    keyStride = 10; // Each update changes every table.
 
-    for (int period = 3; period <= 6; period++) {
+    int stepCount = 0;
+    for (int period = 2; period <= 8; period++) {
       commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
-      core.poll(nowNanos); // The next checkpoint is due before a worker has written this one.
-    }
-    runUntilIdle();
-
-    assertThat(copyCount * copyBytes).isLessThanOrEqualTo(HOST_LIMIT_BYTES);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void expeditesTheCheckpointInProgressOnlyIfApplyingWaitsForIt(boolean isOverBudget) {
-    startJoiner(Checkpoint.INITIAL, 0);
-    commitView(0, Member.State.MEMBER);
-    extraRetainedBytes = isOverBudget ? 1 << 30 : 0;
-    isExpedited = false;
-
-    for (int period = 1; period <= 2; period++) {
-      commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
-      core.poll(nowNanos); // No worker runs, so the first checkpoint stays in progress.
+      stepCount += commitVotedRecords(period * CHECKPOINT_INTERVAL_MICROS);
+      assertThat(stateService.getStore().getRetainedBytes()).isLessThan(3 * stateBytes);
     }
 
-    assertThat(isExpedited).isEqualTo(isOverBudget);
+    assertThat(stepCount).as("a merge of all runs").isGreaterThanOrEqualTo(10);
   }
 
   @Test
@@ -307,15 +298,14 @@ class DeliveryTest {
   }
 
   @Test
-  @ExpectedFailure("paced-checkpoint-stalls-group")
   void appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit() {
     extraRetainedBytes = 1 << 30;
 
     appliesEntriesWhileACheckpointIsInProgress();
   }
 
-  /** Rewrites the whole state, and returns the index of its checkpoint. */
-  private long commitCheckpoint(int period) {
+  /** Rewrites the whole state, and returns its checkpoint. */
+  private Checkpoint commitCheckpoint(int period) {
     long timestampMicros = period * CHECKPOINT_INTERVAL_MICROS;
     commitOperation(Operation.Kind.UPDATE, period, timestampMicros);
     runUntilIdle();
@@ -325,19 +315,37 @@ class DeliveryTest {
             .map(call -> ((WormholeCall.CheckpointVote) call).checkpoint())
             .reduce((older, newer) -> newer)
             .orElseThrow();
-    core.onNotice(
-        new LogEntry.CheckpointCommitted(++lastIndex, timestampMicros, checkpoint), nowNanos);
+    commitEntry(new LogEntry.CheckpointCommitted(++lastIndex, timestampMicros, checkpoint));
     runUntilIdle();
-    return checkpoint.index();
+    return checkpoint;
+  }
+
+  /** Commits compaction records until the member votes for no more, and returns their number. */
+  private int commitVotedRecords(long timestampMicros) {
+    for (int recordCount = 0; ; recordCount++) {
+      calls.clear();
+      runUntilIdle();
+      Optional<WormholeCall> vote =
+          calls.stream().filter(WormholeCall.Vote.class::isInstance).findFirst();
+      if (vote.isEmpty()) {
+        return recordCount;
+      }
+      Digest digest = ((WormholeCall.Vote) vote.get()).digest();
+      commitEntry(new LogEntry.BatchCommitted(++lastIndex, timestampMicros, digest));
+    }
+  }
+
+  private void commitEntry(LogEntry entry) {
+    entries.add(entry);
+    core.onNotice(entry, nowNanos);
   }
 
   private void commitView(int slot, Member.State state) {
     view =
         view.replaceSlot(
             slot, new Member(state, 1, new VerificationKey(new Digest(slot + 1, 0, 0, 0))));
-    core.onNotice(
-        new LogEntry.ViewCommitted(++lastIndex, slot * CHECKPOINT_INTERVAL_MICROS, 0, view, 0),
-        nowNanos);
+    commitEntry(
+        new LogEntry.ViewCommitted(++lastIndex, slot * CHECKPOINT_INTERVAL_MICROS, 0, view, 0));
     runUntilIdle();
   }
 
@@ -367,17 +375,7 @@ class DeliveryTest {
         (proxy, method, arguments) -> {
           if (method.getName().equals("releaseCheckpoint")) {
             releasedIndexes.add((Long) arguments[0]);
-            copyCount--;
-          } else if (method.getName().equals("pollSyncedCheckpoint")) {
-            Checkpoint synced = store.pollSyncedCheckpoint();
-            copyCount += synced == null ? 0 : 1;
-            return synced;
-          } else if (method.getName().equals("getRetainedBytes") && copyBytes > 0) {
-            return copyCount * copyBytes;
-          } else if (method.getName().equals("getStatistics") && copyBytes > 0) {
-            return new StateStore.Statistics(copyBytes, 0, 0, 0);
           }
-          isExpedited |= method.getName().equals("expediteCheckpoints");
           return method.getName().equals("getRetainedBytes")
               ? store.getRetainedBytes() + extraRetainedBytes
               : method.invoke(store, arguments);
@@ -411,8 +409,7 @@ class DeliveryTest {
     lastIndex++;
     byte[] batch = createRequest(kind, key, ++lastSequence).encode();
     log.append(Digest.compute(batch), batch);
-    core.onNotice(
-        new LogEntry.BatchCommitted(lastIndex, timestampMicros, Digest.compute(batch)), nowNanos);
+    commitEntry(new LogEntry.BatchCommitted(lastIndex, timestampMicros, Digest.compute(batch)));
   }
 
   private void runUntilIdle() {

@@ -21,6 +21,7 @@ import io.gridcast.simulator.fault.RestoreSchedule;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.storage.LsmOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -89,6 +90,10 @@ public final class Simulation {
     if (features.contains(Feature.VERIFIED)) {
       environment.useVerifiedVersions();
     }
+    if (!isTimely && seed % 2 == 0) {
+      environment.setLsmOptions(
+          LsmOptions.TINY); // Its backlog is so small that writes are throttled.
+    }
     Simulation simulation = new Simulation(environment);
     Throwable failure = null;
     try (environment) {
@@ -136,9 +141,9 @@ public final class Simulation {
     ApplicationFaultSchedule applicationFaults = null;
     if (cell.getEnvironment().hasVerifiedVersions()) {
       applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split());
-      if (random.nextBoolean(0.5)) {
-        cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group));
-      }
+    }
+    if (random.nextBoolean(0.5)) {
+      cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group));
     }
     if (restoresBackups) {
       new RestoreSchedule(cell, random.split()).runThroughRestore();

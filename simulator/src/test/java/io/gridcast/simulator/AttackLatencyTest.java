@@ -37,7 +37,7 @@ class AttackLatencyTest {
   @EnumSource(
       value = AttackKind.class,
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"STOLEN_KEYS", "EXHAUST_HOST"})
+      names = {"STOLEN_KEYS", "EXHAUST_HOST", "TAMPER_FILES"})
   void keepsLatencyLowWithTwoAttackersAndARebuild(AttackKind kind) {
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(kind));
     group.scenario.faults.loseReplicaDisk(0, REBUILT_SLOT, false);

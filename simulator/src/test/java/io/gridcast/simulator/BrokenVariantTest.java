@@ -42,6 +42,7 @@ class BrokenVariantTest {
         "io.gridcast.replica.delivery.DeliveryQueue",
         "entry, record, listener)",
         "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1"
+            + " || record.header().kind() == RecordHeader.Kind.COMPACTION"
             + " || executor.getRounds().findOpenRound().calls().size() > 1 ? record"
             + " : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(),"
             + " new byte[0]), listener)");
@@ -185,8 +186,8 @@ class BrokenVariantTest {
   void scenarioCatchesRestoreWithoutPredecessorState() throws IOException {
     assertScenarioDoesNotConverge(
         "wipeDoesNotDestroyTheLastCopyOfACheckpoint",
-        "io.gridcast.storage.transfer.PredecessorSource",
-        "disk.listFiles().contains(NodeFile.FILE_NAME)",
+        "io.gridcast.storage.transfer.FileImporter",
+        "context.ports().predecessorDisk() != null",
         "false");
   }
 
@@ -226,13 +227,62 @@ class BrokenVariantTest {
         new BrokenVariant(
             outputDirectory,
             "io.gridcast.replica.delivery.DeliveryQueue",
-            "throw new LogUnavailableException(\"checkpoint\", index);",
+            "moveRestore(commit.checkpoint());",
             "");
     assertThatThrownBy(
             () ->
                 variant.runTest(
-                    RebuildScenarioTest.class, "joinerRestartsWhenNoMemberKeepsItsCheckpoint"))
+                    RebuildScenarioTest.class, "joinerFinishesWhenNoMemberKeepsItsCheckpoint"))
         .hasMessageContaining("admission before the join timeout");
+  }
+
+  @Test
+  void scenarioCatchesAMovedRestoreThatKeepsItsApplication() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.delivery.DeliveryQueue",
+            "skipped.entry instanceof LogEntry.ApplicationActivated",
+            "false && skipped.entry instanceof LogEntry.ApplicationActivated");
+
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RolloutScenarioTest.class, "joinerThatSkipsAnActivationUsesItsVersion"))
+        .hasMessageStartingWith("AGREEMENT");
+  }
+
+  @Test
+  void scenarioCatchesCommittedOutputsThatAreOnlyFetched() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.storage.engine.LiveGroup",
+            "nowNanos >= fetchDeadlineNanos",
+            "false");
+
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    CompactionScenarioTest.class,
+                    "outputsThatNoDiskHoldsAreComputedAfterAPowerFailure"))
+        .hasMessageStartingWith("CONVERGENCE");
+  }
+
+  @Test
+  void scenarioCatchesAThrottleThatIgnoresProposals() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.ordering.ProposalVoter",
+            "!isAdmitted(batch, backpressure)",
+            "false");
+
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    CompactionScenarioTest.class, "hostileProposerCannotBypassTheThrottle"))
+        .hasMessageContaining("commits while throttled");
   }
 
   @Test

@@ -12,9 +12,13 @@ import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
-import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.file.NodeFile;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.blockfile.BlockFileWriter;
+import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.lsm.BulkLoader;
+import io.gridcast.storage.lsm.OfflineCheckpoint;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.Test;
 class DiskFaultTest {
   private static final long SEED = Long.getLong("seed", 1);
   private static final int SEGMENT_BYTES = 64 * 1024;
+  private static final byte[] KEY = {1};
 
   private final SeededRandom random = new SeededRandom(SEED);
   private final Machine machine = new Machine(0, "host", random);
@@ -125,14 +130,13 @@ class DiskFaultTest {
   }
 
   @Test
-  void tornBlockDestroysNoSyncedNode() {
-    List<Digest> syncedDigests = new ArrayList<>();
+  void tornBlockDestroysNoSyncedState() {
+    List<Digest> syncedRoots = new ArrayList<>();
     for (int round = 0; round < 100; round++) {
-      NodeFile file = openNodeFile();
-      assertThat(syncedDigests).allMatch(digest -> file.tryReadNode(digest) != null);
-      syncedDigests.add(file.writeNode(drawBytes()));
-      file.syncWrites();
-      file.writeNode(drawBytes());
+      assertThat(syncedRoots).allMatch(root -> restoreValue(root) != null);
+      syncedRoots.add(writeState(disk, drawBytes()));
+      new BlockFileWriter(new FileCatalog(disk, 0, LsmOptions.DEFAULT), () -> false)
+          .finishFile(drawBytes());
       disk.losePower(1, random);
     }
   }
@@ -154,32 +158,27 @@ class DiskFaultTest {
   }
 
   @Test
-  void nodeIsWrittenAgainAfterFailedSync() {
-    byte[] node = drawBytes();
-    NodeFile file = openNodeFile();
-    Digest digest = file.writeNode(node);
-    failSync(file::syncWrites);
+  void stateIsWrittenAgainAfterFailedSync() {
+    byte[] value = drawBytes();
+    failSync(() -> writeState(disk, value));
 
-    NodeFile restarted = openNodeFile();
-    restarted.writeNode(node);
-    restarted.syncWrites();
+    Digest root = writeState(disk, value);
     disk.losePower(0, random);
 
-    assertThat(openNodeFile().tryReadNode(digest)).isNotNull();
+    assertThat(restoreValue(root)).isEqualTo(value);
   }
 
   @Test
-  void recoveredNodeIsReadableBehindThePagesOfAFailedSync() {
-    NodeFile file = openNodeFile();
-    Digest digest = file.writeNode(drawBytes());
-    file.adoptTree(Digest.ZERO); // Syncs the node, and frees its space.
-    file.writeNode(drawBytes());
-    failSync(file::syncWrites);
+  void resumedImportDoesNotTrustThePagesOfAFailedSync() {
+    byte[] value = drawBytes();
+    Disk source = new SimulatedDirectory(device);
+    Digest root = writeState(source, value);
+    failSync(() -> restoreValue(root, source));
 
-    NodeFile restarted = openNodeFile();
-    restarted.scrubRecords();
+    assertThat(restoreValue(root, source)).isEqualTo(value);
+    disk.losePower(0, random);
 
-    assertThat(restarted.tryReadNode(digest)).isNotNull();
+    assertThat(restoreValue(root)).isEqualTo(value);
   }
 
   @Test
@@ -224,10 +223,18 @@ class DiskFaultTest {
     return new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
   }
 
-  private NodeFile openNodeFile() {
-    NodeFile file = new NodeFile(disk, StoreOptions.TINY, SEED);
-    file.startScan(Runnable::run, disk::syncDirectory);
-    return file;
+  private static Digest writeState(Disk target, byte[] value) {
+    try (BulkLoader loader = new BulkLoader(target, 0, LsmOptions.DEFAULT)) {
+      loader.addRow(KEY, value);
+      return loader.finishLoad();
+    }
+  }
+
+  private byte[] restoreValue(Digest root, Disk... sources) {
+    try (OfflineCheckpoint checkpoint =
+        OfflineCheckpoint.importCheckpoint(disk, 0, root, List.of(sources), LsmOptions.DEFAULT)) {
+      return checkpoint.openState().get(KEY);
+    }
   }
 
   private Digest appendBatch(BatchLog log) {

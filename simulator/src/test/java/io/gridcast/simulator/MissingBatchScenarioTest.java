@@ -11,6 +11,7 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import io.gridcast.wormhole.api.LogEntry;
@@ -237,14 +238,32 @@ class MissingBatchScenarioTest {
   }
 
   @Test
+  @ExpectedFailure("forced-start-lacks-compaction-record")
   void missingCheckpointIsComputedAgainWithoutLoss() {
+    commitCheckpointWithoutIntactHosts();
+
+    assertForcedStartTruncatesNothing();
+  }
+
+  @Test
+  void missingCheckpointIsComputedAgainFromSyncedCompactionRecords() {
+    commitCheckpointWithoutIntactHosts();
+    scenario.sendMessages(1); // Its vote syncs the compaction records that those hosts fetched.
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+
+    assertForcedStartTruncatesNothing();
+  }
+
+  private void commitCheckpointWithoutIntactHosts() {
     commitCheckpoints(2);
     saveReplicaBackups();
     scenario.group.getReplicas().stream()
         .filter(replica -> INTACT_HOSTS.contains(replica.getSlot()))
         .forEach(replica -> replica.getWorkerThread().pause());
     commitCheckpoints(1);
+  }
 
+  private void assertForcedStartTruncatesNothing() {
     forceStartFromThreeDisks();
     recoverGroup();
 

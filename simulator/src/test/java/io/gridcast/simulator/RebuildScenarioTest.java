@@ -22,6 +22,8 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedLink;
+import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -155,7 +157,15 @@ class RebuildScenarioTest {
   }
 
   private static void commitBatchAfterTruncation(boolean isDirect) {
-    Scenario scenario = new Scenario();
+    // Large tables start no merge, whose record would keep the segment that must be released.
+    Scenario scenario =
+        new Scenario(
+            CellSettings.DEFAULT,
+            1,
+            false,
+            tiny ->
+                new LsmOptions(
+                    tiny.blockBytes(), tiny.pieceBytes(), 1 << 20, 8, 4, tiny.maxBacklogBytes()));
     List<Integer> voters = List.of(1, 2, 3);
     List<Integer> others = List.of(0, 4, 5, 6);
     SimulatedReplica hostile = scenario.compromiseReplica(4);
@@ -211,10 +221,15 @@ class RebuildScenarioTest {
     scenario.waitForSuccessor(predecessor);
     assertThat(group.countActions(AttackKind.CORRUPT_STATE)).isPositive();
 
+    // The transfer thread discards its report when it handles the view, so a tick must come first.
+    SimulatedProcess transferThread = scenario.getReplica(3).getTransferThread();
+    transferThread.pause();
     SimulatedReplica liar = scenario.getReplica(0);
     scenario.faults.killReplica(0, 0);
     scenario.waitForSuccessor(liar);
     long accusationCount = scenario.getReplica(3).getCounter(ReplicaCounter.ACCUSATIONS);
+    scenario.cell.runFor(Nanos.SECOND);
+    transferThread.resume();
     scenario.cell.runFor(3 * Nanos.SECOND);
 
     assertThat(scenario.getReplica(3).getCounter(ReplicaCounter.REJECTED_STATE)).isPositive();
@@ -224,7 +239,7 @@ class RebuildScenarioTest {
   }
 
   @Test
-  void joinerRestartsWhenNoMemberKeepsItsCheckpoint() {
+  void joinerFinishesWhenNoMemberKeepsItsCheckpoint() {
     Scenario scenario = new Scenario();
     scenario.sendMessages(400);
     Fault stall = scenario.faults.stallJoiners(0, 3);
@@ -255,12 +270,7 @@ class RebuildScenarioTest {
     stall.end();
 
     scenario.cell.runFor(5 * Nanos.SECOND);
-    assertThat(joiner.getProcess().isAlive()).isTrue();
-    assertThat(scenario.group.isMember(joiner)).isFalse();
-    scenario.cell.runFor(15 * Nanos.SECOND);
-    assertThat(scenario.group.getLog().getView().isMember(3))
-        .as("admission before the join timeout")
-        .isTrue();
+    assertThat(scenario.group.isMember(joiner)).as("admission before the join timeout").isTrue();
   }
 
   @Test

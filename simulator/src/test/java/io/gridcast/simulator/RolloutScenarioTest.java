@@ -3,11 +3,13 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.simulator.cluster.SimulatedImages;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.LogEntry;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,28 @@ class RolloutScenarioTest {
     Fault.combineFaults(
             Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList())
         .end();
+    scenario.sendMessages(20);
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void joinerThatSkipsAnActivationUsesItsVersion() {
+    pinVersion(1);
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+    waitForActivation(1);
+    scenario.sendMessages(400);
+    Fault partition = scenario.faults.partitionLinks(List.of(3));
+    scenario.faults.loseReplicaDisk(0, 3, false);
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    SimulatedReplica joiner = scenario.getReplica(3);
+
+    pinVersion(0);
+    long activationIndex = waitForActivation(0);
+    scenario.runTraffic(50, 4 * Nanos.SECOND);
+    assertThat(scenario.group.getLog().getCheckpoint().index()).isGreaterThan(activationIndex);
+    partition.end();
+
+    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
     scenario.sendMessages(20);
     scenario.waitForConvergence();
   }

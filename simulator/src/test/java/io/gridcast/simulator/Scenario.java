@@ -25,12 +25,14 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** A scripted run. Every invariant of a random run is checked while it runs. */
 final class Scenario {
@@ -46,11 +48,16 @@ final class Scenario {
   private final long seed;
 
   /** Boots a cell, and waits until all slots are members and all clients have a lease. */
-  Scenario(CellSettings settings, long seed, boolean isVerified) {
+  Scenario(
+      CellSettings settings,
+      long seed,
+      boolean isVerified,
+      UnaryOperator<LsmOptions> changeOptions) {
     this.seed = seed;
     Trace.Level traceLevel = Trace.Level.valueOf(System.getProperty("gridcast.trace", "NONE"));
     environment =
         new Environment(settings, new SeededRandom(seed), traceLevel, System.out::println);
+    environment.setLsmOptions(changeOptions.apply(environment.getLsmOptions()));
     if (isVerified) {
       environment.useVerifiedVersions();
     }
@@ -62,6 +69,10 @@ final class Scenario {
     waitUntil(
         "leases",
         () -> workload.getClients().stream().allMatch(client -> client.getStatus().leased()));
+  }
+
+  Scenario(CellSettings settings, long seed, boolean isVerified) {
+    this(settings, seed, isVerified, UnaryOperator.identity());
   }
 
   Scenario(CellSettings settings, long seed) {

@@ -2,15 +2,25 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileClient;
+import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.testing.ExpectedFailure;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,14 +152,46 @@ class StormScenarioTest {
     List<ReplicaCounter> counters =
         List.of(
             hasDirectVotes ? ReplicaCounter.PROPOSED_BATCHES : ReplicaCounter.HEDGED_BATCHES,
-            ReplicaCounter.FETCHED_BATCHES,
             ReplicaCounter.ACCUSATIONS);
     long initialCount = counters.stream().mapToLong(scenario::sumCounter).sum();
+    Map<Digest, byte[]> fetchedBatches = recordFetchedBatches(scenario);
 
     group.measureBurst(500, 2 * Nanos.SECOND);
 
     assertThat(counters.stream().mapToLong(scenario::sumCounter).sum() - initialCount)
         .as("for 1,000 messages")
         .isZero();
+    // A member that merges more slowly than a quorum must fetch the compaction record.
+    Set<Digest> requestDigests = new HashSet<>(fetchedBatches.keySet());
+    fetchedBatches.forEach(
+        (digest, bytes) -> {
+          if (RecordHeader.isRecord(bytes)) {
+            RecordHeader header = Decoder.decode(bytes, RecordHeader::readFrom);
+            assertThat(header.kind()).isEqualTo(RecordHeader.Kind.COMPACTION);
+            requestDigests.remove(digest);
+            header.chunkDigests().forEach(requestDigests::remove);
+          }
+        });
+    assertThat(requestDigests).as("fetched batches of requests").isEmpty();
+  }
+
+  /** Returns a map that receives each batch that a replica serves to another from now on. */
+  private static Map<Digest, byte[]> recordFetchedBatches(Scenario scenario) {
+    Map<Digest, byte[]> batches = new HashMap<>();
+    List<SimulatedProcess> replicas =
+        scenario.group.getReplicas().stream().map(SimulatedReplica::getProcess).toList();
+    scenario
+        .environment
+        .getLinks()
+        .setObserver(
+            (sender, frame) -> {
+              if (replicas.contains(sender.getProcess())
+                  && replicas.contains(sender.getRemoteProcess())
+                  && Decoder.decode(frame, PeerFrame::readFrom)
+                      instanceof PeerFrame.Fetched fetched) {
+                batches.put(fetched.digest(), fetched.batch());
+              }
+            });
+    return batches;
   }
 }

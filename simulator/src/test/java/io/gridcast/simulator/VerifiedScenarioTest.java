@@ -111,6 +111,11 @@ class VerifiedScenarioTest implements AutoCloseable {
       sender.submitFault(CallFault.RANDOM_BIT);
       scenario.sendMessages(2);
     }
+    // The cold start must replay a round of one call, wherever the last checkpoint falls.
+    long precedingIndex = scenario.group.getLog().getEntries().size();
+    sender.submitFault(CallFault.RANDOM_BIT);
+    scenario.waitUntil("the result", () -> !sender.hasPendingMessages());
+    assertThat(scenario.group.getLog().getCheckpoint().index()).isLessThanOrEqualTo(precedingIndex);
     assertThat(sender.getRefusalCount()).as("3 of 5 correct members always agree").isZero();
 
     long executionCount = scenario.getCoverage("CALL_RANDOM_BIT");
@@ -163,6 +168,11 @@ class VerifiedScenarioTest implements AutoCloseable {
     long fetchCount = scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES);
 
     sender.submitFault(CallFault.LARGE);
+    // A new worker can start within 5 ms, and its member would compute the record.
+    for (int count = 0; count < 30; count++) {
+      scenario.cell.runFor(Nanos.MILLISECOND);
+      List.of(0, 1, 2).forEach(slot -> scenario.getReplica(slot).killWorker());
+    }
     scenario.waitForConvergence();
 
     assertThat(scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES) - fetchCount)

@@ -14,7 +14,7 @@ public final class BackgroundTasks implements Executor {
 
   private final Executor workers;
   private final Runnable wakeOrdering;
-  private final Executor serialTasks = new BoundedExecutor(this, 1);
+
   private volatile @Nullable RuntimeException failure;
 
   public BackgroundTasks(Executor workers, Runnable wakeOrdering) {
@@ -39,16 +39,11 @@ public final class BackgroundTasks implements Executor {
         });
   }
 
-  /** Runs {@code task} after all tasks that were given to this method before. */
-  void executeSerially(Runnable task) {
-    serialTasks.execute(task);
-  }
-
   /**
    * Runs {@code action} for each item on a few workers, and then wakes the ordering thread. Returns
    * a condition that holds from then on.
    */
-  <T> BooleanSupplier executeForEach(List<T> items, Consumer<T> action) {
+  public <T> BooleanSupplier executeForEach(List<T> items, Consumer<T> action) {
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicInteger remainingCount = new AtomicInteger(items.size());
     for (int task = 0; task < Math.min(MAX_TASKS_PER_LIST, items.size()); task++) {
@@ -73,7 +68,7 @@ public final class BackgroundTasks implements Executor {
     }
   }
 
-  void throwIfFailed() {
+  public void throwIfFailed() {
     RuntimeException cause = failure;
     if (cause != null) {
       throw cause;

@@ -24,7 +24,7 @@ final class DirectFile implements AutoCloseable {
   /** These keep the device busy. More would only be ahead of every sync in its queue. */
   private static final int MAX_CONCURRENT_TRANSFERS = 3;
 
-  /** A shorter read takes no permit, since ordering may be waiting for that node. */
+  /** A shorter read takes no permit, since ordering may be waiting for it. */
   private static final int MIN_LIMITED_READ_BYTES = 256 * 1024;
 
   /** All files share it. It holds as many buffers as there have been concurrent calls. */
@@ -87,8 +87,7 @@ final class DirectFile implements AutoCloseable {
     }
   }
 
-  /** Like {@link #readPieces}, for any channel. */
-  static boolean readThroughBuffer(
+  private static boolean readThroughBuffer(
       FileChannel channel, long position, List<ByteBuffer> pieces, int length) throws IOException {
     int skippedBytes = (int) (position % ALIGNMENT_BYTES);
     int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;

@@ -16,11 +16,6 @@ public interface DiskFile extends AutoCloseable {
   /** Writes all {@code length} bytes. A gap after the end of file reads as zeros. */
   void write(long position, byte[] source, int offset, int length);
 
-  /** Writes like {@link #writePieces}, but may bypass the page cache. */
-  default void writeBulk(long position, List<ByteBuffer> pieces) {
-    writePieces(position, pieces);
-  }
-
   /**
    * Writes whole blocks like {@link #writePieces}, past the page cache wherever that is possible.
    * Returns whether it was.
@@ -35,19 +30,6 @@ public interface DiskFile extends AutoCloseable {
     ByteBuffer joined = ByteBuffer.allocate(pieces.stream().mapToInt(ByteBuffer::remaining).sum());
     pieces.forEach(joined::put);
     write(position, joined.array(), 0, joined.capacity());
-  }
-
-  /**
-   * Fills the array-backed {@code pieces} up to the end of file, and may bypass the page cache.
-   *
-   * @return whether they may have come from the device, not from memory
-   */
-  default boolean readBulk(long position, List<ByteBuffer> pieces) {
-    for (ByteBuffer piece : pieces) {
-      read(position, piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
-      position += piece.remaining();
-    }
-    return true;
   }
 
   /**
@@ -74,7 +56,7 @@ public interface DiskFile extends AutoCloseable {
    */
   default void readForRecovery(long position, ByteBuffer target) {
     if (!readDirect(position, target)) {
-      readBulk(position, List.of(target));
+      read(position, target.array(), target.arrayOffset() + target.position(), target.remaining());
     }
   }
 

@@ -40,7 +40,7 @@ public final class EmptyRanges {
     }
   }
 
-  void clearIfAbove(int maxRangeCount) {
+  public void clearIfAbove(int maxRangeCount) {
     if (endsByStart.size() > maxRangeCount) {
       endsByStart.clear();
     }

@@ -18,9 +18,6 @@ final class FileSystemFile implements DiskFile {
   /** The JDK copies through a native buffer of each call's size, which it caches per thread. */
   private static final int MAX_CALL_BYTES = 256 * 1024;
 
-  /** A small state stays in the page cache, and needs no buffers for direct I/O. */
-  private static final long MIN_DIRECT_POSITION = 16 << 20;
-
   private static final int YIELD_FACTOR = 15;
 
   /** A block comes from the page cache in about 1 µs, and from no device in less than this. */
@@ -33,7 +30,6 @@ final class FileSystemFile implements DiskFile {
   private final @Nullable DataFile dataFile;
 
   private final boolean isWritable;
-  private final PageCacheProbe pageCache;
   private @Nullable DirectFile directFile;
 
   /** The channel for whose file {@code directFile} was opened. A restore changes the file. */
@@ -52,7 +48,6 @@ final class FileSystemFile implements DiskFile {
     this.path = path;
     this.currentChannel = currentChannel;
     this.dataFile = dataFile;
-    pageCache = new PageCacheProbe(path);
   }
 
   @Override
@@ -90,15 +85,6 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public void writeBulk(long position, List<ByteBuffer> pieces) {
-    if (position >= MIN_DIRECT_POSITION) {
-      writeDirect(position, pieces);
-    } else {
-      writePieces(position, pieces);
-    }
-  }
-
-  @Override
   public boolean writeDirect(long position, List<ByteBuffer> pieces) {
     int length = countBytes(pieces);
     getDataFile().beginChange();
@@ -117,27 +103,8 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public boolean readBulk(long position, List<ByteBuffer> pieces) {
-    int length = countBytes(pieces);
-    // Cached data costs no disk time. Other data bypasses the cache, whose read-ahead can turn the
-    // read of one node into megabytes.
-    boolean isUncached = position >= MIN_DIRECT_POSITION && !pageCache.isCached(position, length);
-    boolean isRead =
-        isUncached
-            ? readDirect(position, pieces)
-            : pieces.size() > 1
-                && position >= MIN_DIRECT_POSITION
-                && performRead(
-                    channel -> DirectFile.readThroughBuffer(channel, position, pieces, length));
-    if (!isRead) {
-      DiskFile.super.readBulk(position, pieces);
-    }
-    return isUncached;
-  }
-
-  @Override
   public boolean readThroughCache(long position, byte[] target) {
-    // PageCacheProbe would tell exactly, but its mappings keep a deleted file's space allocated.
+    // mincore would tell exactly, but its mappings keep a deleted file's space allocated.
     long startNanos = BootClock.getNanos();
     read(position, target, 0, target.length);
     return BootClock.getNanos() - startNanos >= MIN_DEVICE_READ_NANOS + target.length / 4;

@@ -28,4 +28,7 @@ public interface StateCompaction {
    * group's requests. Committed writes are still taken, and each committed step admits more.
    */
   boolean isWriteThrottled();
+
+  /** Returns whether the backlog has reached twice its limit, so that commands must wait too. */
+  boolean isWriteReserveExhausted();
 }

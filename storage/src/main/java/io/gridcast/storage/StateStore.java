@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * them. Background work wakes that thread when it has a result to poll. Keys sort as unsigned
  * bytes. Arrays are shared, not copied, and nobody changes them.
  *
- * <p>Equal writes with checkpoints at equal positions give equal roots, also after a restore. A
- * method that meets data that does not match its digest throws {@link DamagedStateException}.
+ * <p>Equal writes with checkpoints and compaction records at equal positions give equal roots, also
+ * after a restore. A method that meets data that does not match its digest throws {@link
+ * DamagedStateException}.
  */
-public interface StateStore extends RowStore {
+public interface StateStore extends RowStore, StateCompaction {
   int MAX_KEY_BYTES = 320;
   int MAX_VALUE_BYTES = 544 * 1024;
 
@@ -55,14 +56,15 @@ public interface StateStore extends RowStore {
 
   /**
    * Starts to make {@code checkpoint} the state, from what can be verified locally and from peers.
-   * Called once. Whatever is found locally is served to peers in the meantime.
+   * Whatever is verified is served to peers in the meantime. Until {@link #isRestored} has returned
+   * true, another call moves the restore to a newer checkpoint, and keeps the files that it shares.
    */
   void startRestore(Checkpoint checkpoint);
 
   /** Returns whether the restored checkpoint is complete and synced. Reads and writes need that. */
   boolean isRestored();
 
-  /** Returns whether the restore needs a node that the peers and the replaced directory lack. */
+  /** Returns whether the restore needs a file that the peers and the replaced directory lack. */
   boolean isRestoreBlocked();
 
   /** Returns, once each, the slots that have served wrong data, or -1. */
@@ -93,10 +95,14 @@ public interface StateStore extends RowStore {
   /** Freezes the writes so far, in constant time, and builds their checkpoint in the background. */
   void startCheckpoint(long index);
 
-  /** Writes the started checkpoints at full speed. Without this call the newest one is paced. */
-  void expediteCheckpoints();
+  /** Permits skipping the checkpoints before {@code index}, which the group has committed. */
+  void setCommittedCheckpointIndex(long index);
 
-  /** Returns, once each and in order, the started checkpoints that are synced, or null. */
+  /**
+   * Returns, once each and in order, the started checkpoints that are synced, or null. It skips one
+   * before the committed checkpoint that still lacks the output of a compaction when a newer one is
+   * complete. A skipped checkpoint needs no release.
+   */
   @Nullable Checkpoint pollSyncedCheckpoint();
 
   /** Frees a synced or restored checkpoint, which is never the newest. Until then it is served. */

@@ -11,7 +11,6 @@ public interface StateTransfer {
 
   long getRequiredLeaseStartNanos();
 
-  /** Collects the checkpoint's nodes, then calls {@link CheckpointWriter#adoptCheckpoint}. */
   void startRestore(Checkpoint checkpoint);
 
   boolean isRestoreBlocked();

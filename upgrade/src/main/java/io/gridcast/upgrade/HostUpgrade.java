@@ -133,6 +133,7 @@ final class HostUpgrade {
     progress.accept(
         "applying the last entries of release %s with JDK=%s and options=%s"
             .formatted(release, jvm.javaHome(), jvm.options()));
+    localHost.deleteStagedReplicas();
     localHost.archiveLog(bundleImage.digest());
     List<InitialGroup> groups = new ArrayList<>();
     List<Path> stagedDirectories = new ArrayList<>();

@@ -3,7 +3,7 @@ package io.gridcast.upgrade;
 import io.gridcast.base.Digest;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.replica.process.RosterExporter;
-import io.gridcast.storage.file.NodeFile;
+import io.gridcast.upgrade.tree.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -29,8 +29,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private static final String MOVED_PREFIX = "moved";
   private static final String REPLICA_DIRECTORIES = "group-\\d+(_1)?|previous";
 
-  private static final List<String> STAGED_FILES =
-      List.of(NodeFile.FILE_NAME, RosterExporter.FILE_NAME);
+  private static final String STAGED_FILES = "state-\\d+-\\p{XDigit}+|" + RosterExporter.FILE_NAME;
 
   /** Without its clock file the cell begins an epoch, which expires the pending commands. */
   private static final List<String> LOG_FILES =
@@ -105,9 +104,9 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   static List<Path> listStateFiles(List<ReleasedHost> hosts, int group) throws IOException {
     List<Path> files = new ArrayList<>();
     for (ReleasedHost host : hosts) {
-      files.addAll(host.listReplicaFiles(group, NodeFile.FILE_NAME));
+      files.addAll(host.listReplicaFiles(group, StateFile.FILE_NAME));
     }
-    return files.stream().filter(file -> file.endsWith(NodeFile.FILE_NAME)).toList();
+    return files.stream().filter(file -> file.endsWith(StateFile.FILE_NAME)).toList();
   }
 
   /** Returns a path on the replicas' disk for temporary files. */
@@ -134,8 +133,8 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   }
 
   /**
-   * Returns a new directory for the group, which shares the files of this host's most complete
-   * replica. The release's own directories stay as they are, so it can still start.
+   * Returns a new directory for the group, with the roster of this host's most complete replica.
+   * The release's own directories stay as they are, so it can still start.
    */
   Path stageReplica(int group) throws IOException {
     FileTrees.createPrivateDirectory(getReplicasDirectory());
@@ -146,15 +145,17 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
         listStateFiles(List.of(this), group).stream()
             .max(Comparator.comparingLong(file -> file.toFile().length()));
     if (stateFile.isPresent()) {
-      for (String name : STAGED_FILES) {
-        Path file = stateFile.get().resolveSibling(name);
-        if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-          Files.createLink(directory.resolve(name), file);
-        }
+      Path roster = stateFile.get().resolveSibling(RosterExporter.FILE_NAME);
+      if (Files.isRegularFile(roster, LinkOption.NOFOLLOW_LINKS)) {
+        Files.createLink(directory.resolve(RosterExporter.FILE_NAME), roster);
       }
     }
     FileTrees.syncPath(directory);
     return directory;
+  }
+
+  void deleteStagedReplicas() throws IOException {
+    FileTrees.deleteTree(getStagingDirectory());
   }
 
   /** Deletes the live cell log, and replaces all replicas' directories with the staged ones. */
@@ -171,7 +172,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
       Files.move(
           path, getReplicasDirectory().resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
     }
-    FileTrees.deleteTree(getStagingDirectory());
+    deleteStagedReplicas();
     for (Path directory : List.of(moved, archive, getReplicasDirectory())) {
       FileTrees.syncPath(directory);
     }
@@ -217,7 +218,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private static boolean isStagedReplica(Path directory) throws IOException {
     return directory.getFileName().toString().startsWith("group-")
         && FileTrees.listDirectory(directory).stream()
-            .allMatch(file -> STAGED_FILES.contains(file.getFileName().toString()));
+            .allMatch(file -> file.getFileName().toString().matches(STAGED_FILES));
   }
 
   private void deleteLiveLog() throws IOException {

@@ -3,20 +3,18 @@ package io.gridcast.upgrade;
 import io.gridcast.base.Digest;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.storage.DamagedStateException;
-import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.FileSystemDisk;
-import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.file.NodeFile;
-import io.gridcast.storage.file.NodeSlice;
-import io.gridcast.storage.tree.Node;
-import io.gridcast.storage.tree.NodeStore;
+import io.gridcast.upgrade.tree.Node;
+import io.gridcast.upgrade.tree.NodeStore;
+import io.gridcast.upgrade.tree.StateFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The tree nodes in a group's state files of an earlier release. It never changes those files: the
@@ -25,38 +23,36 @@ import java.util.List;
 final class ReleasedNodes implements NodeStore, Closeable {
   private final Path scratchDirectory;
   private final List<Path> stateFiles;
+  private final List<StateFile> openFiles = new ArrayList<>();
+  private final DiskFile scratchFile;
+  private final Map<Digest, Extent> scratchExtents = new HashMap<>();
 
-  /** The scratch file is the first. */
-  private final List<NodeFile> openFiles = new ArrayList<>();
+  private record Extent(long position, int length) {}
 
   /** It replaces {@code scratchDirectory}, and {@link #close} deletes it. */
   ReleasedNodes(List<Path> stateFiles, Path scratchDirectory) throws IOException {
     this.scratchDirectory = scratchDirectory;
     this.stateFiles = stateFiles;
     FileTrees.deleteTree(scratchDirectory);
-    openFiles.add(scanFile(FileSystemDisk.openWritable(Files.createDirectories(scratchDirectory))));
+    scratchFile = FileSystemDisk.openWritable(scratchDirectory).openFile("nodes");
   }
 
-  static NodeFile scanFile(Disk disk) {
-    NodeFile file = new NodeFile(disk, StoreOptions.DEFAULT, new SecureRandom().nextLong());
-    file.startScan(Runnable::run, () -> {});
-    return file;
-  }
-
-  /** Returns the node's verified encoding, or throws {@link DamagedStateException}. */
-  NodeSlice readSlice(Digest digest) {
-    return readSlice(digest, stateFiles.size());
-  }
-
-  private NodeSlice readSlice(Digest digest, int sourceCount) {
-    for (int index = 0; index <= sourceCount; index++) {
-      if (index == openFiles.size()) {
-        openFiles.add(
-            scanFile(FileSystemDisk.openReadOnly(stateFiles.get(index - 1).resolveSibling(""))));
+  private Node searchFiles(Digest digest, int sourceCount) {
+    Extent extent = scratchExtents.get(digest);
+    if (extent != null) {
+      byte[] bytes = new byte[extent.length];
+      scratchFile.read(extent.position, bytes, 0, bytes.length);
+      if (Digest.compute(bytes).equals(digest)) {
+        return new Node(bytes);
       }
-      NodeSlice node = openFiles.get(index).tryReadNode(digest);
-      if (node != null) {
-        return node;
+    }
+    for (int index = 0; index < sourceCount; index++) {
+      if (index == openFiles.size()) {
+        openFiles.add(new StateFile(stateFiles.get(index)));
+      }
+      byte[] bytes = openFiles.get(index).findNode(digest);
+      if (bytes != null) {
+        return new Node(bytes);
       }
     }
     throw new DamagedStateException("no state directory holds node=" + digest);
@@ -67,7 +63,7 @@ final class ReleasedNodes implements NodeStore, Closeable {
     return new NodeStore() {
       @Override
       public Node readNode(Digest digest) {
-        return new Node(readSlice(digest, sourceCount).array());
+        return searchFiles(digest, sourceCount);
       }
 
       @Override
@@ -79,17 +75,24 @@ final class ReleasedNodes implements NodeStore, Closeable {
 
   @Override
   public Node readNode(Digest digest) {
-    return new Node(readSlice(digest).array());
+    return searchFiles(digest, stateFiles.size());
   }
 
   @Override
   public Digest writeNode(byte[] bytes) {
-    return openFiles.get(0).writeNode(bytes);
+    Digest digest = Digest.compute(bytes);
+    if (!scratchExtents.containsKey(digest)) {
+      long position = scratchFile.getSize();
+      scratchFile.write(position, bytes, 0, bytes.length);
+      scratchExtents.put(digest, new Extent(position, bytes.length));
+    }
+    return digest;
   }
 
   @Override
   public void close() throws IOException {
-    openFiles.forEach(NodeFile::close);
+    openFiles.forEach(StateFile::close);
+    scratchFile.close();
     FileTrees.deleteTree(scratchDirectory);
   }
 }

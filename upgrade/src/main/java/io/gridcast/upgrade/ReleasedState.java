@@ -1,42 +1,41 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
-import io.gridcast.storage.LayeredScan;
-import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.tree.Memtable;
-import io.gridcast.storage.tree.NodeCache;
-import io.gridcast.storage.tree.NodeRef;
-import io.gridcast.storage.tree.NodeStore;
-import io.gridcast.storage.tree.TreeMerger;
-import io.gridcast.storage.tree.TreeReader;
+import io.gridcast.storage.RowStore;
+import io.gridcast.storage.memtable.LayeredScan;
+import io.gridcast.storage.memtable.Memtable;
+import io.gridcast.upgrade.tree.NodeRef;
+import io.gridcast.upgrade.tree.NodeStore;
+import io.gridcast.upgrade.tree.TreeMerger;
+import io.gridcast.upgrade.tree.TreeReader;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A group's rows in the Merkle tree of the earlier releases. Equal writes and flushes give the
  * roots that their replicas computed. It frees no node, so every checkpoint stays readable.
  */
-final class ReleasedState {
+final class ReleasedState implements RowStore {
   private static final long HASH_SEED = new SecureRandom().nextLong();
 
   private final NodeStore nodes;
-  private final NodeCache cache;
   private TreeReader tree;
   private Memtable memtable = new Memtable(HASH_SEED);
 
   ReleasedState(NodeStore nodes, Digest root) {
     this.nodes = nodes;
-    cache = new NodeCache(nodes, StoreOptions.DEFAULT.cacheBytes());
     tree =
         new TreeReader(
-            cache, root.equals(Digest.ZERO) ? NodeRef.EMPTY : nodes.readNode(root).createRef(root));
+            nodes, root.equals(Digest.ZERO) ? NodeRef.EMPTY : nodes.readNode(root).createRef(root));
   }
 
-  byte @Nullable [] getValue(byte[] key) {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
     byte[] value = memtable.get(key);
     if (value == null) {
       return tree.get(key);
@@ -44,7 +43,8 @@ final class ReleasedState {
     return Memtable.isTombstone(value) ? null : value;
   }
 
-  List<Map.Entry<byte[], byte[]>> scanRows(byte[] fromKey, byte[] toKey, int maxCount) {
+  @Override
+  public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
     LayeredScan scan = new LayeredScan();
     if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
       scan.addLayer(memtable.iterateRange(fromKey, toKey));
@@ -60,11 +60,13 @@ final class ReleasedState {
     return rows;
   }
 
-  void putRow(byte[] key, byte[] value) {
+  @Override
+  public void put(byte[] key, byte[] value) {
     memtable.put(key, value);
   }
 
-  void deleteRow(byte[] key) {
+  @Override
+  public void delete(byte[] key) {
     if (memtable.putTombstone(key) && tree.get(key) == null) {
       memtable.remove(key);
     }
@@ -77,9 +79,20 @@ final class ReleasedState {
 
   /** Returns the new root. */
   Digest flushWrites() {
-    NodeRef root = TreeMerger.mergeChanges(nodes, StoreOptions.DEFAULT, tree.getRoot(), memtable);
-    tree = new TreeReader(cache, root);
+    NodeRef root = TreeMerger.mergeChanges(nodes, tree.getRoot(), memtable);
+    tree = new TreeReader(nodes, root);
     memtable = new Memtable(HASH_SEED);
     return root.digest();
+  }
+
+  /** Returns the size of the tree as of the last flush. */
+  long getTreeBytes() {
+    return tree.getRoot().treeBytes();
+  }
+
+  /** Visits the rows as of the last flush, in key order. */
+  void visitFlushedRows(BiConsumer<byte[], byte[]> visitor) {
+    tree.iterateRange(new byte[0], null)
+        .forEachRemaining(row -> visitor.accept(row.getKey(), row.getValue()));
   }
 }

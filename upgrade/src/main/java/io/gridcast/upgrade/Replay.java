@@ -4,7 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.host.Sandbox;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.provisioning.config.IsolationSpec;
-import io.gridcast.storage.tree.NodeStore;
+import io.gridcast.upgrade.tree.NodeStore;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.io.EOFException;
@@ -129,16 +129,14 @@ record Replay(
         case CHECKPOINT ->
             checkpoints.add(
                 new Checkpoint(range.start().index() + entries.nextIndex(), state.flushWrites()));
-        case GET -> channel.writeFields(Stream.ofNullable(state.getValue(call.get(1))).toList());
+        case GET -> channel.writeFields(Stream.ofNullable(state.get(call.get(1))).toList());
         case SCAN ->
             channel.writeFields(
-                state
-                    .scanRows(call.get(1), call.get(2), ByteBuffer.wrap(call.get(3)).getInt())
-                    .stream()
+                state.scan(call.get(1), call.get(2), ByteBuffer.wrap(call.get(3)).getInt()).stream()
                     .flatMap(row -> Stream.of(row.getKey(), row.getValue()))
                     .toList());
-        case PUT -> state.putRow(call.get(1), call.get(2));
-        case DELETE -> state.deleteRow(call.get(1));
+        case PUT -> state.put(call.get(1), call.get(2));
+        case DELETE -> state.delete(call.get(1));
         case FINISH -> {
           return new Result(checkpoints, state.flushWrites());
         }

@@ -13,6 +13,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.StateImporter;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.execution.Streams;
+import io.gridcast.storage.RowStore;
 import io.gridcast.storage.StateStore;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Converts a checkpointed replicated state from version 2, 3 or 4 to the current one. Equal states
- * give equal writes and equal flushes, and so equal roots.
+ * give equal rows.
  */
 public final class StateMigration {
   // The first byte of both versions' keys.
@@ -32,15 +33,14 @@ public final class StateMigration {
   private static final byte APPLICATION = 5;
 
   private static final int ROWS_PER_SCAN = 128;
-  private static final int FLUSH_BYTES = 12 << 20;
 
-  private final StateStore store;
-  private final Runnable flushWrites;
+  private final RowStore store;
+  private final Runnable flushIfFull;
   private final StateImporter importer;
 
-  private StateMigration(StateStore store, Runnable flushWrites) {
+  private StateMigration(RowStore store, Runnable flushIfFull) {
     this.store = store;
-    this.flushWrites = flushWrites;
+    this.flushIfFull = flushIfFull;
     this.importer = new StateImporter(store);
   }
 
@@ -49,16 +49,15 @@ public final class StateMigration {
    * has never been checkpointed is empty, and stays so.
    *
    * @param convertsGrid whether the group changes from a released grid application to the present
-   * @param flushWrites called when the memtable is full, to take an intermediate checkpoint and
-   *     wait for it; such a checkpoint is of no version
+   * @param flushIfFull called after every few rows, so that the caller can bound its memtable
    * @throws MalformedDataException if the state is of no released version
    */
-  public static void migrateState(StateStore store, boolean convertsGrid, Runnable flushWrites) {
+  public static void migrateState(RowStore store, boolean convertsGrid, Runnable flushIfFull) {
     byte[] metadata = store.get(new byte[] {METADATA});
     if (metadata != null) {
-      new StateMigration(store, flushWrites).convertRows(new Decoder(metadata));
+      new StateMigration(store, flushIfFull).convertRows(new Decoder(metadata));
       if (convertsGrid) {
-        new StateMigration(store, flushWrites).convertGridData();
+        new StateMigration(store, flushIfFull).convertGridData();
       }
     }
   }
@@ -66,7 +65,7 @@ public final class StateMigration {
   /** Every gateway has stored a lease before any other row. */
   static boolean hasGatewayRows(ReleasedState state) {
     byte[] fromKey = {APPLICATION, GridMigration.LEASES_TABLE};
-    return !state.scanRows(fromKey, getPrefixEnd(fromKey), 1).isEmpty();
+    return !state.scan(fromKey, getPrefixEnd(fromKey), 1).isEmpty();
   }
 
   private void convertGridData() {
@@ -153,9 +152,7 @@ public final class StateMigration {
     while (!rows.isEmpty()) {
       rows.forEach(row -> visitor.accept(row.getKey(), row.getValue()));
 
-      if (store.getMemtableBytes() >= FLUSH_BYTES) {
-        flushWrites.run();
-      }
+      flushIfFull.run();
       byte[] lastKey = rows.get(rows.size() - 1).getKey();
       rows = store.scan(StateStore.getNextKey(lastKey), toKey, ROWS_PER_SCAN);
     }

@@ -1,11 +1,14 @@
 package io.gridcast.upgrade;
 
+import static io.gridcast.upgrade.tree.StateFile.RECORD_MAGIC;
+import static io.gridcast.upgrade.tree.StateFile.SECTOR_BYTES;
+
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.storage.DamagedStateException;
-import io.gridcast.storage.tree.NodeRef;
-import io.gridcast.storage.tree.NodeStore;
+import io.gridcast.upgrade.tree.NodeRef;
+import io.gridcast.upgrade.tree.NodeStore;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,8 +27,6 @@ import java.util.Set;
  */
 final class UncommittedCheckpoints {
   private static final byte[] METADATA_KEY = {0};
-  private static final int SECTOR_BYTES = 512;
-  private static final int RECORD_MAGIC = 0x47434e01;
 
   // Offsets in a record.
   private static final int DIGEST_OFFSET = 16;
@@ -65,7 +66,7 @@ final class UncommittedCheckpoints {
    */
   private byte[] readPosition(Digest node) {
     try {
-      byte[] metadata = new ReleasedState(nodes, node).getValue(METADATA_KEY);
+      byte[] metadata = new ReleasedState(nodes, node).get(METADATA_KEY);
       return metadata == null ? new byte[0] : Arrays.copyOf(metadata, positionBytes);
     } catch (DamagedStateException | MalformedDataException e) {
       return new byte[0];

@@ -163,6 +163,15 @@ class HostUpgradeTest {
 
     assertThat(notes).anyMatch(note -> note.contains("converted group 0"));
     assertThat(FileTrees.listTree(cell.resolve("hosts/host-0"))).containsAll(expectedPaths);
+    assertThat(cell.resolve("hosts/host-0/state/replicas/0.2.0/staging")).doesNotExist();
+  }
+
+  @Test
+  void refusesAStateThatExceedsTheFreeSpace() throws Exception {
+    long stateBytes = Files.getFileStore(directory).getTotalSpace();
+
+    assertThatThrownBy(() -> GroupUpgrade.checkFreeSpace(directory, stateBytes))
+        .hasMessageContainingAll("freeBytes=", "requiredBytes=", "No data has been changed");
   }
 
   @Test
@@ -265,14 +274,11 @@ class HostUpgradeTest {
         .hasMessageContaining("cannot be undone");
   }
 
-  /** The free space of a state file changes. */
   private static Map<Path, Digest> hashLiveFiles(Path stateDirectory) throws Exception {
     Map<Path, Digest> digests = new TreeMap<>();
     for (Path file : FileTrees.listTree(stateDirectory)) {
       if (Files.isRegularFile(file) && !file.toString().matches(".*/(0.3.0/.*|lock)")) {
-        digests.put(
-            file,
-            file.endsWith("state.dat") ? Digest.ZERO : Digest.compute(Files.readAllBytes(file)));
+        digests.put(file, Digest.compute(Files.readAllBytes(file)));
       }
     }
     return digests;

@@ -80,7 +80,7 @@ class ReplayTest {
               .applyEntries(tail, ReleasedBatches.findBatches(0, tail, cell.hosts()), nodes)
               .root();
 
-      assertThat(new ReleasedState(nodes, root).getValue(new byte[] {5, 0}))
+      assertThat(new ReleasedState(nodes, root).get(new byte[] {5, 0}))
           .asString(ISO_8859_1)
           .isEqualTo("provider=true groups=secp256r1 limit=64-0 isOnClassPath=false");
     }

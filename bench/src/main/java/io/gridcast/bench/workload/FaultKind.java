@@ -19,6 +19,7 @@ public enum FaultKind {
   EVADE_REBUILD(Scope.ATTACK),
   STOLEN_KEYS(Scope.ATTACK),
   EXHAUST_HOST(Scope.ATTACK),
+  TAMPER_FILES(Scope.ATTACK),
   KILL(Scope.REPLICA),
   PAUSE(Scope.REPLICA),
   EMPTY_DISK(Scope.REPLICA),

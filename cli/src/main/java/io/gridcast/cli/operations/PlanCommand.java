@@ -67,6 +67,18 @@ public final class PlanCommand extends OperatorCommand {
       description = "The time between a group's rebuilds. Default: 180.")
   private @Nullable Double rebuildIntervalSeconds;
 
+  @Option(
+      names = "--update-rate",
+      paramLabel = "N/S",
+      description = "The updates of one group in a second. Default: 83.")
+  private long updatesPerSecond = 83;
+
+  @Option(
+      names = "--update-bytes",
+      paramLabel = "BYTES",
+      description = "The keys, values and events that one update stores. Default: 250.")
+  private long updateBytes = 250;
+
   @Override
   public Integer call() {
     Inventory inventory = inventoryFile == null ? null : InventoryFile.read(inventoryFile);
@@ -74,6 +86,8 @@ public final class PlanCommand extends OperatorCommand {
     checkRange("--state-mib", stateMib, 0, RecoverySpec.MAX_STATE_MIB);
     checkRange("--link-mbit", linkMbitPerSecond, 1, RecoverySpec.MAX_LINK_MBIT_PER_SECOND);
     checkRange("--disk-mb", diskMbPerSecond, 1, 1_000_000);
+    checkRange("--update-rate", updatesPerSecond, 0, 1_000_000);
+    checkRange("--update-bytes", updateBytes, 0, 16 << 20);
     checkRange("--groups-per-host", groupsPerHost, 1, Inventory.MAX_GROUPS_PER_CELL);
     checkRange(
         "--transfers-per-host",
@@ -129,11 +143,7 @@ public final class PlanCommand extends OperatorCommand {
     printFormatted(
         "reactive rebuilds    up to %.0f Mbit/s more, if all exclusions fall on one host",
         plan.reactiveMbitPerSecond());
-    printFormatted(
-        "disk writes          %.1f TB a day for planned rebuilds, up to %.1f TB with reactive ones",
-        RecoveryPlan.computeDailyBytes(plan.plannedMbitPerSecond()) / 1e12,
-        RecoveryPlan.computeDailyBytes(plan.plannedMbitPerSecond() + plan.reactiveMbitPerSecond())
-            / 1e12);
+    printDiskWrites(plan);
     printLine(
         "exposure bound       "
             + (plan.exposureBoundSeconds() == 0
@@ -143,6 +153,18 @@ public final class PlanCommand extends OperatorCommand {
                     "%.0f s (%s) = 7 x interval + deadline + lease",
                     plan.exposureBoundSeconds(),
                     StatusTable.formatDuration(Math.round(plan.exposureBoundSeconds() * 1000)))));
+  }
+
+  private void printDiskWrites(RecoveryPlan plan) {
+    double updateTerabytes = plan.computeDailyUpdateBytes(updatesPerSecond, updateBytes) / 1e12;
+    double plannedTerabytes = RecoveryPlan.computeDailyBytes(plan.plannedMbitPerSecond()) / 1e12;
+    double reactiveTerabytes = RecoveryPlan.computeDailyBytes(plan.reactiveMbitPerSecond()) / 1e12;
+    printFormatted(
+        "disk writes          %.2f TB a day for %d updates/s of %d bytes in each group",
+        updateTerabytes, updatesPerSecond, updateBytes);
+    printFormatted(
+        "with no file reused  %.2f TB a day with planned rebuilds, up to %.2f TB with reactive ones",
+        updateTerabytes + plannedTerabytes, updateTerabytes + plannedTerabytes + reactiveTerabytes);
   }
 
   private static void checkRange(String option, @Nullable Long value, long minimum, long maximum) {

@@ -11,11 +11,11 @@ import io.gridcast.protocol.Batch;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.storage.MemoryDisk;
-import io.gridcast.storage.tree.Node;
-import io.gridcast.storage.tree.NodeRef;
+import io.gridcast.upgrade.tree.Node;
+import io.gridcast.upgrade.tree.NodeRef;
 import java.util.List;
 
-/** What a replica reads from peers in a transfer, and from its predecessor's batch log. */
+/** What a replica reads from its predecessor's batch log, and the upgrade from a released tree. */
 public final class StorageTargets {
   private static final String SEGMENT_NAME = "batches-0";
   private static final int SEGMENT_BYTES = 8192;
@@ -30,29 +30,10 @@ public final class StorageTargets {
             encodeNode(0, new byte[] {5}),
             encodeNode(1, Samples.createSample(NodeRef.class).encode()));
     return List.of(
-        FuzzTarget.createCodec("node-request", NodeRequest.class, NodeRequest::readFrom),
-        FuzzTarget.create(
-                "node-response",
-                List.of(
-                    new Encoder(64)
-                        .putByte(NodeRequest.VERSION)
-                        .putInt(1)
-                        .putBytes(new byte[8])
-                        .toBytes()),
-                StorageTargets::decodeResponse)
-            .withException(MalformedDataException.class),
         FuzzTarget.create("tree-node", nodes, input -> new Node(input).createRef(Digest.ZERO))
             .withException(MalformedDataException.class),
         FuzzTarget.create("batch-segment", List.of(createSegment()), StorageTargets::checkSegment)
             .withAllocationMib(4));
-  }
-
-  private static void decodeResponse(byte[] input) {
-    NodeResponse.readRequestId(input, input.length);
-    assertThat(
-            NodeResponse.decodeFrame(input, input.length, List.of(Digest.ZERO, Digest.ZERO))
-                .nodes())
-        .allMatch(node -> node.length() <= input.length - node.offset());
   }
 
   private static byte[] encodeNode(int level, byte[] value) {

@@ -28,16 +28,26 @@ public record ImageStore(Path directory) {
   /** One class from each jar that a replica needs. Nothing else of the class path is included. */
   private static final Map<String, String> REPLICA_CLASSES =
       Map.of(
-          "gridcast-api.jar", "io.gridcast.api.StateMachine",
-          "gridcast-wormhole-api.jar", "io.gridcast.wormhole.api.WormholeCall",
-          "gridcast-protocol.jar", "io.gridcast.protocol.Request",
-          "gridcast-base.jar", "io.gridcast.base.Digest",
-          "gridcast-storage.jar", "io.gridcast.storage.StateStore",
-          "gridcast-worker.jar", "io.gridcast.worker.ApplicationLoader",
-          "gridcast-replica.jar", "io.gridcast.replica.ReplicaSettings",
-          "histogram.jar", "org.HdrHistogram.Histogram",
+          "gridcast-api.jar",
+          "io.gridcast.api.StateMachine",
+          "gridcast-wormhole-api.jar",
+          "io.gridcast.wormhole.api.WormholeCall",
+          "gridcast-protocol.jar",
+          "io.gridcast.protocol.Request",
+          "gridcast-base.jar",
+          "io.gridcast.base.Digest",
+          "gridcast-storage.jar",
+          "io.gridcast.storage.StateStore",
+          "gridcast-worker.jar",
+          "io.gridcast.worker.ApplicationLoader",
+          "gridcast-replica.jar",
+          "io.gridcast.replica.ReplicaSettings",
+          "histogram.jar",
+          "org.HdrHistogram.Histogram",
+          "hash4j.jar",
+          "com.dynatrace.hash4j.hashing.Hashing",
           "crypto-provider.jar",
-              "com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider");
+          "com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider");
 
   private static final String GRID_CLASS = "io.gridcast.grid.application.GridStateMachine";
   private static final String SERVICE_ENTRY = "META-INF/services/io.gridcast.api.StateMachine";

@@ -40,6 +40,12 @@ public record RecoveryPlan(
   /** The share of a host's link and transfer limit for planned rebuilds; suspects get the rest. */
   private static final double PLANNED_SHARE = 0.5;
 
+  /** Checkpoints and compaction write each byte of state this often; see journal/lsm-store.md. */
+  private static final int WRITE_AMPLIFICATION = 10;
+
+  /** At a low rate each update is a batch, which writes one block of the batch log. */
+  private static final int LOG_BLOCK_BYTES = 4096;
+
   private static final double MBIT_PER_MIB = 8 * 1024 * 1024 / 1e6;
 
   public RecoveryPlan {
@@ -135,6 +141,15 @@ public record RecoveryPlan(
   /** Returns the bytes that a disk must endure in a day of transfers at {@code mbitPerSecond}. */
   public static double computeDailyBytes(double mbitPerSecond) {
     return mbitPerSecond * 1e6 / 8 * TimeUnit.DAYS.toSeconds(1);
+  }
+
+  /**
+   * Returns what a host's batch logs, checkpoints and compaction write in a day, if each group
+   * applies {@code updatesPerSecond} updates that each store {@code updateBytes}.
+   */
+  public double computeDailyUpdateBytes(long updatesPerSecond, long updateBytes) {
+    double bytesPerUpdate = LOG_BLOCK_BYTES + (1.0 + WRITE_AMPLIFICATION) * updateBytes;
+    return bytesPerUpdate * updatesPerSecond * groupsPerHost * TimeUnit.DAYS.toSeconds(1);
   }
 
   public boolean isFeasible() {

@@ -3,7 +3,7 @@ package io.gridcast.replica.batchlog;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
-import io.gridcast.storage.file.SequentialReader;
+import io.gridcast.storage.SequentialReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -5,7 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
-import io.gridcast.storage.file.SequentialReader;
+import io.gridcast.storage.SequentialReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

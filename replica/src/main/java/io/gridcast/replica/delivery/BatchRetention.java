@@ -15,13 +15,9 @@ final class BatchRetention {
   private static final long MAX_BYTES = 128 << 20;
   private static final int MAX_COUNT = 8192;
 
-  /**
-   * A joiner multiplies the limits on bytes and count by this, and leaves the age limit. It fetches
-   * batches during its restore, so only one that has stalled needs more, and that one restarts.
-   */
-  private static final int JOINER_FACTOR = 4;
+  /** Multiplies the limits on bytes and count for recent batches: loading fills them in 4 s. */
+  private static final int RECENT_FACTOR = 4;
 
-  /** Younger batches count like a joiner's: loading fills the usual limit in under 4 s. */
   private static final long RECENT_MICROS = TimeUnit.SECONDS.toMicros(15);
 
   private record Applied(LogEntry.BatchCommitted entry, int byteCount) {}
@@ -41,12 +37,16 @@ final class BatchRetention {
     appliedBytes += byteCount;
   }
 
-  /** Releases batches that no restart needs. A joiner may need those after {@code joinerIndex}. */
-  void releaseThrough(long obsoleteIndex, long joinerIndex, long nowMicros) {
+  /** Forgets a batch that the restored checkpoint includes. */
+  void onSkipped(LogEntry.BatchCommitted entry) {
+    lastIndexes.remove(entry.digest(), entry.index());
+  }
+
+  /** Releases batches that no restart needs. */
+  void releaseThrough(long obsoleteIndex, long nowMicros) {
     for (Applied oldest; (oldest = applied.peek()) != null; applied.remove()) {
       long ageMicros = nowMicros - oldest.entry.timestampMicros();
-      int factor =
-          oldest.entry.index() > joinerIndex || ageMicros < RECENT_MICROS ? JOINER_FACTOR : 1;
+      int factor = ageMicros < RECENT_MICROS ? RECENT_FACTOR : 1;
       boolean isOverLimit =
           appliedBytes > factor * MAX_BYTES
               || applied.size() > factor * MAX_COUNT

@@ -5,22 +5,14 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Tracks this replica's checkpoints against the committed ones: which to vote for and to keep. */
 public final class Checkpoints {
-  /** With the batch log, this stays below the disk limit at which a host kills its replica. */
-  private static final double MAX_STATE_COPIES = 2.5;
-
-  private static final long EXTRA_DISK_BYTES = 512 << 20;
 
   private final ReplicaContext context;
   private final StateStore store;
@@ -28,17 +20,13 @@ public final class Checkpoints {
   /** The checkpoints that the store holds. */
   private final TreeMap<Long, Digest> syncedRoots = new TreeMap<>();
 
-  /** By the address index of each joiner, the checkpoint that it restores. */
-  private final Map<Integer, Long> pinnedIndexes = new TreeMap<>();
+  /** The started checkpoints that have not been compared with a committed root. */
+  private final TreeSet<Long> startedIndexes = new TreeSet<>();
 
-  private Checkpoint latestCommitted;
+  private long committedIndex;
   private long olderCommittedIndex;
   private long verifiedIndex;
   private long votedIndex;
-  private int unsyncedCount;
-
-  /** A release frees space in the background, so each commit permits only one of a pinned root. */
-  private boolean mayReleasePinned;
 
   /** The view in which {@link #advance} last ran, or -1 if its input has changed since. */
   private long advancedViewNumber = -1;
@@ -49,38 +37,28 @@ public final class Checkpoints {
   public Checkpoints(ReplicaContext context, Checkpoint restored) {
     this.context = context;
     this.store = context.getPorts().stateStore();
-    this.latestCommitted = restored;
-    this.olderCommittedIndex = restored.index();
-    this.verifiedIndex = restored.index();
+    startFrom(restored);
+  }
+
+  /** Takes the checkpoint that the store restores, before any entry is applied. */
+  void startFrom(Checkpoint restored) {
+    committedIndex = restored.index();
+    olderCommittedIndex = restored.index();
+    verifiedIndex = restored.index();
+    expectedRoots.clear();
+    syncedRoots.clear();
     syncedRoots.put(restored.index(), restored.root());
   }
 
   void onCommitted(Checkpoint checkpoint) {
-    if (checkpoint.index() <= latestCommitted.index()) {
+    if (checkpoint.index() <= committedIndex) {
       return; // The entry that committed the restored checkpoint, or an earlier one.
     }
-    olderCommittedIndex = latestCommitted.index();
-    latestCommitted = checkpoint;
-    mayReleasePinned = true;
+    olderCommittedIndex = committedIndex;
+    committedIndex = checkpoint.index();
+
     advancedViewNumber = -1;
     expectedRoots.put(checkpoint.index(), checkpoint.root());
-  }
-
-  /**
-   * Pins the latest committed checkpoint for each incarnation that starts to join in {@code view}.
-   */
-  void pinForJoiners(View view) {
-    Set<Integer> addressIndexes = new HashSet<>();
-    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      for (Member member : view.listIncarnations(slot)) {
-        if (member.state() == Member.State.JOINING) {
-          addressIndexes.add(Member.getAddressIndex(slot, member.endpoint()));
-        }
-      }
-    }
-    advancedViewNumber = -1;
-    pinnedIndexes.keySet().retainAll(addressIndexes);
-    addressIndexes.forEach(index -> pinnedIndexes.putIfAbsent(index, latestCommitted.index()));
   }
 
   /**
@@ -88,29 +66,20 @@ public final class Checkpoints {
    * after a power failure there would be nobody to make them.
    */
   boolean canStart() {
-    int uncommittedCount =
-        unsyncedCount + syncedRoots.tailMap(latestCommitted.index(), false).size();
     return store.canStartCheckpoint()
         && (!context.isMember()
-            || uncommittedCount < (isOverDiskBudget() ? 1 : Budgets.CHECKPOINT_WINDOW));
-  }
-
-  /** Under scattered writes the retained checkpoints share few nodes. */
-  private boolean isOverDiskBudget() {
-    return store.getRetainedBytes() - EXTRA_DISK_BYTES
-        > (long) (MAX_STATE_COPIES * (double) store.getStatistics().stateBytes());
+            || startedIndexes.tailSet(committedIndex, false).size() < Budgets.CHECKPOINT_WINDOW);
   }
 
   void start(long index) {
     store.startCheckpoint(index);
-    unsyncedCount++;
-    advancedViewNumber = -1;
+    startedIndexes.add(index);
   }
 
   /** Collects synced checkpoints, checks them against the committed roots, votes and releases. */
   void advance() {
     for (Checkpoint synced; (synced = store.pollSyncedCheckpoint()) != null; ) {
-      unsyncedCount--;
+
       syncedRoots.put(synced.index(), synced.root());
       advancedViewNumber = -1;
     }
@@ -121,9 +90,15 @@ public final class Checkpoints {
   }
 
   private void processChanges() {
+    store.setCommittedCheckpointIndex(committedIndex);
     while (!expectedRoots.isEmpty() && expectedRoots.firstKey() <= getSyncedIndex()) {
       Map.Entry<Long, Digest> expected = expectedRoots.pollFirstEntry();
       Digest root = syncedRoots.get(expected.getKey());
+      boolean isSkipped = root == null && startedIndexes.contains(expected.getKey());
+      startedIndexes.headSet(expected.getKey(), true).clear();
+      if (isSkipped) {
+        continue; // The next root covers the whole history.
+      }
       if (!expected.getValue().equals(root)) {
         String location = "indexes=%s..%s".formatted(verifiedIndex + 1, expected.getKey());
         context.getPorts().wormhole().send(new WormholeCall.FailureReport(true, location));
@@ -132,10 +107,8 @@ public final class Checkpoints {
       }
       verifiedIndex = expected.getKey();
     }
-    if (!expectedRoots.isEmpty()) {
-      store.expediteCheckpoints(); // A joiner's admission may be waiting for them.
-    }
-    if (context.isMember() && getSyncedIndex() > Math.max(votedIndex, latestCommitted.index())) {
+
+    if (context.isMember() && getSyncedIndex() > Math.max(votedIndex, committedIndex)) {
       voteForOldestUncommitted();
     }
     if (syncedRoots.size() > 2 && syncedRoots.firstKey() < olderCommittedIndex) {
@@ -151,14 +124,9 @@ public final class Checkpoints {
     return olderCommittedIndex;
   }
 
-  /** Returns the position through which no joiner needs batches. */
-  long getOldestPinnedIndex() {
-    return pinnedIndexes.values().stream().reduce(Long.MAX_VALUE, Math::min);
-  }
-
   /** All correct members hold the oldest uncommitted checkpoints, so their votes meet there. */
   private void voteForOldestUncommitted() {
-    syncedRoots.tailMap(latestCommitted.index(), false).entrySet().stream()
+    syncedRoots.tailMap(committedIndex, false).entrySet().stream()
         .limit(Budgets.CHECKPOINT_WINDOW)
         .filter(synced -> synced.getKey() > votedIndex)
         .forEachOrdered(
@@ -177,12 +145,8 @@ public final class Checkpoints {
     for (long index :
         List.copyOf(
             syncedRoots.headMap(Math.min(olderCommittedIndex, getSyncedIndex())).keySet())) {
-      boolean isPinned = pinnedIndexes.containsValue(index);
-      if (!isPinned || (mayReleasePinned && isOverDiskBudget())) {
-        mayReleasePinned &= !isPinned; // Its joiner restarts from a newer checkpoint.
-        syncedRoots.remove(index);
-        store.releaseCheckpoint(index);
-      }
+      syncedRoots.remove(index);
+      store.releaseCheckpoint(index);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.storage.StateStore;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -39,7 +40,6 @@ public final class DeliveryQueue {
   /** A joiner asks for admission once it is at most this many entries behind. */
   private static final int MAX_ADMISSION_BACKLOG = 16;
 
-  private static final int MAX_STALLED_RESTORE_TICKS = 15;
   private static final int MAX_STALLED_FETCH_TICKS = 2;
 
   /** A checkpoint is reported as missing after this many ticks without progress. */
@@ -75,6 +75,9 @@ public final class DeliveryQueue {
   private final ArrayDeque<Loaded> loaded = new ArrayDeque<>();
 
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+
+  /** The checkpoint that the store restores, or has restored. */
+  private long restoreIndex;
 
   private int cachedBytes;
   private StateStore.@Nullable Statistics restoreStatistics;
@@ -112,6 +115,7 @@ public final class DeliveryQueue {
     this.ordering = ordering;
     this.welcome = welcome;
     unreportedViewIndex = welcome.viewIndex();
+    restoreIndex = welcome.checkpoint().index();
     this.checkpoints = new Checkpoints(context, welcome.checkpoint());
     this.prefetcher = new Prefetcher(context, executor);
     this.syncReporter = new SyncReporter(context, checkpoints);
@@ -154,9 +158,10 @@ public final class DeliveryQueue {
       }
     } else if (entry instanceof LogEntry.CheckpointCommitted commit) {
       checkpoints.onCommitted(commit.checkpoint());
-    } else if (entry instanceof LogEntry.ViewCommitted change
-        && entry.index() >= welcome.viewIndex()) {
-      checkpoints.pinForJoiners(change.view());
+      if (!isRestored && isLive(entry) && isRestoreOutdated(commit.checkpoint())) {
+        moveRestore(commit.checkpoint());
+      }
+    } else if (entry instanceof LogEntry.ViewCommitted && entry.index() >= welcome.viewIndex()) {
       if (isSuccessor && !context.isSuccessor()) {
         unreportedViewIndex = entry.index(); // The predecessor's votes counted up to here.
       }
@@ -165,6 +170,38 @@ public final class DeliveryQueue {
     EncodedBatch cached = cachedBytes < MAX_CACHED_BYTES ? batch : null;
     cachedBytes += cached == null ? 0 : cached.bytes().length;
     queue.add(new Queued(entry, cached, nowNanos));
+  }
+
+  /**
+   * Takes a commit that follows the welcome: an operator may have passed over earlier ones. The
+   * first move shortens the replay. Later ones wait until the members release the restored
+   * checkpoint, which doubles the time for fetching what has changed.
+   */
+  private boolean isRestoreOutdated(Checkpoint committed) {
+    boolean hasMoved = restoreIndex != welcome.checkpoint().index();
+    return restoreIndex < (hasMoved ? checkpoints.getOlderCommittedIndex() : committed.index());
+  }
+
+  /**
+   * Restores {@code checkpoint} in place of an older one, and drops the entries that it includes.
+   * So members keep no checkpoint for a joiner, and a long transfer leaves no long replay.
+   */
+  private void moveRestore(Checkpoint checkpoint) {
+    restoreIndex = checkpoint.index();
+    while (!queue.isEmpty() && queue.getFirst().entry.index() <= restoreIndex) {
+      Queued skipped = queue.removeFirst();
+      cachedBytes -= skipped.batch == null ? 0 : skipped.batch.bytes().length;
+      if (skipped.entry instanceof LogEntry.BatchCommitted commit) {
+        retention.onSkipped(commit);
+        if (!retention.isKept(commit.digest())) {
+          fetcher.endSearch(commit.digest());
+        }
+      } else if (skipped.entry instanceof LogEntry.ApplicationActivated activation) {
+        versionActivator.accept(activation.version());
+      }
+    }
+    checkpoints.startFrom(checkpoint);
+    context.getPorts().stateStore().startRestore(checkpoint);
   }
 
   /**
@@ -178,7 +215,7 @@ public final class DeliveryQueue {
         return;
       }
       isRestored = true;
-      executor.resumeFrom(welcome.checkpoint().index());
+      executor.resumeFrom(restoreIndex);
     }
     checkpoints.advance();
     int workCount = 0;
@@ -226,7 +263,7 @@ public final class DeliveryQueue {
     if (isRestored) {
       checkFetchProgress(isStalled && hearsQuorum);
     } else {
-      checkRestoreProgress(hearsQuorum);
+      countStalledRestoreTicks(hearsQuorum);
     }
     reportMissingData(hearsQuorum ? findMissingIndex(nowNanos) : 0);
   }
@@ -246,7 +283,7 @@ public final class DeliveryQueue {
       boolean isMissing =
           stalledRestoreTickCount >= MISSING_CHECKPOINT_TICKS
               && context.getPorts().stateStore().isRestoreBlocked();
-      return isMissing ? welcome.checkpoint().index() : 0;
+      return isMissing ? restoreIndex : 0;
     }
     Digest awaited = loaded.isEmpty() ? findAwaitedDigest() : recordLoader.findMissingChunk();
     boolean isBatchMissing = awaited != null && fetcher.isExhausted(awaited, nowNanos);
@@ -276,20 +313,11 @@ public final class DeliveryQueue {
     }
   }
 
-  /**
-   * Only the members that held a joiner's checkpoint when it was named keep that checkpoint. A
-   * joiner that is cut off waits, since they may still have it.
-   */
-  private void checkRestoreProgress(boolean hearsQuorum) {
+  private void countStalledRestoreTicks(boolean hearsQuorum) {
     StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
     stalledRestoreTickCount =
         hearsQuorum && statistics.equals(restoreStatistics) ? stalledRestoreTickCount + 1 : 0;
     restoreStatistics = statistics;
-    long index = welcome.checkpoint().index();
-    if (stalledRestoreTickCount > MAX_STALLED_RESTORE_TICKS
-        && index < checkpoints.getOlderCommittedIndex()) {
-      throw new LogUnavailableException("checkpoint", index);
-    }
   }
 
   private int countUnapplied() {
@@ -302,7 +330,6 @@ public final class DeliveryQueue {
       return true;
     }
     if (!checkpoints.canStart()) {
-      context.getPorts().stateStore().expediteCheckpoints(); // Applying waits for them.
       return false;
     }
     long startNanos = context.getPorts().clock().getAsLong();
@@ -367,7 +394,7 @@ public final class DeliveryQueue {
     LogEntry entry = oldest.entry;
     MemberRecord record = null;
     // Its voters may have released the chunks of a record that comes too late to decide anything.
-    if (oldest.header != null && executor.getRounds().awaitsRecord(oldest.header)) {
+    if (oldest.header != null && executor.awaitsRecord(oldest.header)) {
       record = recordLoader.loadRecord((LogEntry.BatchCommitted) entry, oldest.header, nowNanos);
       if (record == null) {
         return false;
@@ -401,10 +428,8 @@ public final class DeliveryQueue {
   private void followUpEntry(LogEntry entry) {
     if (entry instanceof LogEntry.CheckpointCommitted) {
       // A member has read past its predecessor's removal, so it knows every vote that committed.
-      retention.releaseThrough(
-          checkpoints.getOlderCommittedIndex(),
-          checkpoints.getOldestPinnedIndex(),
-          entry.timestampMicros());
+      retention.releaseThrough(checkpoints.getOlderCommittedIndex(), entry.timestampMicros());
+
       context
           .getPorts()
           .batchLog()

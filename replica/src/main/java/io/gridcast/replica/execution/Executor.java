@@ -10,6 +10,7 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
@@ -144,13 +145,25 @@ public final class Executor {
   }
 
   /**
-   * Applies the next entry, whose record {@link Rounds#awaitsRecord} accepts. Any other record is
-   * an entry without requests.
+   * Returns whether a committed record may change the state. Only the store's own thread knows the
+   * open step, so every compaction record is passed on.
+   */
+  public boolean awaitsRecord(RecordHeader header) {
+    return header.kind() == RecordHeader.Kind.COMPACTION || rounds.awaitsRecord(header);
+  }
+
+  /**
+   * Applies the next entry, whose record {@link #awaitsRecord} accepts. Any other record is an
+   * entry without requests.
    */
   public void applyRecord(LogEntry.BatchCommitted entry, MemberRecord record, Listener listener) {
     startEntry(entry);
     replayBytes += record.getBodyLength();
-    rounds.applyRecord(record, entry, listener);
+    if (record.header().kind() == RecordHeader.Kind.COMPACTION) {
+      store.applyCompactionRecord(record.getBody());
+    } else {
+      rounds.applyRecord(record, entry, listener);
+    }
     finishEntry(entry, listener);
   }
 

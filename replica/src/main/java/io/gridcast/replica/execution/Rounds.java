@@ -279,6 +279,7 @@ public final class Rounds {
         };
       }
       case TIMEOUT -> () -> applyTimeout(round, entry, listener);
+      case COMPACTION -> throw new IllegalArgumentException("kind=COMPACTION decides no round");
       case THROTTLE -> {
         ClientId sender = Decoder.decode(record.getBody(), ClientIds::read);
         yield () -> applyThrottle(round, sender, entry);

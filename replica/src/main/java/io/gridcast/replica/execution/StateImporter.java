@@ -7,18 +7,18 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what an upgrade has read from an older state, in the current version's rows. */
 public final class StateImporter {
-  private final StateStore store;
+  private final RowStore store;
   private final Streams streams;
   private final Roster roster;
   private long applicationBytes;
 
-  public StateImporter(StateStore store) {
+  public StateImporter(RowStore store) {
     this.store = store;
     this.roster = new Roster(store);
     this.streams = new Streams(store, new WorkMeter(), () -> GroupLimits.DEFAULT);

@@ -37,6 +37,10 @@ final class BatchSelector {
     return !dueRequests.isEmpty();
   }
 
+  boolean hasAdmittedRequest(Backpressure backpressure) {
+    return dueRequests.stream().anyMatch(backpressure::admitsPending);
+  }
+
   /** Queues a request whose signature is valid. */
   void addRequest(PendingRequest pending, long nowNanos) {
     dueNanos = dueRequests.isEmpty() ? nowNanos : dueNanos;

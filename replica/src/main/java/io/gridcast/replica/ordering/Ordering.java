@@ -12,6 +12,7 @@ import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
 import io.gridcast.replica.peers.Peers;
+import io.gridcast.storage.StateCompaction;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ public final class Ordering {
   private final DirectVoter directVoter;
   private final ProposalVoter proposalVoter;
   private final RecordVoter recordVoter;
+  private final CompactionVoter compactionVoter;
   private final BatchSelector selector;
   private final Proposer proposer;
 
@@ -68,6 +70,7 @@ public final class Ordering {
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
     recordVoter = new RecordVoter(context, voter, commits);
+    compactionVoter = new CompactionVoter(context, recordVoter);
     directVoter = new DirectVoter(context, voter, recordVoter);
     proposalVoter =
         new ProposalVoter(
@@ -239,15 +242,16 @@ public final class Ordering {
         takeTurn(pending, backlogStartNanos, nowNanos);
       }
     }
-    boolean acceptsRequests = !isQueueFull.getAsBoolean();
-    if (acceptsRequests) {
+    Backpressure backpressure = getBackpressure();
+    if (backpressure == Backpressure.NONE || selector.hasAdmittedRequest(backpressure)) {
       proposer.proposeBatches(nowNanos);
     }
     PendingRequest first = pool.findFirstTimer(); // A selection may have deferred it.
     context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
-    if (acceptsRequests) {
-      proposalVoter.addVotes(nowNanos);
+    if (backpressure != Backpressure.FULL) {
+      proposalVoter.addVotes(backpressure, nowNanos);
     }
+    compactionVoter.addVote(nowNanos);
     voter.sendVotes();
   }
 
@@ -290,6 +294,14 @@ public final class Ordering {
         schedule.getLocalNanos(schedule.directTime), schedule.getLocalNanos(schedule.proposalTime));
   }
 
+  private Backpressure getBackpressure() {
+    StateCompaction compaction = context.getPorts().stateStore();
+    if (isQueueFull.getAsBoolean() || compaction.isWriteReserveExhausted()) {
+      return Backpressure.FULL;
+    }
+    return compaction.isWriteThrottled() ? Backpressure.PRIORITY_ONLY : Backpressure.NONE;
+  }
+
   /** Takes the step that each request has waited for, where that is possible now. */
   private void advanceRequests(List<PendingRequest> requests, long nowNanos) {
     for (int index = 0; index < requests.size(); index++) {
@@ -309,9 +321,9 @@ public final class Ordering {
 
   private void admitRequest(PendingRequest pending, long nowNanos) {
     long readyNanos =
-        isQueueFull.getAsBoolean()
-            ? nowNanos + OrderingLimits.FULL_QUEUE_RETRY_NANOS
-            : budgets.getReadyNanos(pending.queue.client);
+        getBackpressure().admitsPending(pending)
+            ? budgets.getReadyNanos(pending.queue.client)
+            : nowNanos + OrderingLimits.BACKPRESSURE_RETRY_NANOS;
     if (readyNanos <= nowNanos) {
       if (!pending.isCharged) {
         pending.isCharged = true;
@@ -331,7 +343,7 @@ public final class Ordering {
   }
 
   private void offerDirectVote(PendingRequest pending) {
-    if (schedule.isDirect(pending) && !isQueueFull.getAsBoolean()) {
+    if (schedule.isDirect(pending) && getBackpressure().admitsPending(pending)) {
       directVoter.offerRequest(pending);
     }
   }

@@ -101,8 +101,8 @@ public final class OrderingLimits {
   /** A request that waits this long is dropped. Its client sends it again. */
   static final long MAX_REQUEST_AGE_NANOS = 10_000 * MILLISECOND;
 
-  /** How often a request asks again while the queue of undecided calls is full. */
-  static final long FULL_QUEUE_RETRY_NANOS = 10 * MILLISECOND;
+  /** How often a request asks again while {@link Backpressure} delays it. */
+  static final long BACKPRESSURE_RETRY_NANOS = 10 * MILLISECOND;
 
   private OrderingLimits() {}
 }

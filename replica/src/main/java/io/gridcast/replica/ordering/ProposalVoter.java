@@ -159,13 +159,13 @@ final class ProposalVoter {
     }
   }
 
-  void addVotes(long nowNanos) {
+  void addVotes(Backpressure backpressure, long nowNanos) {
     for (int slot = 0; slot < sources.length && !proposals.isEmpty(); slot++) {
       List<Proposal> buffered = sources[slot].proposals;
       // Only the oldest get votes, which bounds the votes for batches that never commit.
       for (int index = 0; index < Math.min(buffered.size(), OrderingLimits.MAX_OPEN_BATCHES); ) {
         Proposal proposal = buffered.get(index);
-        if (offerProposal(proposal, nowNanos)) {
+        if (offerProposal(proposal, backpressure, nowNanos)) {
           index++;
         } else {
           removeProposal(proposal);
@@ -175,7 +175,7 @@ final class ProposalVoter {
   }
 
   /** Votes for {@code proposal} unless it must wait. Returns false if it is closed. */
-  private boolean offerProposal(Proposal proposal, long nowNanos) {
+  private boolean offerProposal(Proposal proposal, Backpressure backpressure, long nowNanos) {
     Batch batch = proposal.encoded.batch();
     if (!context.getView().isMember(batch.proposer())
         || (!proposal.isVoted && !context.isDue(getReadyNanos(batch), nowNanos))) {
@@ -191,7 +191,7 @@ final class ProposalVoter {
       }
       return false;
     }
-    if (proposal.isVoted || !isInTurn(batch, nowNanos)) {
+    if (proposal.isVoted || !isAdmitted(batch, backpressure) || !isInTurn(batch, nowNanos)) {
       return true;
     }
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
@@ -221,6 +221,12 @@ final class ProposalVoter {
     withheld.recordVote(proposal.encoded);
     voter.addVote(proposal.encoded.digest(), proposal.encoded.bytes());
     return true;
+  }
+
+  private boolean isAdmitted(Batch batch, Backpressure backpressure) {
+    return backpressure == Backpressure.NONE
+        || batch.requests().stream()
+            .anyMatch(signed -> backpressure.admitsRequest(signed) && validator.canApply(signed));
   }
 
   private void markForger(Batch batch) {

@@ -10,6 +10,9 @@ import java.util.List;
  * them are in journal/jvm-profile.md.
  */
 public final class JvmProfile {
+  /** A replica's largest heap without the indexes of its state, which the host adds. */
+  public static final int BASE_HEAP_MIB = 768;
+
   /**
    * C2 would save a quarter of the ordering thread's time, but under attack its compilation costs
    * as much. See journal/short-path.md, which has the options for a cell that is rarely attacked.
@@ -129,7 +132,12 @@ public final class JvmProfile {
     // On a busy host each collection also waits for a core, so eden lasts about 10 s. A full
     // collection can enlarge it.
     arguments.addAll(
-        List.of("-Xms32m", "-Xmx768m", "-XX:NewSize=20m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
+        List.of(
+            "-Xms32m",
+            "-Xmx" + BASE_HEAP_MIB + "m",
+            "-XX:NewSize=20m",
+            "-XX:MaxNewSize=32m",
+            "-XX:NewRatio=1"));
     // Touching new pages, and copying long-lived data again, more than doubled the first pauses.
     arguments.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1"));
     arguments.addAll(HANDSHAKE_FLAGS);

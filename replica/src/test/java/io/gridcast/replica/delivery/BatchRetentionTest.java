@@ -11,23 +11,22 @@ class BatchRetentionTest {
   private static final int BATCH_COUNT = 2000;
 
   @Test
-  void keepsBoundedBytesForJoinerThatNeverFinishes() {
-    assertThat(countKeptMib(Long.MAX_VALUE, 60)).isEqualTo(128);
-    assertThat(countKeptMib(0, 60)).isEqualTo(512);
+  void keepsBoundedBytesOfObsoleteBatches() {
+    assertThat(countKeptMib(60)).isEqualTo(128);
   }
 
   @Test
   void keepsMoreOfABurstForASlowMember() {
-    assertThat(countKeptMib(Long.MAX_VALUE, 10)).isEqualTo(512);
+    assertThat(countKeptMib(10)).isEqualTo(512);
   }
 
-  private static long countKeptMib(long joinerIndex, long ageSeconds) {
+  private static long countKeptMib(long ageSeconds) {
     BatchRetention retention = new BatchRetention();
     for (long index = 1; index <= BATCH_COUNT; index++) {
       LogEntry.BatchCommitted entry = new LogEntry.BatchCommitted(index, 0, createDigest(index));
       retention.onCommitted(entry);
       retention.onApplied(entry, 1 << 20);
-      retention.releaseThrough(index, joinerIndex, ageSeconds * 1_000_000);
+      retention.releaseThrough(index, ageSeconds * 1_000_000);
     }
     return LongStream.rangeClosed(1, BATCH_COUNT)
         .filter(index -> retention.isKept(createDigest(index)))

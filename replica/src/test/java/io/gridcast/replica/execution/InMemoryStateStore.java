@@ -114,7 +114,27 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   @Override
-  public void expediteCheckpoints() {}
+  public void setCommittedCheckpointIndex(long index) {}
+
+  @Override
+  public byte[] pollCompactionRecord() {
+    return null;
+  }
+
+  @Override
+  public void applyCompactionRecord(byte[] record) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isWriteThrottled() {
+    return false;
+  }
+
+  @Override
+  public boolean isWriteReserveExhausted() {
+    return false;
+  }
 
   @Override
   public boolean canStartCheckpoint() {

@@ -20,7 +20,7 @@ import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.simulator.runtime.SimulatedProcess;
-import io.gridcast.storage.transfer.NodeRequest;
+import io.gridcast.storage.transfer.PieceRequest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -107,7 +107,7 @@ public final class Impostors {
         peerLink.send(new PeerFrame.Ping(1).encode());
         peerLink.send(new PeerFrame.Fetch(lastBatch).encode());
         Link transferLink = sources.connect(group.getAddressIndex(slot), FrameSink.DISCARD);
-        transferLink.send(new NodeRequest(0, List.of(Digest.ZERO)).encode());
+        transferLink.send(new PieceRequest(0, 0, Digest.ZERO, 0).encode());
         process.sendEvent(
             process, 2 * Nanos.SECOND, () -> List.of(peerLink, transferLink).forEach(Link::close));
       }

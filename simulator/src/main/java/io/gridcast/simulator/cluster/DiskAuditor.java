@@ -13,9 +13,10 @@ import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StatePorts;
-import io.gridcast.storage.transfer.StateService;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -89,10 +90,11 @@ final class DiskAuditor {
 
   private void checkCheckpoint(WormholeCall call, Checkpoint checkpoint) {
     Deque<Runnable> tasks = new ArrayDeque<>();
-    StateService service =
-        new StateService(
+    LsmService service =
+        LsmService.createService(
             replica.getSlot(),
             StoreOptions.TINY,
+            LsmOptions.TINY,
             new StatePorts(disk, null, new NoNetwork(), tasks::add, () -> {}, () -> {}, 0));
     service.getStore().startRestore(checkpoint);
     for (int pollCount = 0; !service.getStore().isRestored(); pollCount++) {

@@ -9,6 +9,7 @@ import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +37,10 @@ public final class Environment implements AutoCloseable {
   private final Map<String, Long> coverage = new TreeMap<>();
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
+
+  /** Messages and memtables have their real sizes, so the backlog has too. */
+  private LsmOptions lsmOptions =
+      LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.DEFAULT.maxBacklogBytes());
 
   public Environment(
       CellSettings settings,
@@ -111,6 +116,15 @@ public final class Environment implements AutoCloseable {
 
   public boolean hasVerifiedVersions() {
     return hasVerifiedVersions;
+  }
+
+  public LsmOptions getLsmOptions() {
+    return lsmOptions;
+  }
+
+  /** Sets the sizes of the state store. They apply to replicas that start afterwards. */
+  public void setLsmOptions(LsmOptions options) {
+    lsmOptions = options;
   }
 
   /** Ends the threads of the workers. */

@@ -81,8 +81,17 @@ public final class RawClient {
 
   /** Signs a request that never expires. */
   public SignedRequest signRequest(long session, long sequence, Operation... operations) {
+    return signOperations(session, sequence, false, List.of(operations));
+  }
+
+  public SignedRequest signUrgentRequest(long session, long sequence, Operation operation) {
+    return signOperations(session, sequence, true, List.of(operation));
+  }
+
+  private SignedRequest signOperations(
+      long session, long sequence, boolean isUrgent, List<Operation> operations) {
     return SignedRequest.sign(
-        new Request(credential, session, sequence, Long.MAX_VALUE, 0, false, List.of(operations)),
+        new Request(credential, session, sequence, Long.MAX_VALUE, 0, isUrgent, operations),
         group.getHistoryId(),
         signer);
   }

@@ -52,6 +52,7 @@ public final class SimulatedGroup {
   private final LogChecker log = new LogChecker(this::handleCommit);
   private final HistoryChecker history;
   private final MembershipChecker membership;
+  private final CompactionObserver compactions;
   private final @Nullable SimulatedReplica[] replicas =
       new SimulatedReplica[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private final List<Consumer<LogEntry>> commitListeners = new ArrayList<>();
@@ -76,6 +77,8 @@ public final class SimulatedGroup {
       List<VerificationKey> wormholeKeys,
       Consumer<SimulatedReplica> startListener) {
     this.environment = environment;
+    compactions = new CompactionObserver(environment);
+    commitListeners.add(compactions::recordCommit);
     this.timeChecker = timeChecker;
     this.id = id;
     this.startListener = startListener;
@@ -112,6 +115,10 @@ public final class SimulatedGroup {
 
   public HistoryChecker getHistory() {
     return history;
+  }
+
+  public CompactionObserver getCompactions() {
+    return compactions;
   }
 
   public MembershipChecker getMembership() {
@@ -251,6 +258,7 @@ public final class SimulatedGroup {
    * The call may count once the first {@code writeCount} writes in the device's cache are durable.
    */
   void checkCall(SimulatedReplica replica, WormholeCall call, long writeCount) {
+    compactions.recordCall(replica, call);
     callListener.accept(replica, call);
     replica
         .getDevice()

@@ -25,8 +25,8 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StatePorts;
-import io.gridcast.storage.transfer.StateService;
 import io.gridcast.storage.transfer.TransferHandler;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
@@ -36,6 +36,7 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,11 +62,13 @@ public final class SimulatedReplica {
   private final SimulatedProcess workerThread;
   private final ObservedStateMachine stateMachine;
   private @Nullable SimulatedProcess applicationWorker;
-  private @Nullable StateService stateService;
+  private @Nullable LsmService stateService;
+  private @Nullable SegmentedBatchLog batchLog;
   private @Nullable ReplicaCore core;
   private @Nullable ReplicaHandler handler;
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
+  private long welcomeIndex;
   private boolean isHostile;
   private Function<WormholeCall, @Nullable WormholeCall> callFilter = call -> call;
 
@@ -116,6 +119,10 @@ public final class SimulatedReplica {
     return orderingThread;
   }
 
+  public SimulatedProcess getTransferThread() {
+    return transferThread;
+  }
+
   public ReplicaDirectory getDirectory() {
     return host.getReplicaDirectories(group.getId()).get(launch.endpoint());
   }
@@ -145,7 +152,7 @@ public final class SimulatedReplica {
   public long estimateHeapBytes() {
     return core == null || stateService == null
         ? 0
-        : RetainedSize.estimateBytes(List.of(core, stateService));
+        : RetainedSize.estimateBytes(Arrays.asList(core, stateService, batchLog));
   }
 
   /** Returns the thread that builds checkpoints and does the disk work of transfers. */
@@ -162,6 +169,10 @@ public final class SimulatedReplica {
   /** Returns a counter of the production core, or 0 before the start. */
   public long getCounter(ReplicaCounter counter) {
     return core == null ? 0 : core.getCounter(counter);
+  }
+
+  public boolean isWriteThrottled() {
+    return stateService != null && stateService.getStore().isWriteThrottled();
   }
 
   public boolean isQueueFull() {
@@ -223,7 +234,15 @@ public final class SimulatedReplica {
     }
     if (notice instanceof WormholeNotice.Welcome welcome) {
       group.setHistoryId(welcome.historyId());
+      welcomeIndex = welcome.viewIndex();
+      group.getCompactions().recordWelcome(welcome);
+    } else if (notice instanceof LogEntry.CheckpointCommitted commit
+        && commit.index() > welcomeIndex
+        && Objects.requireNonNull(core).getAppliedIndex() == 0
+        && getStoreStatistics().remainingBytes() > 0) {
+      environment.addCoverage("RESTORE_MOVED", 1);
     }
+    environment.addCoverage("WRITE_THROTTLED", isWriteThrottled() ? 1 : 0);
     Objects.requireNonNull(handler, "a notice preceded the replica's Hello")
         .onNotice(notice, orderingThread.getMonotonicNanos());
   }
@@ -268,14 +287,18 @@ public final class SimulatedReplica {
     TransferHandler transfer =
         wrapper.createTransfer(
             statePorts,
-            ports -> stateService = new StateService(addressIndex, StoreOptions.TINY, ports));
+            ports ->
+                stateService =
+                    LsmService.createService(
+                        addressIndex, StoreOptions.TINY, environment.getLsmOptions(), ports));
     ReplicaSettings settings = group.createReplicaSettings(getSlot());
+    batchLog = new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES);
     ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
             environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),
             call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
-            new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES),
+            group.getCompactions().observeBatchLog(batchLog),
             Objects.requireNonNull(stateService).getStore(),
             this::verifySignature,
             Runnable::run,

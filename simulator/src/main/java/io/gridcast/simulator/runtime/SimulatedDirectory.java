@@ -2,8 +2,6 @@ package io.gridcast.simulator.runtime;
 
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
-import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.file.NodeFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +28,7 @@ public final class SimulatedDirectory implements Disk {
   @Override
   public DiskFile openFile(String name) {
     return files.computeIfAbsent(
-        name, unused -> new SimulatedFile(device, getBlockBytes(name), new byte[0]));
+        name, unused -> new SimulatedFile(device, DiskFile.BLOCK_BYTES, new byte[0]));
   }
 
   @Override
@@ -86,7 +84,7 @@ public final class SimulatedDirectory implements Disk {
     device.beginReplacement();
     device.checkFreeSpace();
     device.checkWriteBack();
-    files.put(name, new SimulatedFile(device, getBlockBytes(name), content));
+    files.put(name, new SimulatedFile(device, DiskFile.BLOCK_BYTES, content));
     syncEntry(name);
   }
 
@@ -146,10 +144,5 @@ public final class SimulatedDirectory implements Disk {
   /** Fills one random block of each file with {@code value}. */
   public void fillBlocks(byte value, SeededRandom random) {
     files.values().forEach(file -> file.fillBlock(value, random));
-  }
-
-  /** The simulated state store is scaled down, and its file's blocks with it. */
-  private int getBlockBytes(String name) {
-    return name.equals(NodeFile.FILE_NAME) ? StoreOptions.TINY.blockBytes() : DiskFile.BLOCK_BYTES;
   }
 }

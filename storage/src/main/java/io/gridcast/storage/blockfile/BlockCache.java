@@ -67,6 +67,10 @@ public final class BlockCache implements RangeReader {
     evictRanges(key -> digests.contains(key.file), 0);
   }
 
+  public int getMaxBytes() {
+    return maxBytes;
+  }
+
   public synchronized long getByteCount() {
     return byteCount;
   }

@@ -66,6 +66,13 @@ public final class GroupEngine {
     }
   }
 
+  /** Records that the peers lack one of the missing files. */
+  public void onFileUnsupplied() {
+    if (liveGroup != null) {
+      postToLiveGroup(LiveGroup::expireFetchTimeout);
+    }
+  }
+
   /** Does the work that is due. Returns whether {@link #getMissingFiles} may have changed. */
   public boolean pollChanges(long nowNanos) {
     if (!hasChanged && nowNanos < deadlineNanos) {

@@ -8,8 +8,8 @@ import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.lsm.MergePolicy;
 import io.gridcast.storage.lsm.RunWriter;
 import io.gridcast.storage.lsm.Snapshot;
+import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.storage.table.TableInfo;
-import io.gridcast.storage.tree.Memtable;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,8 +28,9 @@ import java.util.function.Consumer;
  */
 final class LiveGroup {
   /**
-   * If no fetch completes for this long, missing outputs are computed. After a power failure of
-   * every host, no peer has the outputs that are newer than the committed checkpoint.
+   * If no fetch completes for this long, or the peers lack a file, missing outputs are computed.
+   * After a power failure of every host, no peer has the outputs that are newer than the committed
+   * checkpoint.
    */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -98,6 +99,10 @@ final class LiveGroup {
 
   void restartFetchTimeout() {
     fetchDeadlineNanos = Long.MAX_VALUE;
+  }
+
+  void expireFetchTimeout() {
+    fetchDeadlineNanos = Long.MIN_VALUE;
   }
 
   long getFetchDeadlineNanos() {

@@ -2,87 +2,124 @@ package io.gridcast.storage.engine;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.storage.BackgroundTasks;
-import io.gridcast.storage.LayeredStateStore;
-import io.gridcast.storage.StateCompaction;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StateTransfer;
-import io.gridcast.storage.StoredState;
+import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.CompactionRecord;
 import io.gridcast.storage.lsm.Snapshot;
-import io.gridcast.storage.tree.Memtable;
+import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One group's {@link StateStore} on a deterministic LSM tree. Beyond that interface:
- *
- * <ul>
- *   <li>{@link #startRestore} may be called again, with a newer checkpoint, until {@link
- *       #isRestored} has returned true. What has been verified is kept.
- *   <li>{@link #pollSyncedCheckpoint} skips a checkpoint that still lacks the output of a
- *       compaction when a newer one is complete. A skipped checkpoint needs no release.
- * </ul>
- */
-public final class LsmStateStore extends LayeredStateStore implements StateCompaction {
-  /** Tombstones outlive checkpoints, so what scans have learned of them is kept up to this size. */
-  private static final int MAX_EMPTY_RANGE_COUNT = 4096;
-
+/** One group's {@link StateStore} on a deterministic LSM tree. */
+public final class LsmStateStore implements StateStore {
+  private final BackgroundTasks tasks;
+  private final StateTransfer transfer;
+  private final long hashSeed;
   private final GroupEngine engine;
   private final FileCatalog catalog;
   private final StoreListener listener = new Listener();
   private final Queue<Checkpoint> syncedCheckpoints = new ArrayDeque<>();
   private @Nullable Checkpoint restoreTarget;
-  private @Nullable Snapshot snapshot;
+  private @Nullable LayeredRows rows;
   private @Nullable CompactionRecord unpolledRecord;
   private long writeBudgetBytes = Long.MAX_VALUE;
+  private long lastStartedIndex;
   private long newestSyncedIndex;
 
-  public LsmStateStore(GroupEngine engine, BackgroundTasks tasks, StateTransfer transfer) {
-    super(tasks, transfer);
+  /** {@code hashSeed} is a value that clients cannot predict. */
+  public LsmStateStore(
+      GroupEngine engine, BackgroundTasks tasks, StateTransfer transfer, long hashSeed) {
+    this.tasks = tasks;
+    this.transfer = transfer;
+    this.hashSeed = hashSeed;
     this.engine = engine;
     catalog = engine.getDirectory().getCatalog();
   }
 
   @Override
   public void startRestore(Checkpoint checkpoint) {
-    if (snapshot != null) {
+    if (rows != null) {
       throw new IllegalStateException(
           "a restored state cannot restore index=" + checkpoint.index());
     }
     restoreTarget = checkpoint;
-    super.startRestore(checkpoint);
+    lastStartedIndex = checkpoint.index();
+    transfer.startRestore(checkpoint);
   }
 
   @Override
   public boolean isRestored() {
-    if (snapshot == null) {
+    if (rows == null) {
       receiveReports();
     }
-    return snapshot != null;
+    return rows != null;
   }
 
-  /** Compaction relies on every tombstone hiding a value. */
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return getRows().get(key);
+  }
+
+  @Override
+  public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
+    return getRows().scan(fromKey, toKey, maxCount);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    getRows().put(key, value);
+  }
+
   @Override
   public void delete(byte[] key) {
-    if (isInOlderLayers(key)) {
-      getMemtable().putTombstone(key);
-    } else {
-      getMemtable().remove(key);
-    }
+    getRows().delete(key);
+  }
+
+  @Override
+  public BooleanSupplier startPrefetch(List<byte[]> keys) {
+    return getRows().startPrefetch(keys, tasks);
+  }
+
+  @Override
+  public long getSkippedKeyCount() {
+    return rows == null ? 0 : rows.getSkippedKeyCount();
+  }
+
+  @Override
+  public long getMemtableBytes() {
+    return rows == null ? 0 : rows.getMemtableBytes();
+  }
+
+  @Override
+  public boolean canStartCheckpoint() {
+    return rows == null || rows.canFreezeMemtable();
   }
 
   @Override
   public void startCheckpoint(long index) {
-    Memtable frozen = freezeMemtable(index);
+    if (!isRestored() || index <= lastStartedIndex) {
+      throw new IllegalStateException(
+          "checkpoint index=%d needs a restored state and lastStartedIndex=%d below it"
+              .formatted(index, lastStartedIndex));
+    }
+    lastStartedIndex = index;
+    Memtable frozen = getRows().freezeMemtable();
     engine.postToLiveGroup(group -> group.queueCheckpoint(index, frozen));
   }
 
   @Override
-  public void expediteCheckpoints() {} // A checkpoint writes only its own rows, and is not paced.
+  public void setCommittedCheckpointIndex(long index) {
+    engine.postToLiveGroup(group -> group.getHistory().setCommittedIndex(index));
+  }
 
   @Override
   public @Nullable Checkpoint pollSyncedCheckpoint() {
@@ -96,7 +133,10 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
 
   @Override
   public void releaseCheckpoint(long index) {
-    checkReleasable(index, newestSyncedIndex);
+    if (index >= newestSyncedIndex) {
+      throw new IllegalStateException(
+          "released index=" + index + " is not below newestSyncedIndex=" + newestSyncedIndex);
+    }
     engine.postToLiveGroup(group -> group.getHistory().releaseCheckpoint(index));
   }
 
@@ -120,6 +160,11 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
   }
 
   @Override
+  public boolean isWriteReserveExhausted() {
+    return getAllMemtableBytes() - catalog.getOptions().maxBacklogBytes() >= writeBudgetBytes;
+  }
+
+  @Override
   public long getDeviceReadCount() {
     return catalog.getDeviceReadCount();
   }
@@ -134,19 +179,22 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
     return catalog.getResidentBytes();
   }
 
-  @Override
-  protected StoredState getStoredState() {
-    return Objects.requireNonNull(snapshot, "the state is not restored");
+  private LayeredRows getRows() {
+    return Objects.requireNonNull(rows, "the state is not restored");
+  }
+
+  private long getAllMemtableBytes() {
+    return rows == null ? 0 : rows.getAllMemtableBytes();
   }
 
   private void receiveReportsIfRestored() {
-    if (snapshot != null) {
+    if (rows != null) {
       receiveReports();
     }
   }
 
   private void receiveReports() {
-    throwIfTaskFailed();
+    tasks.throwIfFailed();
     engine.deliverReports(listener);
   }
 
@@ -155,7 +203,7 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
     public void onRestored(Checkpoint checkpoint, Snapshot restored, long newBudgetBytes) {
       if (checkpoint.equals(restoreTarget)) {
         restoreTarget = null;
-        snapshot = restored;
+        rows = new LayeredRows(restored, hashSeed);
         writeBudgetBytes = newBudgetBytes;
         newestSyncedIndex = checkpoint.index();
         engine.confirmRestore(checkpoint);
@@ -164,11 +212,8 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
 
     @Override
     public void onSnapshot(Snapshot newSnapshot, int memtableCount, long newBudgetBytes) {
-      snapshot = newSnapshot;
+      getRows().replaceSnapshot(newSnapshot, memtableCount);
       writeBudgetBytes = newBudgetBytes;
-      for (int index = 0; index < memtableCount; index++) {
-        dropOldestMemtable(MAX_EMPTY_RANGE_COUNT);
-      }
       engine.postToLiveGroup(LiveGroup::releaseOldestSnapshot);
     }
 
@@ -181,5 +226,35 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
     public void onOpenStepSynced(CompactionRecord record) {
       unpolledRecord = record;
     }
+  }
+
+  @Override
+  public void updateView(View view) {
+    transfer.updateView(view);
+  }
+
+  @Override
+  public long getRequiredLeaseStartNanos() {
+    return transfer.getRequiredLeaseStartNanos();
+  }
+
+  @Override
+  public void updateLease(ViewLease lease) {
+    transfer.updateLease(lease);
+  }
+
+  @Override
+  public boolean isRestoreBlocked() {
+    return transfer.isRestoreBlocked();
+  }
+
+  @Override
+  public int pollFaultySlot() {
+    return transfer.pollFaultySlot();
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    return transfer.getStatistics();
   }
 }

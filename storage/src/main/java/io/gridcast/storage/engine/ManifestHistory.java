@@ -33,6 +33,7 @@ final class ManifestHistory {
   private final Map<Long, RetainedCheckpoint> syncedCheckpoints = new HashMap<>();
   private RetainedCheckpoint newestCheckpoint;
   private long recordCount;
+  private long committedIndex;
 
   record CommittedStep(CompactionStep step, CompactionRecord record) {}
 
@@ -73,6 +74,10 @@ final class ManifestHistory {
     }
   }
 
+  void setCommittedIndex(long index) {
+    committedIndex = index;
+  }
+
   void releaseCheckpoint(long index) {
     if (syncedCheckpoints.remove(index) == null) {
       throw new IllegalStateException("checkpoint index=" + index + " is not retained");
@@ -81,7 +86,9 @@ final class ManifestHistory {
 
   /**
    * Returns the checkpoints whose last file has arrived. Older incomplete ones are dropped, so that
-   * a replica that lags does not rebuild files that the group has already merged again.
+   * a replica that lags does not rebuild files that the group has already merged again. The
+   * committed checkpoint and later ones are never dropped: a restart needs the first, and members
+   * that dropped different ones of the others might have no checkpoint in common to vote for.
    */
   List<Checkpoint> takeSyncedCheckpoints() {
     List<Checkpoint> synced = new ArrayList<>();
@@ -91,6 +98,8 @@ final class ManifestHistory {
         unsyncedCheckpoints.removeIf(older -> older.checkpoint.index() <= index);
         syncedCheckpoints.put(index, retained);
         synced.add(retained.checkpoint);
+      } else if (retained.checkpoint.index() >= committedIndex) {
+        break;
       }
     }
     return synced;

@@ -18,9 +18,6 @@ public final class MergePolicy {
    */
   static final int MERGED_BYTES_PER_WRITTEN_BYTE = 12;
 
-  /** Four full memtables, so that a burst is not slowed. */
-  private static final int MAX_BACKLOG_TABLES = 2;
-
   /** Only steps that do not commit lead to this many, through many small checkpoints. */
   private static final int MAX_OVERLAP_COUNT = 96;
 
@@ -31,15 +28,13 @@ public final class MergePolicy {
     if (manifest.runs().stream().noneMatch(Run::isMerging)) {
       return Long.MAX_VALUE;
     }
-    return manifest.getOverlapCount() > MAX_OVERLAP_COUNT
-        ? 0
-        : (long) MAX_BACKLOG_TABLES * options.tableBytes() - manifest.backlogBytes();
+    long budgetBytes = options.maxBacklogBytes() - manifest.backlogBytes();
+    return manifest.getOverlapCount() > MAX_OVERLAP_COUNT ? Math.min(0, budgetBytes) : budgetBytes;
   }
 
   /** Returns whether steps should run at full speed, since half of the write budget is used. */
   public static boolean isCompactionUrgent(Manifest manifest, LsmOptions options) {
-    return getWriteBudgetBytes(manifest, options)
-        < MAX_BACKLOG_TABLES * (options.tableBytes() / 2L);
+    return getWriteBudgetBytes(manifest, options) < options.maxBacklogBytes() / 2;
   }
 
   /** Starts at most one merge, among the runs that are newer than every merge in progress. */

@@ -4,7 +4,6 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
-import io.gridcast.storage.StoredState;
 import io.gridcast.storage.blockfile.BlockCache;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.FileImport;
@@ -53,7 +52,7 @@ public final class OfflineCheckpoint implements AutoCloseable {
   }
 
   /** Returns the rows, which can be read until this checkpoint is closed. */
-  public StoredState openState() {
+  public Snapshot openState() {
     return new Snapshot(manifest.runs(), catalog, new BlockCache(CACHE_BYTES));
   }
 

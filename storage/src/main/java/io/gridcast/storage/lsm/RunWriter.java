@@ -2,9 +2,9 @@ package io.gridcast.storage.lsm;
 
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.storage.table.TableInfo;
 import io.gridcast.storage.table.TableWriter;
-import io.gridcast.storage.tree.Memtable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

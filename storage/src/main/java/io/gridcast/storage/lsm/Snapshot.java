@@ -1,16 +1,16 @@
 package io.gridcast.storage.lsm;
 
-import io.gridcast.storage.StoredState;
 import io.gridcast.storage.blockfile.BlockCache;
+import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.RangeReader;
+import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.storage.table.BloomFilter;
 import io.gridcast.storage.table.MergingCursor;
 import io.gridcast.storage.table.Row;
 import io.gridcast.storage.table.SortedRun;
 import io.gridcast.storage.table.Table;
 import io.gridcast.storage.table.ValueReference;
-import io.gridcast.storage.tree.Memtable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -19,13 +19,20 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the runs of one manifest, whose files the catalog must hold meanwhile. Thread-safe. */
-public final class Snapshot implements StoredState {
+/**
+ * Reads the runs of one manifest, whose files the catalog must hold meanwhile. Any thread may read
+ * keys, and one may scan.
+ */
+public final class Snapshot {
   private static final int LOCATION_COUNT = 8192;
+
+  /** The merged rows of hot scans may take this fraction of the block cache's size. */
+  private static final int SCAN_CACHE_DIVISOR = 4;
 
   private final List<SortedRun> runs = new ArrayList<>();
   private final FileCatalog catalog;
   private final BlockCache cache;
+  private final ScanCache scanCache;
 
   /**
    * By key hash, where keys were last found, so that a hot one is not sought in every run. Threads
@@ -38,6 +45,7 @@ public final class Snapshot implements StoredState {
   public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
     this.catalog = catalog;
     this.cache = cache;
+    scanCache = new ScanCache(MergingIterator::new, cache.getMaxBytes() / SCAN_CACHE_DIVISOR);
     for (Run run : runsNewestFirst) {
       runs.addAll(run.openInputs(catalog));
       if (!run.tables().isEmpty()) {
@@ -46,22 +54,20 @@ public final class Snapshot implements StoredState {
     }
   }
 
-  @Override
   public byte @Nullable [] get(byte[] key) {
     return readValue(key, cache);
   }
 
-  @Override
   public boolean containsKey(byte[] key) {
     return findLiveRow(key, cache) != null;
   }
 
-  @Override
+  /** Loads what {@link #get} needs into the cache. */
   public void prefetchKey(byte[] key) {
     readValue(key, cache::prefetchRange);
   }
 
-  @Override
+  /** Returns whether {@link #get} would read nothing. */
   public boolean isCached(byte[] key) {
     long keyHash = BloomFilter.hashKey(key);
     for (SortedRun run : runs) {
@@ -81,36 +87,9 @@ public final class Snapshot implements StoredState {
     return true;
   }
 
-  @Override
+  /** Iterates over the values and tombstones with {@code fromKey <= key < toKey}. */
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
-    MergingCursor cursor = new MergingCursor(runs, () -> cache, fromKey, toKey);
-    return new Iterator<>() {
-      /** The cursor moves only on demand, so that a scan reads no block beyond its last row. */
-      private boolean isKeyTaken;
-
-      @Override
-      public boolean hasNext() {
-        if (isKeyTaken) {
-          cursor.skipKey();
-          isKeyTaken = false;
-        }
-        return cursor.getVersionCount() > 0;
-      }
-
-      @Override
-      public Map.Entry<byte[], byte[]> next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        isKeyTaken = true;
-        Row row = cursor.getVersion(0);
-        return Map.entry(
-            row.copyKey(),
-            row.kind() == Row.Kind.TOMBSTONE
-                ? Memtable.getTombstone()
-                : row.readValue(catalog, cache));
-      }
-    };
+    return scanCache.iterateRange(fromKey, toKey);
   }
 
   private boolean isValueCached(ValueReference value) {
@@ -146,5 +125,53 @@ public final class Snapshot implements StoredState {
       }
     }
     return null;
+  }
+
+  /** It is hot until it misses the block cache, so scattered scans evict no merged rows. */
+  private final class MergingIterator implements ScanCache.SourceIterator, RangeReader {
+    private final MergingCursor cursor;
+    private boolean hasMissedCache;
+
+    /** The cursor moves only on demand, so that a scan reads no block beyond its last row. */
+    private boolean isKeyTaken;
+
+    MergingIterator(byte[] fromKey, byte[] toKey) {
+      cursor = new MergingCursor(runs, () -> this, fromKey, toKey);
+    }
+
+    @Override
+    public byte[] readRange(BlockFile file, int position, int length) {
+      byte[] bytes = cache.findRange(file, position, length);
+      hasMissedCache |= bytes == null;
+      return bytes == null ? cache.readRange(file, position, length) : bytes;
+    }
+
+    @Override
+    public boolean isHot() {
+      return !hasMissedCache;
+    }
+
+    @Override
+    public boolean hasNext() {
+      if (isKeyTaken) {
+        cursor.skipKey();
+        isKeyTaken = false;
+      }
+      return cursor.getVersionCount() > 0;
+    }
+
+    @Override
+    public Map.Entry<byte[], byte[]> next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      isKeyTaken = true;
+      Row row = cursor.getVersion(0);
+      return Map.entry(
+          row.copyKey(),
+          row.kind() == Row.Kind.TOMBSTONE
+              ? Memtable.getTombstone()
+              : row.readValue(catalog, this));
+    }
   }
 }

@@ -1,5 +1,5 @@
 /**
- * The deterministic LSM tree, without threads or a clock. Replicas do not use it yet; see
+ * The deterministic LSM tree, without threads or a clock. Its measurements are in
  * journal/lsm-store.md.
  *
  * <p>A {@link io.gridcast.storage.lsm.Manifest} lists a group's runs of tables, newest first. It is

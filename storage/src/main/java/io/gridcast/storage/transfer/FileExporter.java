@@ -1,25 +1,24 @@
 package io.gridcast.storage.transfer;
 
 import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.engine.GroupEngine;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Serves every verified piece of the groups' files, also of those that are being imported. */
-record FileExporter(Map<Integer, GroupEngine> groups, FileImporter importer) implements Exporter {
-  @Override
-  public int getMaxRequestBytes() {
-    return PieceRequest.FRAME_BYTES;
+record FileExporter(Map<Integer, GroupEngine> groups, FileImporter importer) {
+  /** A decoded request. */
+  interface Request {
+    /** Runs on a worker. */
+    Response readResponse(FrameBuffers buffers);
   }
 
-  @Override
-  public int getMaxResponseBytes() {
-    return importer.getQueue().getMaxResponseBytes();
-  }
+  record Response(byte[] buffer, int frameBytes) {}
 
-  @Override
-  public Request decodeRequest(byte[] frame) {
+  /** Runs on the transfer thread, and throws {@link MalformedDataException}. */
+  Request decodeRequest(byte[] frame) {
     PieceRequest request = Decoder.decode(frame, PieceRequest::readFrom);
     BlockFile file = findFile(request);
     return buffers -> {
@@ -30,7 +29,7 @@ record FileExporter(Map<Integer, GroupEngine> groups, FileImporter importer) imp
           file != null
               && pieceBytes > 0
               && file.tryExportPiece(request.pieceIndex(), buffer, PieceResponse.HEADER_BYTES);
-      return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0), 1);
+      return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0));
     };
   }
 

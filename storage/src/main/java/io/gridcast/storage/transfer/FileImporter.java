@@ -3,7 +3,6 @@ package io.gridcast.storage.transfer;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.BoundedExecutor;
 import io.gridcast.storage.Disk;
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileImport;
 import io.gridcast.storage.engine.GroupEngine;
@@ -32,7 +31,7 @@ final class FileImporter {
   private static final int MAX_STORING_TASKS = 5;
 
   private final TransferContext context;
-  private final PieceQueue queue;
+  private final PieceQueue queue = new PieceQueue();
   private final PeerFetcher peers;
   private final Executor verifiers;
   private final Map<GroupEngine, Map<Digest, PendingFile>> pendingFiles = new LinkedHashMap<>();
@@ -45,16 +44,11 @@ final class FileImporter {
 
   private boolean isFetching;
 
-  FileImporter(TransferContext context, LsmOptions options) {
+  FileImporter(TransferContext context) {
     this.context = context;
-    queue = new PieceQueue(options);
     verifiers = new BoundedExecutor(context.tasks(), MAX_VERIFYING_TASKS);
     peers =
         new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS), 0);
-  }
-
-  PieceQueue getQueue() {
-    return queue;
   }
 
   void updateView(View view, long nowNanos) {
@@ -82,11 +76,14 @@ final class FileImporter {
   /** Returns when to poll again. */
   long poll(long nowNanos) {
     startNextCopy();
-    if (queue.hasMissingItems()) {
+    if (queue.hasMissingPieces()) {
       isFetching = true;
       if (peers.poll(nowNanos)) {
         context.counters().isRestoreBlocked =
             !isCopying && streamPendingFiles().anyMatch(PendingFile::blocksRestore);
+        streamPendingFiles()
+            .filter(PendingFile::isUnsupplied)
+            .forEach(pending -> pending.group.onFileUnsupplied());
       }
       return nowNanos + PeerFetcher.TICK_NANOS;
     }
@@ -163,8 +160,11 @@ final class FileImporter {
     }
 
     boolean blocksRestore() {
-      return group.isRestoring()
-          && missingPieces.values().stream().anyMatch(MissingItem::isUnsupplied);
+      return group.isRestoring() && isUnsupplied();
+    }
+
+    boolean isUnsupplied() {
+      return missingPieces.values().stream().anyMatch(MissingPiece::isUnsupplied);
     }
 
     void discardIfUnneeded() {

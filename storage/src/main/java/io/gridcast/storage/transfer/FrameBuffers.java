@@ -1,6 +1,6 @@
 package io.gridcast.storage.transfer;
 
-import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.LsmOptions;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -15,8 +15,8 @@ final class FrameBuffers {
   private final Deque<byte[]> idleBuffers = new ConcurrentLinkedDeque<>();
   private final int bufferBytes;
 
-  FrameBuffers(StoreOptions options) {
-    bufferBytes = NodeResponse.MAX_OVERHEAD_BYTES + options.requestBytes();
+  FrameBuffers(LsmOptions options) {
+    bufferBytes = PieceResponse.HEADER_BYTES + options.pieceBytes();
   }
 
   /** Returns an array of at least {@code frameBytes}, with arbitrary content. */

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Spreads the requests of a {@link FetchQueue} over all slots of the view. */
+/** Spreads the requests of a {@link PieceQueue} over all slots of the view. */
 final class PeerFetcher {
   /** The resolution of the hedge, reconnect and response timers. */
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -25,38 +25,30 @@ final class PeerFetcher {
   /** Each source is asked at least this often, which keeps its latency known. */
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final FetchQueue queue;
+  private final PieceQueue queue;
   private final List<PeerSource> peers = new ArrayList<>();
   private long lastRetryNanos;
 
-  PeerFetcher(TransferContext context, FetchQueue queue, Executor storingWorkers, long nowNanos) {
+  PeerFetcher(TransferContext context, PieceQueue queue, Executor storingWorkers, long nowNanos) {
     this.queue = queue;
-    FrameBuffers buffers = new FrameBuffers(context.options());
+    FrameBuffers buffers = new FrameBuffers(context.format());
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       peers.add(new PeerSource(context, queue, storingWorkers, buffers, slot, nowNanos));
     }
     lastRetryNanos = nowNanos;
   }
 
-  PeerSource getSource(int slot) {
-    return peers.get(slot);
-  }
-
-  long getLastResponseNanos() {
-    return peers.stream().mapToLong(PeerSource::getLastResponseNanos).max().orElseThrow();
-  }
-
   void updateView(View view, long nowNanos) {
     peers.forEach(peer -> peer.updateView(view, nowNanos));
   }
 
-  /** Returns whether {@link MissingItem#isUnsupplied} has been updated in this call. */
+  /** Returns whether {@link MissingPiece#isUnsupplied} has been updated in this call. */
   boolean poll(long nowNanos) {
     boolean isRetryDue = nowNanos - lastRetryNanos >= RETRY_INTERVAL_NANOS;
     if (isRetryDue) {
       lastRetryNanos = nowNanos;
       int connectedSlotMask = peers.stream().mapToInt(PeerSource::getConnectedMask).sum();
-      queue.forEachMissingItem(item -> item.retrySources(connectedSlotMask, nowNanos));
+      queue.forEachMissingPiece(item -> item.retrySources(connectedSlotMask, nowNanos));
     }
     peers.forEach(peer -> peer.pollLink(nowNanos));
     sendRequests(nowNanos);
@@ -68,7 +60,7 @@ final class PeerFetcher {
   }
 
   /** Returns the number of responses that are being verified and written. */
-  int countTasks() {
+  private int countTasks() {
     int taskCount = 0;
     for (PeerSource peer : peers) {
       taskCount += peer.getTaskCount();

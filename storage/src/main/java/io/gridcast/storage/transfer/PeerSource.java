@@ -20,10 +20,10 @@ final class PeerSource implements LinkListener {
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record PendingRequest(FetchQueue.Fetch fetch, long sentNanos) {}
+  private record PendingRequest(MissingPiece piece, long sentNanos) {}
 
   private final TransferContext context;
-  private final FetchQueue queue;
+  private final PieceQueue queue;
   private final Executor storingWorkers;
 
   private final int slot;
@@ -38,7 +38,6 @@ final class PeerSource implements LinkListener {
   private int taskCount;
   private int nextRequestId;
   private long lastRequestNanos;
-  private long lastResponseNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** Without a link, when to connect. With unanswered requests, when to give the link up. */
@@ -46,7 +45,7 @@ final class PeerSource implements LinkListener {
 
   PeerSource(
       TransferContext context,
-      FetchQueue queue,
+      PieceQueue queue,
       Executor storingWorkers,
       FrameBuffers buffers,
       int slot,
@@ -56,7 +55,6 @@ final class PeerSource implements LinkListener {
     this.context = context;
     this.queue = queue;
     this.slot = slot;
-    lastResponseNanos = nowNanos;
     deadlineNanos = nowNanos;
   }
 
@@ -66,12 +64,8 @@ final class PeerSource implements LinkListener {
   }
 
   /** Returns whether the slot has an occupant other than this replica. */
-  boolean isInView() {
+  private boolean isInView() {
     return !key.equals(VerificationKey.NONE);
-  }
-
-  long getLastResponseNanos() {
-    return lastResponseNanos;
   }
 
   /** Returns the number of answered requests that are being verified and written. */
@@ -120,7 +114,7 @@ final class PeerSource implements LinkListener {
   void pollLink(long nowNanos) {
     boolean due = nowNanos - deadlineNanos >= 0;
     if (link == null) {
-      if (due && !faulty && isInView() && queue.hasMissingItems()) {
+      if (due && !faulty && isInView() && queue.hasMissingPieces()) {
         link = context.ports().network().connect(addressIndex, this);
       }
     } else if (due && !unansweredRequests.isEmpty()) {
@@ -146,7 +140,7 @@ final class PeerSource implements LinkListener {
       disconnect(nowNanos);
       return;
     }
-    openedLink.setMaxFrameBytes(queue.getMaxResponseBytes());
+    openedLink.setMaxFrameBytes(PieceResponse.getMaxFrameBytes(context.format()));
     open = true;
     window = new RequestWindow();
   }
@@ -164,20 +158,19 @@ final class PeerSource implements LinkListener {
   @Override
   public void onBuffer(Link openLink, byte[] buffer, int frameBytes, long nowNanos) {
     try {
-      int requestId = queue.readRequestId(buffer, frameBytes);
+      int requestId = PieceResponse.readRequestId(buffer, frameBytes);
       PendingRequest request = unansweredRequests.get(requestId);
       if (request == null) {
         throw new MalformedDataException("requestId=" + requestId + " is not open");
       }
-      FetchQueue.Response response = request.fetch.decodeResponse(buffer, frameBytes);
-      startStoring(request, response, buffer);
+      int pieceBytes = frameBytes - PieceResponse.HEADER_BYTES;
+      startStoring(request, pieceBytes, buffer);
       unansweredRequests.remove(requestId);
-      if (response.hasAllItems()) {
+      if (pieceBytes > 0) {
         window.recordResponse(request.sentNanos, nowNanos);
       } else {
         window.recordRefusal();
       }
-      lastResponseNanos = nowNanos;
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     } catch (MalformedDataException e) {
       rejectSource(nowNanos);
@@ -198,32 +191,34 @@ final class PeerSource implements LinkListener {
    * when nothing else is left, so that a slow link carries no duplicates.
    */
   boolean trySendRequest(long nowNanos) {
-    FetchQueue.Fetch fetch = queue.selectFetch(item -> item.isUnrequested(slot));
-    if (fetch == null) {
+    MissingPiece piece = queue.selectPiece(candidate -> candidate.isUnrequested(slot));
+    if (piece == null) {
       long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS + 2 * window.getSmoothedLatencyNanos();
-      fetch = queue.selectFetch(item -> item.isOverdue(slot, nowNanos - hedgeDelayNanos));
+      piece = queue.selectPiece(candidate -> candidate.isOverdue(slot, nowNanos - hedgeDelayNanos));
     }
-    if (fetch == null) {
+    if (piece == null) {
       return false;
     }
-    fetch.getItems().forEach(item -> item.markRequested(slot, nowNanos));
+    piece.markRequested(slot, nowNanos);
     if (unansweredRequests.isEmpty()) {
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     }
-    unansweredRequests.put(nextRequestId, new PendingRequest(fetch, nowNanos));
+    unansweredRequests.put(nextRequestId, new PendingRequest(piece, nowNanos));
     lastRequestNanos = nowNanos;
-    Objects.requireNonNull(link).send(fetch.encodeRequest(nextRequestId++));
+    Objects.requireNonNull(link).send(piece.encodeRequest(nextRequestId++));
     return true;
   }
 
-  private void startStoring(PendingRequest request, FetchQueue.Response response, byte[] buffer) {
+  private void startStoring(PendingRequest request, int pieceBytes, byte[] buffer) {
     taskCount++;
-    request.fetch.getItems().forEach(item -> item.markAnswered(slot));
+    request.piece.markAnswered(slot);
     VerificationKey senderKey = key;
     storingWorkers.execute(
         () -> {
-          if (response.verifyAndStore()) {
-            context.mailbox().postAction(nowNanos -> completeRequest(response, nowNanos));
+          if (request.piece.verifyAndStore(buffer, pieceBytes)) {
+            context
+                .mailbox()
+                .postAction(nowNanos -> completeRequest(request, pieceBytes, nowNanos));
           } else {
             context.mailbox().postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
           }
@@ -239,9 +234,9 @@ final class PeerSource implements LinkListener {
     }
   }
 
-  private void completeRequest(FetchQueue.Response response, long nowNanos) {
+  private void completeRequest(PendingRequest request, int pieceBytes, long nowNanos) {
     taskCount--;
-    long newBytes = response.completeItems(slot, nowNanos);
+    long newBytes = request.piece.completeRequest(slot, pieceBytes, nowNanos);
     if (newBytes > 0) {
       context.counters().fetchedBytes.addAndGet(newBytes);
       backoffNanos = MIN_BACKOFF_NANOS;
@@ -249,7 +244,7 @@ final class PeerSource implements LinkListener {
   }
 
   private void cancelRequest(PendingRequest request) {
-    request.fetch.getItems().forEach(item -> item.markCancelled(slot));
+    request.piece.markCancelled(slot);
   }
 
   private void rejectSource(long nowNanos) {

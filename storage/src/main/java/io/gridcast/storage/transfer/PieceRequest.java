@@ -12,6 +12,9 @@ import io.gridcast.storage.blockfile.BlockFile;
  */
 public record PieceRequest(int requestId, int group, Digest file, int pieceIndex)
     implements Encodable {
+  /** The unanswered requests that one link may have. */
+  public static final int WINDOW = RequestWindow.MAX_SIZE;
+
   static final int VERSION = 3;
   static final int FRAME_BYTES = 1 + 3 * Integer.BYTES + Digest.BYTES;
 

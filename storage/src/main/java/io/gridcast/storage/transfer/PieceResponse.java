@@ -16,7 +16,7 @@ public final class PieceResponse {
 
   private PieceResponse() {}
 
-  static int getMaxFrameBytes(LsmOptions options) {
+  public static int getMaxFrameBytes(LsmOptions options) {
     return HEADER_BYTES + Math.max(options.pieceBytes(), BlockDigests.MAX_BYTES);
   }
 

@@ -62,7 +62,7 @@ final class RequestWindow {
     }
   }
 
-  /** Records a response that lacks nodes. It is quick, but must not attract more requests. */
+  /** Records a response that lacks its piece. It is quick, but must not attract more requests. */
   void recordRefusal() {
     size = 1;
   }

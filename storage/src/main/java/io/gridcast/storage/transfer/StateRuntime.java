@@ -6,6 +6,7 @@ import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import java.io.IOException;
@@ -16,13 +17,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link TransferService} in a real process: one transfer thread, and workers on demand. */
+/** Runs a {@link LsmService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
   /** Most of them wait for the disk. */
   private static final int MAX_WORKERS = 16;
 
   private final EventLoop loop;
-  private final TransferService service;
+  private final LsmService service;
 
   /**
    * What a process supplies.
@@ -44,7 +45,7 @@ public final class StateRuntime implements AutoCloseable {
       EventLoop loop,
       Settings settings,
       TransferDecorator decorator,
-      Function<StatePorts, TransferService> serviceFactory)
+      Function<StatePorts, LsmService> serviceFactory)
       throws IOException {
     this.loop = loop;
     List<InetSocketAddress> addresses =
@@ -82,14 +83,16 @@ public final class StateRuntime implements AutoCloseable {
     return start(
         settings,
         decorator,
-        ports -> new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports));
+        ports ->
+            LsmService.createService(
+                settings.addressIndex(), StoreOptions.DEFAULT, LsmOptions.DEFAULT, ports));
   }
 
   /** The same with another store, or other options. */
   public static StateRuntime start(
       Settings settings,
       TransferDecorator decorator,
-      Function<StatePorts, TransferService> serviceFactory)
+      Function<StatePorts, LsmService> serviceFactory)
       throws IOException {
     EventLoop loop = EventLoop.start("state-transfer");
     try {
@@ -105,7 +108,7 @@ public final class StateRuntime implements AutoCloseable {
     return service.getStore();
   }
 
-  public TransferService getService() {
+  public LsmService getService() {
     return service;
   }
 

@@ -1,13 +1,10 @@
 package io.gridcast.storage.transfer;
 
-import io.gridcast.storage.StateStore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the transfer thread reports to the ordering thread. */
 final class TransferCounters {
-  final AtomicLong totalBytes = new AtomicLong();
-  final AtomicLong storedBytes = new AtomicLong();
   final AtomicLong fetchedBytes = new AtomicLong();
 
   final AtomicLong rejectedCount = new AtomicLong();
@@ -27,13 +24,5 @@ final class TransferCounters {
   int pollFaultySlot() {
     int mask = faultySlotMask.getAndUpdate(slots -> slots & (slots - 1));
     return mask == 0 ? -1 : Integer.numberOfTrailingZeros(mask);
-  }
-
-  /** Until the root is known, {@code scannedBytes} stands in for the total, and shows progress. */
-  StateStore.Statistics getStatistics(long scannedBytes) {
-    long total = totalBytes.get() == 0 ? scannedBytes : totalBytes.get();
-    long remainingBytes = Math.max(0, total - storedBytes.get());
-    return new StateStore.Statistics(
-        total, fetchedBytes.get(), remainingBytes, rejectedCount.get());
   }
 }

@@ -14,7 +14,7 @@ public interface TransferDecorator {
     return network;
   }
 
-  /** Wraps the handler of accepted links, to which it sends {@link NodeResponse} frames. */
+  /** Wraps the handler of accepted links, to which it sends {@link PieceResponse} frames. */
   default TransferHandler decorateHandler(TransferHandler handler) {
     return handler;
   }

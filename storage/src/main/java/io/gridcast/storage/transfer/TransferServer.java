@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TransferServer implements LinkListener {
   private static final int MAX_CONCURRENT_READS = 2;
 
-  /** The least that one item costs, so that requests for absent ones are limited too. */
+  /** The least that one piece costs, so that requests for absent ones are limited too. */
   private static final int MIN_COST_BYTES = 4096;
 
   /** A correct member has its state, so it gets only a fraction of a joiner's rate. */
@@ -45,7 +45,7 @@ final class TransferServer implements LinkListener {
   private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final TransferContext context;
-  private final Exporter exporter;
+  private final FileExporter exporter;
   private final @Nullable Peer[] peers = new Peer[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private View view = View.INITIAL;
   private ViewLease lease = ViewLease.NONE;
@@ -55,7 +55,7 @@ final class TransferServer implements LinkListener {
     final int addressIndex;
     final TokenBucket byteBudget;
     final TokenBucket leaseBudget;
-    final Deque<Exporter.Request> requests = new ArrayDeque<>();
+    final Deque<FileExporter.Request> requests = new ArrayDeque<>();
     final Deque<Link> idleLinks = new ArrayDeque<>();
     final FrameBuffers buffers;
     @Nullable Link link;
@@ -80,7 +80,7 @@ final class TransferServer implements LinkListener {
     }
   }
 
-  TransferServer(TransferContext context, Exporter exporter) {
+  TransferServer(TransferContext context, FileExporter exporter) {
     this.exporter = exporter;
     this.context = context;
   }
@@ -116,7 +116,7 @@ final class TransferServer implements LinkListener {
           peer.idleLinks.remove().close();
         }
         peer.idleLinks.add(link);
-        link.setMaxFrameBytes(exporter.getMaxRequestBytes());
+        link.setMaxFrameBytes(PieceRequest.FRAME_BYTES);
         return;
       }
     }
@@ -186,7 +186,7 @@ final class TransferServer implements LinkListener {
 
   private long startReads(Peer peer, Link link, long nowNanos) {
     while (!peer.requests.isEmpty() && peer.readCount < MAX_CONCURRENT_READS) {
-      if (link.getQueuedBytes() > exporter.getMaxResponseBytes()) {
+      if (link.getQueuedBytes() > PieceResponse.getMaxFrameBytes(context.format())) {
         // Not every link polls when it drains. A peer that stops reading is checked ever more
         // rarely.
         return nowNanos + Math.max(MIN_DRAIN_CHECK_NANOS, (nowNanos - peer.lastSentNanos) / 4);
@@ -195,13 +195,13 @@ final class TransferServer implements LinkListener {
       if (waitNanos > 0) {
         return nowNanos + waitNanos;
       }
-      Exporter.Request request = peer.requests.remove();
+      FileExporter.Request request = peer.requests.remove();
       peer.readCount++;
       context
           .tasks()
           .execute(
               () -> {
-                Exporter.Response response = request.readResponse(peer.buffers);
+                FileExporter.Response response = request.readResponse(peer.buffers);
                 context
                     .mailbox()
                     .postAction(readNanos -> sendResponse(peer, link, response, readNanos));
@@ -210,10 +210,8 @@ final class TransferServer implements LinkListener {
     return Long.MAX_VALUE;
   }
 
-  private void sendResponse(Peer peer, Link link, Exporter.Response response, long nowNanos) {
-    long costBytes =
-        MIN_COST_BYTES
-            + Math.max(response.frameBytes(), (long) response.itemCount() * MIN_COST_BYTES);
+  private void sendResponse(Peer peer, Link link, FileExporter.Response response, long nowNanos) {
+    int costBytes = MIN_COST_BYTES + Math.max(response.frameBytes(), MIN_COST_BYTES);
     int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
     peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
     peer.readCount--;
@@ -248,13 +246,14 @@ final class TransferServer implements LinkListener {
   private Peer getOrCreatePeer(int addressIndex, long nowNanos) {
     Peer peer = peers[addressIndex];
     if (peer == null) {
-      double burstBytes = (double) MAX_CONCURRENT_READS * exporter.getMaxResponseBytes();
+      double burstBytes =
+          (double) MAX_CONCURRENT_READS * PieceResponse.getMaxFrameBytes(context.format());
       peer =
           new Peer(
               addressIndex,
               new TokenBucket(
                   (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos),
-              new FrameBuffers(context.options()),
+              new FrameBuffers(context.format()),
               nowNanos);
       peers[addressIndex] = peer;
     }

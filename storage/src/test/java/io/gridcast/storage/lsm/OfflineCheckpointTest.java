@@ -9,7 +9,6 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StoredState;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,7 +52,7 @@ class OfflineCheckpointTest {
     damageLargestFile("second", 1 << 20);
 
     try (OfflineCheckpoint checkpoint = importCheckpoint("target", root, "second")) {
-      StoredState state = checkpoint.openState();
+      Snapshot state = checkpoint.openState();
       Iterator<Map.Entry<byte[], byte[]>> rows = state.iterateRange(new byte[0], new byte[] {1});
       for (int number = 0; number < ROW_COUNT; number++) {
         Map.Entry<byte[], byte[]> row = rows.next();

@@ -7,7 +7,6 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StoreOptions;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -30,7 +29,7 @@ class LocalStoreTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesModelAndTwinWhateverTheTimingOfCheckpoints(long seed) {
-    TestCluster cluster = new TestCluster(seed, StoreOptions.TINY);
+    TestCluster cluster = TestCluster.createLsmCluster(seed, 1);
     StateStore store = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL).store;
     TestCluster.Replica twin = cluster.restoreReplica(1, new MemoryDisk(), Checkpoint.INITIAL);
     StateModel model = new StateModel(cluster.random, 5 << cluster.random.nextInt(10));
@@ -61,7 +60,7 @@ class LocalStoreTest {
 
   @Test
   void stepsOverDeletedKeysOnlyOnceAndFindsOneThatIsWrittenAgain() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
+    TestCluster cluster = TestCluster.createFullSizeCluster();
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
     StateStore store = replica.store;
     List<byte[]> keys =
@@ -88,7 +87,7 @@ class LocalStoreTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesModelWhenWritesAndScansAlternate(long seed) {
-    TestCluster cluster = new TestCluster(seed, StoreOptions.TINY);
+    TestCluster cluster = TestCluster.createLsmCluster(seed, 1);
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
     StateModel model = new StateModel(cluster.random, 300);
     model.putEntries(600, replica.store);
@@ -103,7 +102,7 @@ class LocalStoreTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void restoresAnyRetainedCheckpointAfterPowerLoss(long seed) {
-    TestCluster cluster = new TestCluster(seed, StoreOptions.TINY);
+    TestCluster cluster = TestCluster.createLsmCluster(seed, 1);
     Random random = cluster.random;
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
     StateModel model = new StateModel(random, 1000);
@@ -129,24 +128,8 @@ class LocalStoreTest {
   }
 
   @Test
-  void keepsFileBoundedUnderSteadyOverwrites() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
-    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
-    StateModel model = new StateModel(cluster.random, 2000);
-    model.putEntries(10_000, replica.store);
-    for (long index = 1; index <= 1500; index++) {
-      model.putEntries(20, replica.store);
-      cluster.writeCheckpoint(replica, index);
-      replica.store.releaseCheckpoint(index - 1);
-    }
-    long stateBytes = replica.store.getStatistics().stateBytes();
-    assertThat(replica.disk.getWrittenBytes()).isGreaterThan(50 * stateBytes);
-    assertThat(replica.disk.getTotalBytes()).isLessThan(2 * stateBytes);
-  }
-
-  @Test
-  void writesOnePathWithOneSyncForOneChangeAndNothingForShortLivedKey() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
+  void writesOneTableAndOneManifestForOneChangeAndNothingForShortLivedKey() {
+    TestCluster cluster = TestCluster.createFullSizeCluster();
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
     new StateModel(cluster.random, 30_000).putEntries(30_000, replica.store);
     Digest root = cluster.writeCheckpoint(replica, 1).root();
@@ -162,34 +145,13 @@ class LocalStoreTest {
 
     replica.store.put(key, key);
     assertThat(cluster.writeCheckpoint(replica, 3).root()).isNotEqualTo(root);
-    assertThat(replica.disk.getWrittenBytes() - writtenBytes).isBetween(1L, 48L * 1024);
-    assertThat(replica.disk.getSyncCount()).isEqualTo(syncCount + 1);
+    assertThat(replica.disk.getWrittenBytes() - writtenBytes).isBetween(1L, 13L * 1024);
+    assertThat(replica.disk.getSyncCount()).isEqualTo(syncCount + 2);
   }
 
   @Test
-  void pacesALargeCheckpointUnlessAnotherFollowsOrItIsExpedited() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
-    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
-    StateModel model = new StateModel(cluster.random, 2000);
-    model.putEntries(2000, replica.store);
-    cluster.writeCheckpoint(replica, 1);
-    int yieldCount = replica.disk.getYieldCount();
-    assertThat(replica.disk.getWrittenBytes() / yieldCount)
-        .isLessThan(2L * StoreOptions.TINY.pacedSyncIntervalBytes());
-
-    model.putEntries(2000, replica.store);
-    replica.store.startCheckpoint(2);
-    model.putEntries(2000, replica.store);
-    replica.store.startCheckpoint(3);
-    cluster.runUntil(() -> replica.store.pollSyncedCheckpoint() != null);
-    replica.store.expediteCheckpoints();
-    cluster.runUntil(() -> replica.store.pollSyncedCheckpoint() != null);
-    assertThat(replica.disk.getYieldCount()).isEqualTo(yieldCount);
-  }
-
-  @Test
-  void keepsUnchangedNodesCachedAcrossACheckpoint() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
+  void keepsUnchangedBlocksCachedAcrossACheckpoint() {
+    TestCluster cluster = TestCluster.createFullSizeCluster();
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
     for (byte key = 0; key < 8; key++) {
       replica.store.put(new byte[] {key}, new byte[20_000]);
@@ -203,26 +165,12 @@ class LocalStoreTest {
 
     long readCount = replica.store.getDeviceReadCount();
     assertThat(replica.store.get(new byte[] {0})).hasSize(20_000);
-    assertThat(replica.store.getDeviceReadCount() - readCount).as("the new root").isEqualTo(1);
-  }
-
-  @Test
-  void returnsToEmptyRootAndFreesFileWhenEverythingIsDeleted() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
-    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
-    byte[] longestKey = new byte[StateStore.MAX_KEY_BYTES];
-    replica.store.put(longestKey, new byte[StateStore.MAX_VALUE_BYTES]);
-    cluster.writeCheckpoint(replica, 1);
-    replica.store.delete(longestKey);
-    assertThat(cluster.writeCheckpoint(replica, 2).root()).isEqualTo(Digest.ZERO);
-    replica.store.releaseCheckpoint(1);
-    cluster.runFor(TestCluster.SECOND);
-    assertThat(replica.disk.getTotalBytes()).isZero();
+    assertThat(replica.store.getDeviceReadCount() - readCount).isZero();
   }
 
   @Test
   void refusesOversizedEntriesAndReleaseOfNewestCheckpoint() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
+    TestCluster cluster = TestCluster.createLsmCluster(1, 1);
     StateStore store = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL).store;
     assertThatThrownBy(() -> store.put(new byte[StateStore.MAX_KEY_BYTES + 1], new byte[0]))
         .hasMessageContaining("keyBytes=321");

@@ -104,6 +104,31 @@ class LsmStoreTest {
   }
 
   @Test
+  void keepsFilesBoundedUnderSteadyOverwrites() {
+    StateModel model = new StateModel(cluster.random, 2000);
+    model.putEntries(10_000, store);
+    checkpointAndCompact();
+    long stateBytes = store.getStatistics().stateBytes();
+    for (int round = 0; round < 1500; round++) {
+      model.putEntries(20, store);
+      checkpointAndCompact();
+    }
+    assertThat(disk.getWrittenBytes()).isGreaterThan(50 * stateBytes);
+    assertThat(disk.getTotalBytes()).isLessThan(2 * stateBytes);
+  }
+
+  @Test
+  void returnsToEmptyRootAndDeletesAllFilesWhenTheLargestRowIsDeleted() {
+    byte[] longestKey = new byte[StateStore.MAX_KEY_BYTES];
+    store.put(longestKey, new byte[StateStore.MAX_VALUE_BYTES]);
+    checkpointAndCompact();
+    store.delete(longestKey);
+    assertThat(checkpointAndCompact()).isEqualTo(Digest.ZERO);
+    cluster.runFor(SECOND);
+    assertThat(disk.getTotalBytes()).isZero();
+  }
+
+  @Test
   void mergesDoNotRewriteColdTables() {
     putRows(0, 700, 20);
     writeCheckpoint();

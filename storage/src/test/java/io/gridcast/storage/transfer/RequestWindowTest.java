@@ -19,7 +19,7 @@ class RequestWindowTest {
   void growsToMaximumWhileOnlySomeResponsesAreDelayed() {
     assertThat(listSizes(1, 1, 1, 30, 20, 2, 25, 30, 15, 3, 40, 20, 1, 20, 20, 1, 30, 1))
         .isSorted()
-        .endsWith((long) NodeRequest.WINDOW);
+        .endsWith((long) RequestWindow.MAX_SIZE);
   }
 
   @Test

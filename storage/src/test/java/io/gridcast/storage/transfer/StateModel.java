@@ -65,7 +65,13 @@ final class StateModel {
       byte[] key = createKey();
       assertThat(store.get(key)).isEqualTo(entries.get(key));
     }
-    assertScanMatches(store, createKey(), createKey(), random.nextInt(50));
+    byte[] fromKey = createKey();
+    byte[] toKey = createKey();
+    int maxCount = random.nextInt(50);
+    for (int repetition = 0; repetition < 4; repetition++) { // This fills the scan cache.
+      assertScanMatches(store, fromKey, toKey, 1 + (maxCount + repetition) % 4);
+    }
+    assertScanMatches(store, fromKey, toKey, maxCount);
   }
 
   void assertStateMatches(StateStore store) {

@@ -6,16 +6,15 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
-import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -25,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,8 +37,7 @@ class StateRuntimeTest {
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final List<StateRuntime> runtimes = new ArrayList<>();
   private View view = View.INITIAL;
-  private BiFunction<Integer, StatePorts, TransferService> serviceFactory =
-      (slot, ports) -> new StateService(slot, StoreOptions.DEFAULT, ports);
+  private Disk predecessorDisk;
   @TempDir Path directory;
 
   @BeforeEach
@@ -58,24 +55,6 @@ class StateRuntimeTest {
   }
 
   @Test
-  void transfersLsmFilesOverTlsAndReusesThemAfterRestart() throws Exception {
-    serviceFactory =
-        (slot, ports) ->
-            LsmService.createService(
-                slot, List.of(0), StoreOptions.DEFAULT, LsmOptions.DEFAULT, ports);
-    StateStore source = restoreStore(0, Checkpoint.INITIAL);
-    StateModel model = new StateModel(new Random(1), 60_000);
-    model.putEntries(60_000, source);
-    Checkpoint checkpoint = writeCheckpoint(source);
-    assertThat(restoreStore(1, checkpoint).getStatistics().fetchedBytes())
-        .isEqualTo(source.getRetainedBytes());
-
-    closeRuntimes();
-    runtimes.clear();
-    model.assertStateMatches(restoreStore(1, checkpoint));
-  }
-
-  @Test
   void transfersStateOverTlsAndReusesItAfterRestart() throws Exception {
     StateStore first = restoreStore(0, Checkpoint.INITIAL);
     StateStore second = restoreStore(1, Checkpoint.INITIAL);
@@ -84,7 +63,7 @@ class StateRuntimeTest {
     model.putEntries(20_000, first, second);
     byte[] largestValue = new byte[StateStore.MAX_VALUE_BYTES];
     random.nextBytes(largestValue);
-    for (int index = 0; index < 150; index++) { // More than one region of the file.
+    for (int index = 0; index < 150; index++) { // More than one table.
       byte[] key = {-1, -1, -1, -1, (byte) index};
       first.put(key, largestValue);
       second.put(key, largestValue);
@@ -94,7 +73,7 @@ class StateRuntimeTest {
 
     StateStore joiner = restoreStore(2, checkpoint);
     model.assertStateMatches(joiner);
-    assertThat(joiner.getStatistics().fetchedBytes()).isEqualTo(first.getStatistics().stateBytes());
+    assertThat(joiner.getStatistics().fetchedBytes()).isEqualTo(first.getRetainedBytes());
 
     closeRuntimes();
     runtimes.clear();
@@ -103,14 +82,39 @@ class StateRuntimeTest {
     assertThat(restarted.get(new byte[] {-1, -1, -1, -1, 99})).isEqualTo(largestValue);
   }
 
+  /** A running predecessor can make an open or a read of its files block for ever. */
+  @Test
+  void restoresFromPeersWhileThePredecessorsDirectoryBlocksOneWorker() throws Exception {
+    StateStore source = restoreStore(0, Checkpoint.INITIAL);
+    StateModel model = new StateModel(new Random(1), 60_000);
+    model.putEntries(60_000, source);
+    Checkpoint checkpoint = writeCheckpoint(source);
+    Semaphore directoryPermits = new Semaphore(0);
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          directoryPermits.acquire();
+          return null;
+        };
+    predecessorDisk =
+        (Disk)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Disk.class}, handler);
+
+    model.assertStateMatches(restoreStore(1, checkpoint));
+
+    assertThat(directoryPermits.getQueueLength()).as("blocked workers").isOne();
+    directoryPermits.release(Integer.MAX_VALUE);
+  }
+
   @Test
   void replacesSymbolicLinkInsteadOfWritingThroughIt() throws Exception {
     Path target = Files.writeString(directory.resolve("target"), "unchanged");
-    Files.createSymbolicLink(
-        Files.createDirectory(directory.resolve("0")).resolve(NodeFile.FILE_NAME), target);
+    Path link = Files.createDirectory(directory.resolve("0")).resolve("state-0-0.new");
+    Files.createSymbolicLink(link, target);
     StateStore store = restoreStore(0, Checkpoint.INITIAL);
     store.put(new byte[1], new byte[1]);
     writeCheckpoint(store);
+    assertThat(link).doesNotExist();
     assertThat(target).hasContent("unchanged");
   }
 
@@ -120,9 +124,8 @@ class StateRuntimeTest {
     StateRuntime runtime =
         StateRuntime.start(
             new StateRuntime.Settings(
-                slot, addresses, new TlsContext(identity), disk, null, wakeups::release),
-            TransferDecorator.NONE,
-            ports -> serviceFactory.apply(slot, ports));
+                slot, addresses, new TlsContext(identity), disk, predecessorDisk, wakeups::release),
+            TransferDecorator.NONE);
     runtimes.add(runtime);
     view =
         view.replaceSlot(

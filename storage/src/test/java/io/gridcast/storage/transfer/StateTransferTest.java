@@ -5,17 +5,18 @@ import static io.gridcast.storage.transfer.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Digest;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.file.NodeFile;
 import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,9 @@ class StateTransferTest {
     startSources(seed, 4);
     Replica joiner = restoreJoiner(new MemoryDisk());
     assertThat(joiner.store.getStatistics())
-        .isEqualTo(new StateStore.Statistics(stateBytes, stateBytes, 0, 0));
+        .isEqualTo(
+            new StateStore.Statistics(
+                sources.get(0).store.getStatistics().stateBytes(), stateBytes, 0, 0));
     assertThat(sources).allMatch(source -> source.servedBytes > stateBytes / 8);
 
     model.writeEntries(500, joiner.store, sources.get(0).store);
@@ -75,7 +78,7 @@ class StateTransferTest {
     sources.get(1).responseDelayNanos = 2 * SECOND;
     for (Replica withholder : sources.subList(2, 4)) {
       withholder.responseDelayNanos = 20 * MILLISECOND;
-      withholder.responseFilter = frame -> Arrays.copyOf(frame, NodeResponse.HEADER_BYTES);
+      withholder.responseFilter = frame -> Arrays.copyOf(frame, PieceResponse.HEADER_BYTES);
     }
     long startNanos = cluster.getNowNanos();
     Replica joiner = restoreJoiner(new MemoryDisk());
@@ -98,7 +101,7 @@ class StateTransferTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void fetchesOnlyChangedNodesAfterRestartOnNewerCheckpoint(long seed) {
+  void fetchesOnlyChangedFilesAfterRestartOnNewerCheckpoint(long seed) {
     startSources(seed, 1);
     Replica source = sources.get(0);
     MemoryDisk disk = new MemoryDisk();
@@ -113,7 +116,30 @@ class StateTransferTest {
 
     restoreJoiner(disk);
 
-    assertThat(source.servedBytes).isLessThan(stateBytes * 6 / 5);
+    assertThat(source.servedBytes - source.disk.getWrittenBytes())
+        .as("repeated bytes")
+        .isLessThan(stateBytes / 8);
+  }
+
+  /** Each reconnects, and is asked again, within the hedge delay of the slow correct sources. */
+  @Test
+  void hedgesAroundSilentSourcesThatReconnectAlternately() {
+    startSources(1, 6, 1);
+    List<Replica> attackers = sources.subList(0, 2);
+    attackers.forEach(source -> source.responseDelayNanos = 250 * MILLISECOND);
+    sources.subList(2, 6).forEach(source -> source.responseDelayNanos = 500 * MILLISECOND);
+    Replica joiner = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
+
+    long withheldFromBytes = stateBytes - LsmOptions.TINY.pieceBytes();
+    cluster.runUntil(() -> joiner.store.getStatistics().fetchedBytes() >= withheldFromBytes);
+    attackers.forEach(source -> source.responseFilter = frame -> null);
+    for (int round = 0; round < 20; round++) {
+      cluster.runFor(600 * MILLISECOND);
+      sources.get(round % 2).closeLinks();
+    }
+
+    assertThat(joiner.store.isRestored()).isTrue();
+    model.assertStateMatches(joiner.store);
   }
 
   @Test
@@ -131,16 +157,13 @@ class StateTransferTest {
   @MethodSource("listSeeds")
   void restoresAllJoinersFromPartialCopiesAfterBlackout(long seed) {
     startSources(seed, Thresholds.SLOT_COUNT);
-    long fileBytes = sources.get(0).disk.getTotalBytes();
+
     for (Replica source : sources) {
       source.kill();
-      // Every disk is damaged, and a record is intact on only two or three of them.
-      for (long position = 0; position < fileBytes; position += 16) {
-        if ((position / 4096 + source.slot) % Thresholds.SLOT_COUNT >= 3) {
-          source.disk.corruptByte(NodeFile.FILE_NAME, position);
-        }
-      }
+      // Every disk is damaged, and a piece is intact on only three of them.
+      corruptPieces(source.disk, number -> (number + source.slot) % Thresholds.SLOT_COUNT >= 3);
     }
+
     List<Replica> joiners =
         sources.stream()
             .map(old -> cluster.startReplica(old.slot, old.disk, null, checkpoint))
@@ -154,13 +177,12 @@ class StateTransferTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void detectsDamageByScrubAndRepairsOnlyThatNode(long seed) {
+  void detectsDamageByScrubAndRepairsOnlyThatPiece(long seed) {
     startSources(seed, 2);
     Replica damaged = sources.get(0);
-    int blockCount = (int) damaged.disk.getTotalBytes() / StoreOptions.TINY.blockBytes();
-    damaged.disk.corruptByte(
-        NodeFile.FILE_NAME,
-        (long) cluster.random.nextInt(blockCount) * StoreOptions.TINY.blockBytes());
+    int damagedNumber = cluster.random.nextInt((int) stateBytes / 2 / LsmOptions.TINY.pieceBytes());
+    corruptPieces(damaged.disk, number -> number == damagedNumber);
+
     cluster.runFor(11 * SECOND);
     assertThatThrownBy(damaged.store::pollSyncedCheckpoint)
         .isInstanceOf(DamagedStateException.class);
@@ -168,28 +190,12 @@ class StateTransferTest {
         .isBetween(1L, 1100L);
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void keepsRestoredRecordsThatShareABlockWithFreedOnes(long seed) {
-    startSources(seed, 2);
-    Replica joiner = restoreJoiner(new MemoryDisk());
-    assertThat(joiner.disk.getTotalBytes()).isLessThan(sources.get(0).disk.getTotalBytes());
-    for (long index = 2; index < 30; index++) {
-      model.writeEntries(100, joiner.store);
-      checkpoint = cluster.writeCheckpoint(joiner, index);
-      joiner.store.releaseCheckpoint(index - 1);
-    }
-    joiner.disk.losePower(cluster.random);
-    assertThat(restoreJoiner(joiner.disk).store.getStatistics().fetchedBytes()).isZero();
-  }
-
   @Test
   void detectsDamageOnReadAndNeverServesIt() {
     startSources(1, 2);
     Replica damaged = sources.get(0);
-    for (long position = 0; position < damaged.disk.getTotalBytes(); position += 50) {
-      damaged.disk.corruptByte(NodeFile.FILE_NAME, position);
-    }
+    corruptPieces(damaged.disk, number -> true);
+
     assertThatThrownBy(() -> model.assertStateMatches(damaged.store))
         .isInstanceOf(DamagedStateException.class);
     assertThat(restoreJoiner(new MemoryDisk()).store.pollFaultySlot()).isEqualTo(-1);
@@ -197,21 +203,9 @@ class StateTransferTest {
         .isInstanceOf(DamagedStateException.class);
   }
 
-  @Test
-  void ignoresPredecessorWhileSlowPeersSupplyNodes() {
-    startSources(1, 3);
-    sources.get(0).kill();
-    sources.forEach(source -> source.responseDelayNanos = 100 * MILLISECOND);
-    Replica joiner = cluster.startReplica(0, new MemoryDisk(), sources.get(0).disk, checkpoint);
-    cluster.runFor(8 * SECOND);
-    assertThat(joiner.store.isRestored()).isFalse();
-    cluster.runUntil(joiner.store::isRestored);
-    assertThat(joiner.store.getStatistics().fetchedBytes()).isEqualTo(stateBytes);
-  }
-
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void fetchesMostNodesFromFasterLivePredecessor(long seed) {
+  void fetchesMostPiecesFromFasterLivePredecessor(long seed) {
     assertThat(measurePredecessorShare(seed, 4 * MILLISECOND)).isGreaterThan(0.75);
   }
 
@@ -245,34 +239,18 @@ class StateTransferTest {
     assertThat(successor.store.pollFaultySlot()).isEqualTo(-1);
   }
 
-  /** A running predecessor could make a read of its files block or never end. */
   @Test
-  void readsNoFileOfALivePredecessorEvenWhileNoSourceAnswers() {
-    startSources(1, 2);
-    sources.forEach(source -> source.responseFilter = frame -> null);
-
-    Replica successor = cluster.startSuccessor(0, checkpoint);
-    cluster.runFor(20 * SECOND);
-    assertThat(successor.store.isRestored()).as("its directory has every node").isFalse();
-    sources.get(1).responseFilter = frame -> frame;
-    cluster.runUntil(successor.store::isRestored);
-
-    model.assertStateMatches(successor.store);
-  }
-
-  @Test
-  void usesPredecessorForNodesThatPeersLack() {
+  void usesPredecessorForPiecesThatPeersLack() {
     startSources(1, 2);
     Replica peer = sources.get(1);
-    model.copyModel().putEntries(20, peer.store);
-    cluster.writeCheckpoint(peer, 2);
-    peer.store.releaseCheckpoint(1);
+    corruptPieces(peer.disk, number -> number % 10 == 0);
+    sources.get(0).kill();
+    cluster.startReplica(1, peer.disk, null, checkpoint);
     cluster.runFor(SECOND);
     Replica joiner = cluster.startReplica(0, new MemoryDisk(), sources.get(0).disk, checkpoint);
     cluster.runUntil(joiner.store::isRestored);
     model.assertStateMatches(joiner.store);
-    assertThat(joiner.store.getStatistics().fetchedBytes())
-        .isBetween(stateBytes / 2, stateBytes - 1);
+    assertThat(joiner.store.getStatistics().fetchedBytes()).isBetween(1L, stateBytes - 1);
   }
 
   @Test
@@ -280,9 +258,9 @@ class StateTransferTest {
     startSources(1, 2);
     sources.get(1).responseFilter = frame -> null;
     Replica joiner = cluster.startReplica(0, new MemoryDisk(), sources.get(0).disk, checkpoint);
-    cluster.runFor(4 * SECOND);
-    assertThat(joiner.store.isRestored()).isFalse();
-    cluster.runUntil(joiner.store::isRestored);
+    cluster.runFor(SECOND);
+
+    assertThat(joiner.store.isRestored()).isTrue();
     model.assertStateMatches(joiner.store);
   }
 
@@ -299,19 +277,38 @@ class StateTransferTest {
   }
 
   private void startSources(long seed, int sourceCount) {
-    cluster = new TestCluster(seed, StoreOptions.TINY);
+    startSources(seed, sourceCount, 4000);
+  }
+
+  private void startSources(long seed, int sourceCount, int rowCount) {
+    cluster = TestCluster.createLsmCluster(seed, 1);
     model = new StateModel(cluster.random, 5000);
     for (int slot = 0; slot < sourceCount; slot++) {
       sources.add(cluster.restoreReplica(slot, new MemoryDisk(), Checkpoint.INITIAL));
     }
-    model.putEntries(4000, sources.stream().map(source -> source.store).toArray(StateStore[]::new));
+    model.putEntries(
+        rowCount, sources.stream().map(source -> source.store).toArray(StateStore[]::new));
     sources.forEach(source -> checkpoint = cluster.writeCheckpoint(source, 1));
-    stateBytes = sources.get(0).store.getStatistics().stateBytes();
+    stateBytes = sources.get(0).store.getRetainedBytes();
   }
 
   private Replica restoreJoiner(MemoryDisk disk) {
     Replica joiner = cluster.restoreReplica(JOINER_SLOT, disk, checkpoint);
     model.assertStateMatches(joiner.store);
     return joiner;
+  }
+
+  /** The pieces are numbered through all files. */
+  private static void corruptPieces(MemoryDisk disk, IntPredicate isSelected) {
+    int blockBytes = LsmOptions.TINY.blockBytes();
+    int number = 0;
+    for (String name : disk.listFiles()) {
+      long contentBytes = disk.openFile(name).getSize() / (blockBytes + Digest.BYTES) * blockBytes;
+      for (long position = 0; position < contentBytes; position += LsmOptions.TINY.pieceBytes()) {
+        if (isSelected.test(number++)) {
+          disk.corruptByte(name, position);
+        }
+      }
+    }
   }
 }

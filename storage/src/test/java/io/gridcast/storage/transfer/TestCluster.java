@@ -37,7 +37,7 @@ final class TestCluster {
   static final long SECOND = 1000 * MILLISECOND;
 
   final Random random;
-  private final BiFunction<Integer, StatePorts, TransferService> serviceFactory;
+  private final BiFunction<Integer, StatePorts, LsmService> serviceFactory;
   private final PriorityQueue<ScheduledEvent> events =
       new PriorityQueue<>(
           Comparator.comparingLong(ScheduledEvent::timeNanos)
@@ -54,7 +54,7 @@ final class TestCluster {
     final int slot;
     final VerificationKey key = createKey();
     final MemoryDisk disk;
-    final TransferService service;
+    final LsmService service;
     final StateStore store;
 
     /** Replaces each served frame, or drops it by returning null. */
@@ -93,12 +93,16 @@ final class TestCluster {
     }
 
     LsmStateStore getLsmStore(int group) {
-      return ((LsmService) service).getStore(group);
+      return service.getStore(group);
     }
 
     /** Ends the process at once: queued tasks never run. */
     void kill() {
       running = false;
+      closeLinks();
+    }
+
+    void closeLinks() {
       links.forEach(TestLink::close);
     }
 
@@ -127,24 +131,22 @@ final class TestCluster {
     }
   }
 
-  TestCluster(long seed, StoreOptions options) {
-    this(seed, (addressIndex, ports) -> new StateService(addressIndex, options, ports));
-  }
-
-  /** Returns a cluster of LSM stores with tiny files. */
-  static TestCluster createLsmCluster(long seed, int groupCount) {
-    List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
-    return new TestCluster(
-        seed,
-        (addressIndex, ports) ->
-            LsmService.createService(
-                addressIndex, groups, StoreOptions.TINY, LsmOptions.TINY, ports));
-  }
-
-  private TestCluster(long seed, BiFunction<Integer, StatePorts, TransferService> serviceFactory) {
+  private TestCluster(long seed, int groupCount, StoreOptions options, LsmOptions format) {
     System.out.println("seed=" + seed);
     random = new Random(seed);
-    this.serviceFactory = serviceFactory;
+    List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
+    serviceFactory =
+        (addressIndex, ports) ->
+            LsmService.createService(addressIndex, groups, options, format, ports);
+  }
+
+  /** Returns a cluster of stores with tiny files. */
+  static TestCluster createLsmCluster(long seed, int groupCount) {
+    return new TestCluster(seed, groupCount, StoreOptions.TINY, LsmOptions.TINY);
+  }
+
+  static TestCluster createFullSizeCluster() {
+    return new TestCluster(1, 1, StoreOptions.DEFAULT, LsmOptions.DEFAULT);
   }
 
   long getNowNanos() {
@@ -171,7 +173,7 @@ final class TestCluster {
   /** Starts a joiner on endpoint 1 of {@code slot}, beside the slot's running occupant. */
   Replica startSuccessor(int slot, Checkpoint checkpoint) {
     int addressIndex = Member.getAddressIndex(slot, 1);
-    Replica replica = new Replica(addressIndex, new MemoryDisk(), replicas[slot].disk);
+    Replica replica = new Replica(addressIndex, new MemoryDisk(), null);
     replicas[addressIndex] = replica;
     publishView(
         view.replaceSuccessor(

@@ -151,7 +151,12 @@ final class TestLog {
 
   void appendCheckpoint() {
     long index = entries.size() + 1L;
-    appendEntry(store -> store.startCheckpoint(index), true);
+    appendEntry(
+        store -> {
+          store.startCheckpoint(index);
+          store.setCommittedCheckpointIndex(index);
+        },
+        true);
   }
 
   void appendRecord(byte[] record) {

@@ -1,0 +1,53 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.base.Digest;
+import io.gridcast.replica.batchlog.BatchLog;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call to {@code delegate}, and each appended batch to {@code appendListener} too. */
+record ObservedBatchLog(BatchLog delegate, BiConsumer<Digest, byte[]> appendListener)
+    implements BatchLog {
+  @Override
+  public void append(Digest digest, byte[] batch) {
+    appendListener.accept(digest, batch);
+    delegate.append(digest, batch);
+  }
+
+  @Override
+  public boolean contains(Digest digest) {
+    return delegate.contains(digest);
+  }
+
+  @Override
+  public byte @Nullable [] read(Digest digest) {
+    return delegate.read(digest);
+  }
+
+  @Override
+  public boolean scanPredecessor(Predicate<Digest> isMissing, BiConsumer<Digest, byte[]> consumer) {
+    return delegate.scanPredecessor(isMissing, consumer);
+  }
+
+  @Override
+  public WormholeCall.@Nullable FlushRequest writeBeforeVotes() {
+    return delegate.writeBeforeVotes();
+  }
+
+  @Override
+  public void onFlushed(long writeNumber) {
+    delegate.onFlushed(writeNumber);
+  }
+
+  @Override
+  public void sync() {
+    delegate.sync();
+  }
+
+  @Override
+  public void truncate(Predicate<Digest> isNeeded) {
+    delegate.truncate(isNeeded);
+  }
+}

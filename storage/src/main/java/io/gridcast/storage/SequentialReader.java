@@ -1,0 +1,50 @@
+package io.gridcast.storage;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Recovers a file that does not change, in reads of one chunk each. The kernel's read-ahead would
+ * queue megabytes for each scanning thread, ahead of every sync on the device.
+ */
+public final class SequentialReader {
+  private static final int CHUNK_BYTES = 512 * 1024;
+
+  private final DiskFile file;
+  private final long fileBytes;
+  private final byte[] chunk;
+  private long chunkPosition = -1;
+  private long repeatedBytes;
+
+  public SequentialReader(DiskFile file) {
+    this.file = file;
+    fileBytes = file.getSize();
+    chunk = new byte[(int) Math.min(CHUNK_BYTES, fileBytes)];
+  }
+
+  /** Returns the number of bytes read, which is below the target's length only at end of file. */
+  public int readBytes(long position, byte[] target) {
+    int length = (int) Math.max(0, Math.min(target.length, fileBytes - position));
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      int offset = (int) ((position + copiedBytes) % CHUNK_BYTES);
+      loadChunk(position + copiedBytes - offset);
+      int byteCount = Math.min(length - copiedBytes, CHUNK_BYTES - offset);
+      System.arraycopy(chunk, offset, target, copiedBytes, byteCount);
+      copiedBytes += byteCount;
+    }
+    return length;
+  }
+
+  /** Returns the cost of the reads that went back to an earlier chunk. */
+  public long getRepeatedBytes() {
+    return repeatedBytes;
+  }
+
+  private void loadChunk(long position) {
+    if (position != chunkPosition) {
+      int length = (int) Math.min(CHUNK_BYTES, fileBytes - position);
+      file.readForRecovery(position, ByteBuffer.wrap(chunk, 0, length));
+      repeatedBytes += position < chunkPosition ? chunkPosition + CHUNK_BYTES - position : 0;
+      chunkPosition = position;
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.gridcast.storage.engine;
+
+import io.gridcast.storage.BackgroundTasks;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.EmptyRanges;
+import io.gridcast.storage.RowStore;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.lsm.Snapshot;
+import io.gridcast.storage.memtable.LayeredScan;
+import io.gridcast.storage.memtable.Memtable;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A restored group's rows in three layers: the memtable that takes writes, the frozen memtables of
+ * checkpoints in progress, and a snapshot. It belongs to the ordering thread.
+ */
+final class LayeredRows implements RowStore {
+  /** One checkpoint is written while the next waits, which keeps the writer busy. */
+  private static final int MAX_FROZEN_MEMTABLES = 2;
+
+  /** Restarting a scan at another key costs about as much as stepping over this many. */
+  private static final int SEEK_COST_KEYS = 8;
+
+  /** Tombstones outlive checkpoints, so what scans have learned of them is kept up to this size. */
+  private static final int MAX_EMPTY_RANGE_COUNT = 4096;
+
+  private final long hashSeed;
+  private final ArrayList<Memtable> frozenNewestFirst = new ArrayList<>();
+  private final EmptyRanges emptyRanges = new EmptyRanges();
+  private long skippedKeyCount;
+  private Memtable memtable;
+  private Snapshot snapshot;
+
+  LayeredRows(Snapshot snapshot, long hashSeed) {
+    this.snapshot = snapshot;
+    this.hashSeed = hashSeed;
+    memtable = new Memtable(hashSeed);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = memtable.get(key);
+    if (value == null) {
+      value = getFromFrozenMemtables(key);
+    }
+    return value == null ? snapshot.get(key) : filterTombstone(value);
+  }
+
+  @Override
+  public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
+    List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+    LayeredScan scan = startScan(fromKey, toKey);
+    byte[] runStartKey = fromKey;
+    long runStartCount = skippedKeyCount;
+    while (entries.size() < maxCount) {
+      Map.Entry<byte[], byte[]> entry = scan.takeEntry();
+      if (entry != null && Memtable.isTombstone(entry.getValue())) {
+        runStartKey = skippedKeyCount == runStartCount ? entry.getKey() : runStartKey;
+        byte[] endKey = emptyRanges.findEnd(entry.getKey());
+        skippedKeyCount += endKey == null ? 1 : SEEK_COST_KEYS;
+        scan = endKey == null ? scan : startScan(endKey, toKey);
+        continue;
+      }
+      if (skippedKeyCount - runStartCount > SEEK_COST_KEYS) {
+        emptyRanges.addRange(runStartKey, entry == null ? toKey : entry.getKey());
+      }
+      if (entry == null) {
+        break;
+      }
+      runStartCount = skippedKeyCount;
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  long getSkippedKeyCount() {
+    return skippedKeyCount;
+  }
+
+  BooleanSupplier startPrefetch(List<byte[]> keys, BackgroundTasks tasks) {
+    Snapshot reader = snapshot;
+    List<byte[]> uncachedKeys =
+        keys.stream().filter(key -> memtable.get(key) == null && !reader.isCached(key)).toList();
+    return tasks.executeForEach(
+        uncachedKeys,
+        key -> {
+          try {
+            reader.prefetchKey(key);
+          } catch (DamagedStateException | UncheckedIOException e) {
+            // It may have been released meanwhile. The ordering thread reports real damage.
+          }
+        });
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    StateStore.checkLengths(key, value);
+    memtable.put(key, value);
+    emptyRanges.excludeKey(key);
+  }
+
+  long getMemtableBytes() {
+    return memtable.getByteCount();
+  }
+
+  boolean canFreezeMemtable() {
+    return frozenNewestFirst.size() < MAX_FROZEN_MEMTABLES;
+  }
+
+  long getAllMemtableBytes() {
+    long byteCount = memtable.getByteCount();
+    for (int index = 0; index < frozenNewestFirst.size(); index++) {
+      byteCount += frozenNewestFirst.get(index).getByteCount();
+    }
+    return byteCount;
+  }
+
+  /** Compaction relies on every tombstone hiding a value. */
+  @Override
+  public void delete(byte[] key) {
+    if (isInOlderLayers(key)) {
+      memtable.putTombstone(key);
+    } else {
+      memtable.remove(key);
+    }
+  }
+
+  private boolean isInOlderLayers(byte[] key) {
+    byte[] value = getFromFrozenMemtables(key);
+    return value == null ? snapshot.containsKey(key) : !Memtable.isTombstone(value);
+  }
+
+  /** Starts a new memtable, and returns the old one. */
+  Memtable freezeMemtable() {
+    frozenNewestFirst.add(0, memtable);
+    memtable = new Memtable(hashSeed);
+    return frozenNewestFirst.get(0);
+  }
+
+  /** Switches to {@code newSnapshot}, which includes the oldest {@code memtableCount} memtables. */
+  void replaceSnapshot(Snapshot newSnapshot, int memtableCount) {
+    snapshot = newSnapshot;
+    for (int count = 0; count < memtableCount; count++) {
+      frozenNewestFirst.remove(frozenNewestFirst.size() - 1);
+      emptyRanges.clearIfAbove(MAX_EMPTY_RANGE_COUNT);
+    }
+  }
+
+  private byte @Nullable [] getFromFrozenMemtables(byte[] key) {
+    byte[] value = null;
+    for (int index = 0; value == null && index < frozenNewestFirst.size(); index++) {
+      value = frozenNewestFirst.get(index).get(key);
+    }
+    return value;
+  }
+
+  private LayeredScan startScan(byte[] fromKey, byte[] toKey) {
+    LayeredScan scan = new LayeredScan();
+    if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
+      scan.addLayer(memtable.iterateRange(fromKey, toKey));
+      for (Memtable frozen : frozenNewestFirst) {
+        scan.addLayer(frozen.iterateRange(fromKey, toKey));
+      }
+      scan.addLayer(snapshot.iterateRange(fromKey, toKey));
+    }
+    return scan;
+  }
+
+  private static byte @Nullable [] filterTombstone(byte[] value) {
+    return Memtable.isTombstone(value) ? null : value;
+  }
+}
