@@ -10,7 +10,7 @@ import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -185,9 +185,9 @@ class ForeignDiskIT {
         "a checkpoint", () -> readGroupStatus(cell).checkpointIndex() > lastIndex);
   }
 
-  private static GroupStatus readGroupStatus(Path cell) throws IOException {
+  private static ShardStatus readGroupStatus(Path cell) throws IOException {
     HostBundle host = Deployment.openHostBundles(cell).get(0);
-    return host.createAdminClient(Duration.ofSeconds(30)).getStatus().cell().groups().get(0);
+    return host.createAdminClient(Duration.ofSeconds(30)).getStatus().cell().shards().get(0);
   }
 
   private Path getLogCopy(HostBundle host, int value) {

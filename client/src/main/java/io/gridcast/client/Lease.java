@@ -257,7 +257,7 @@ final class Lease {
 
   private void verifyCertificate(ViewCertificate certificate) {
     VerificationKey signerKey = descriptor.wormholeKeys().get(certificate.signerHost());
-    if (certificate.group() != descriptor.group()
+    if (certificate.shard() != descriptor.group()
         || !verifier.verify(signerKey, certificate.getSignedBytes(), certificate.signature())) {
       throw new MalformedDataException(
           "invalid certificate for view=" + certificate.view().number());

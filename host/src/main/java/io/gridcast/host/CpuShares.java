@@ -1,8 +1,8 @@
 package io.gridcast.host;
 
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
@@ -179,7 +179,7 @@ final class CpuShares implements AutoCloseable {
     try {
       WormholeStatus status = adminClient.getStatus();
       updateShares(
-          status.cell().groups().stream()
+          status.cell().shards().stream()
               .map(group -> createObservation(group, group.slots().get(status.host())))
               .toList());
     } catch (IOException | RefusedException ignored) {
@@ -187,10 +187,10 @@ final class CpuShares implements AutoCloseable {
     }
   }
 
-  private static Observation createObservation(GroupStatus group, GroupStatus.Slot slot) {
+  private static Observation createObservation(ShardStatus group, ShardStatus.Slot slot) {
     int joinerEndpoint = slot.successor().isPresent() ? 1 - slot.endpoint() : slot.endpoint();
     return new Observation(
-        group.group(),
+        group.shard(),
         group.lastIndex(),
         slot.endpoint(),
         slot.state(),
@@ -201,7 +201,7 @@ final class CpuShares implements AutoCloseable {
   }
 
   /** A hostile joiner could otherwise keep the additional shares by never finishing. */
-  private static boolean hasTimelyJoiner(GroupStatus.Slot slot) {
+  private static boolean hasTimelyJoiner(ShardStatus.Slot slot) {
     return !slot.overdue()
         && (slot.state() == Member.State.JOINING || slot.rebuildKind() != RebuildKind.NONE);
   }

@@ -45,19 +45,19 @@ final class DirectoryRepair {
         continue;
       }
       lostPids.add(replica.pid());
-      if (previousPids.contains(replica.pid()) && !isOrdered(status, replica.group())) {
+      if (previousPids.contains(replica.pid()) && !isOrdered(status, replica.shard())) {
         log.accept(
             "directory="
                 + replica.dataDirectory()
                 + " was deleted or replaced; ordering a rebuild");
-        adminClient.replaceDirectory(replica.group(), replica.endpoint());
+        adminClient.replaceDirectory(replica.shard(), replica.endpoint());
       }
     }
     return lostPids;
   }
 
   private static boolean isOrdered(WormholeStatus status, int groupId) {
-    return status.cell().groups().stream()
-        .anyMatch(group -> group.group() == groupId && group.slots().get(status.host()).ordered());
+    return status.cell().shards().stream()
+        .anyMatch(group -> group.shard() == groupId && group.slots().get(status.host()).ordered());
   }
 }

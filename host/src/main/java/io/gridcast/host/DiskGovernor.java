@@ -1,7 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -137,10 +137,10 @@ final class DiskGovernor {
   }
 
   private void findJoiners() throws IOException {
-    for (GroupStatus group : adminClient.getStatus().cell().groups()) {
-      GroupStatus.Slot slot = group.slots().get(bundle.getSlot());
+    for (ShardStatus group : adminClient.getStatus().cell().shards()) {
+      ShardStatus.Slot slot = group.slots().get(bundle.getSlot());
       for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
-        Account account = getAccount(new ReplicaEndpoint(group.group(), endpoint));
+        Account account = getAccount(new ReplicaEndpoint(group.shard(), endpoint));
         account.isJoiner = endpoint != slot.endpoint() || slot.state() != Member.State.MEMBER;
         account.hasJoiner = account.isJoiner || !group.view().listJoiners().isEmpty();
       }

@@ -2,8 +2,8 @@ package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -64,9 +64,9 @@ final class ResourceMonitor {
         .forEach(
             (endpoint, usage) ->
                 limitsByGroup.put(
-                    endpoint.group(),
+                    endpoint.shard(),
                     limitsByGroup
-                        .getOrDefault(endpoint.group(), limits)
+                        .getOrDefault(endpoint.shard(), limits)
                         .withStoredBytes(usage.getByteCount())));
   }
 
@@ -82,7 +82,7 @@ final class ResourceMonitor {
     }
     for (SandboxProcesses sandbox : sandboxes) {
       DiskUsage disk = Objects.requireNonNull(usages.get(sandbox.endpoint()));
-      ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().group()));
+      ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().shard()));
       Optional<String> violation =
           findViolation(sandbox, disk, isMemoryScarce ? limits.withScarceMemory() : limits);
       if (violation.isPresent() && sandbox.kill(violation.get(), onKill)) {
@@ -91,7 +91,7 @@ final class ResourceMonitor {
     }
     eraseOversizedDirectories(sandboxes, usages);
     for (ReplicaEndpoint endpoint : List.copyOf(pendingRebuilds)) {
-      adminClient.replaceDirectory(endpoint.group(), endpoint.index());
+      adminClient.replaceDirectory(endpoint.shard(), endpoint.index());
       pendingRebuilds.remove(endpoint);
     }
   }
@@ -103,10 +103,10 @@ final class ResourceMonitor {
   private void raiseDiskLimits() {
     try {
       CellStatus status = statusSource.getStatus();
-      for (int index = 0; index < status.groups().size(); index++) {
-        long stateBytes = status.diagnostics().groups().get(index).stateBytes();
+      for (int index = 0; index < status.shards().size(); index++) {
+        long stateBytes = status.diagnostics().shards().get(index).stateBytes();
         limitsByGroup.computeIfPresent(
-            status.groups().get(index).group(),
+            status.shards().get(index).shard(),
             (group, limits) -> limits.withStoredBytes(stateBytes));
       }
     } catch (IOException | RefusedException e) {
@@ -132,7 +132,7 @@ final class ResourceMonitor {
   private Optional<String> findViolation(
       SandboxProcesses sandbox, DiskUsage disk, ResourceLimits limits) throws IOException {
     long processBytes = sandbox.measureMemoryBytes();
-    if ((pollCount + sandbox.endpoint().group()) % POLLS_PER_SCAN == 0) {
+    if ((pollCount + sandbox.endpoint().shard()) % POLLS_PER_SCAN == 0) {
       List<Path> descriptors = sandbox.listDescriptors(limits.descriptorCount() + 1);
       List<Path> mappings = sandbox.listMappings(ResourceLimits.MAX_MAPPING_COUNT + 1);
       Optional<String> violation =
@@ -182,7 +182,7 @@ final class ResourceMonitor {
   }
 
   private boolean isOversized(ReplicaEndpoint endpoint, Map<ReplicaEndpoint, DiskUsage> usages) {
-    return Objects.requireNonNull(limitsByGroup.get(endpoint.group()))
+    return Objects.requireNonNull(limitsByGroup.get(endpoint.shard()))
         .findDiskViolation(Objects.requireNonNull(usages.get(endpoint)))
         .isPresent();
   }
@@ -194,10 +194,10 @@ final class ResourceMonitor {
    */
   private boolean isOtherDirectoryObsolete(ReplicaEndpoint occupant) throws IOException {
     CellStatus status = statusSource.getStatus();
-    int index = status.groups().stream().map(GroupStatus::group).toList().indexOf(occupant.group());
-    GroupStatus.Slot slot = status.groups().get(index).slots().get(bundle.getSlot());
+    int index = status.shards().stream().map(ShardStatus::shard).toList().indexOf(occupant.shard());
+    ShardStatus.Slot slot = status.shards().get(index).slots().get(bundle.getSlot());
     return slot.endpoint() == occupant.index()
         && (slot.state() == Member.State.MEMBER
-            || status.diagnostics().groups().get(index).isViewCheckpointed());
+            || status.diagnostics().shards().get(index).isViewCheckpointed());
   }
 }

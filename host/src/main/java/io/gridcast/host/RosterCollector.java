@@ -100,7 +100,7 @@ final class RosterCollector implements AutoCloseable {
   }
 
   private void collectEndpoint(ReplicaEndpoint endpoint) {
-    int group = endpoint.group();
+    int group = endpoint.shard();
     try {
       Optional<FileVersion> version = findNewVersion(endpoint);
       if (version.isPresent()) {

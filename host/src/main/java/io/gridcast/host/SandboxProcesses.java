@@ -52,7 +52,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
     boolean wasAlive = wrapper.destroyForcibly();
     if (wasAlive) {
       listener.onKilled(
-          endpoint.group(), "killed the replica of group=" + endpoint.group() + ": " + reason);
+          endpoint.shard(), "killed the replica of group=" + endpoint.shard() + ": " + reason);
     }
     return wasAlive;
   }

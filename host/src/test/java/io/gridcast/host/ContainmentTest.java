@@ -13,9 +13,9 @@ import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.BlockDevices;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Diagnostics;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
@@ -233,8 +233,8 @@ class ContainmentTest {
   private static CellStatus createJoinerStatus(long stateBytes, boolean isViewCheckpointed)
       throws IOException {
     CellStatus actual = cell.getHosts().get(0).getAdminClient().getStatus().cell();
-    GroupStatus.Slot slot =
-        new GroupStatus.Slot(
+    ShardStatus.Slot slot =
+        new ShardStatus.Slot(
             0,
             Member.State.JOINING,
             2,
@@ -249,8 +249,8 @@ class ContainmentTest {
             Progress.BLOCKED,
             1,
             Optional.empty());
-    GroupStatus group =
-        new GroupStatus(
+    ShardStatus group =
+        new ShardStatus(
             0,
             View.INITIAL,
             0,
@@ -261,10 +261,10 @@ class ContainmentTest {
             0,
             0,
             List.of(slot),
-            actual.groups().get(0).local(),
+            actual.shards().get(0).local(),
             Optional.empty());
-    Diagnostics.Group facts =
-        new Diagnostics.Group(
+    Diagnostics.Shard facts =
+        new Diagnostics.Shard(
             stateBytes, isViewCheckpointed, false, "", "", Optional.empty(), List.of());
     return new CellStatus(
         actual.log(),

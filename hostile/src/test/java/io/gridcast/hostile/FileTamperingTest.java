@@ -100,7 +100,7 @@ class FileTamperingTest {
     } catch (RefusedException noCoordinator) {
       return false;
     }
-    View view = host.getAdminClient().getStatus().cell().groups().get(0).view();
+    View view = host.getAdminClient().getStatus().cell().shards().get(0).view();
     return view.slots().get(0).state() != Member.State.MEMBER;
   }
 

@@ -60,7 +60,7 @@ final class HostileCells {
   }
 
   static Member getMember(Host host) throws IOException {
-    List<Member> slots = host.getAdminClient().getStatus().cell().groups().get(0).view().slots();
+    List<Member> slots = host.getAdminClient().getStatus().cell().shards().get(0).view().slots();
     return slots.get(host.getBundle().getSlot());
   }
 

@@ -12,11 +12,11 @@ import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Diagnostics;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -134,13 +134,13 @@ final class StatusFixtures {
         ListenAddress.parseAddress("127.0.0.1", 0), List.of("ops.example"), resources);
   }
 
-  private static GroupStatus createGroup(
+  private static ShardStatus createGroup(
       int group, long counterValue, IntToLongFunction incarnations, int localSlot) {
-    List<GroupStatus.Slot> slots = new ArrayList<>();
+    List<ShardStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       boolean rebuilding = group == REBUILDING_GROUP && slot == 3;
       slots.add(
-          new GroupStatus.Slot(
+          new ShardStatus.Slot(
               slot,
               rebuilding ? Member.State.JOINING : Member.State.MEMBER,
               incarnations.applyAsLong(slot),
@@ -157,7 +157,7 @@ final class StatusFixtures {
               Optional.empty()));
     }
     List<Long> counters = Collections.nCopies(ReplicaCounter.values().length, counterValue);
-    return new GroupStatus(
+    return new ShardStatus(
         group,
         View.INITIAL,
         0,
@@ -168,7 +168,7 @@ final class StatusFixtures {
         -1,
         0,
         slots,
-        new GroupStatus.Local(incarnations.applyAsLong(localSlot), 0, Digest.ZERO, counters, 0, 0),
+        new ShardStatus.Local(incarnations.applyAsLong(localSlot), 0, Digest.ZERO, counters, 0, 0),
         Optional.empty());
   }
 }

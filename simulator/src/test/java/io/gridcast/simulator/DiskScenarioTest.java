@@ -45,7 +45,7 @@ class DiskScenarioTest {
   private static void assertRecoveredWithoutSuspects(Scenario scenario) {
     CellStatus status = scenario.cell.getHost(0).getWormhole().orElseThrow().sampleStatus();
     assertThat(Alarms.listAlarms(status)).isEmpty();
-    assertThat(status.groups().get(0).slots())
+    assertThat(status.shards().get(0).slots())
         .allMatch(
             slot ->
                 slot.state() == Member.State.MEMBER

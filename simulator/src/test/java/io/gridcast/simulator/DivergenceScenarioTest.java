@@ -22,7 +22,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall.CheckpointVote;
@@ -228,7 +228,7 @@ class DivergenceScenarioTest {
 
   private void replayAndExpect(int... expectedValues) {
     View otherView = getGroupStatus(1).view();
-    GroupStatus stopped = getGroupStatus(0);
+    ShardStatus stopped = getGroupStatus(0);
     Image image = scenario.cell.getImages().buildImage(1, false);
     scenario.faults.pinImage(0, image);
     scenario.waitUntil(
@@ -279,8 +279,8 @@ class DivergenceScenarioTest {
         .toList();
   }
 
-  private GroupStatus getGroupStatus(int group) {
-    return scenario.getStatus().groups().get(group);
+  private ShardStatus getGroupStatus(int group) {
+    return scenario.getStatus().shards().get(group);
   }
 
   private static void assertRangeContains(String message, long index) {

@@ -61,7 +61,7 @@ class HealthScenarioTest {
             call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(true, 0) : call);
     scenario.faults.killWormhole(2);
     assertThat(runUntilStalled(2 * DETECTION_NANOS)).isFalse();
-    assertThat(scenario.getStatus().groups().get(0).slots().get(0).progress())
+    assertThat(scenario.getStatus().shards().get(0).slots().get(0).progress())
         .isEqualTo(Progress.BLOCKED);
 
     scenario.workload.setRate(20);
@@ -75,9 +75,9 @@ class HealthScenarioTest {
     pauseReplicas(3, 4, 5, 6);
     assertThat(runUntilStalled(DETECTION_NANOS)).isTrue();
     assertThat(scenario.cell.runUntil(() -> !isStalled(), 100 * Nanos.SECOND)).isTrue();
-    long lastIndex = scenario.getStatus().groups().get(0).lastIndex();
+    long lastIndex = scenario.getStatus().shards().get(0).lastIndex();
     scenario.sendMessages(5);
-    assertThat(scenario.getStatus().groups().get(0).lastIndex()).isGreaterThan(lastIndex);
+    assertThat(scenario.getStatus().shards().get(0).lastIndex()).isGreaterThan(lastIndex);
   }
 
   @Test
@@ -119,7 +119,7 @@ class HealthScenarioTest {
       replica.kill();
       scenario.waitForSuccessor(replica);
     }
-    assertThat(scenario.getStatus().groups().get(0).slots().get(3).suspicion()).isEmpty();
+    assertThat(scenario.getStatus().shards().get(0).slots().get(3).suspicion()).isEmpty();
     assertThat(listCrashLoopSlots()).containsExactly(3);
   }
 
@@ -151,6 +151,6 @@ class HealthScenarioTest {
   }
 
   private boolean isStalled() {
-    return scenario.getStatus().groups().get(0).stalled();
+    return scenario.getStatus().shards().get(0).stalled();
   }
 }

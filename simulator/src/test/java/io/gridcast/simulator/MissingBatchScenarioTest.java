@@ -12,8 +12,8 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.testing.ExpectedFailure;
-import io.gridcast.wormhole.admin.GroupRecovery;
-import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -36,7 +36,7 @@ class MissingBatchScenarioTest {
   /** With {@code START_NANOS}, a group has 60 s from its cell's start to a quorum. */
   private static final long TIMEOUT_NANOS = 60 * Nanos.SECOND - START_NANOS;
 
-  private final List<GroupRecovery> answers = new ArrayList<>();
+  private final List<ShardRecovery> answers = new ArrayList<>();
   private Scenario scenario = new Scenario();
 
   @Test
@@ -298,7 +298,7 @@ class MissingBatchScenarioTest {
 
     repeatOrderFor(20 * Nanos.SECOND);
 
-    assertThat(answers).extracting(GroupRecovery::step).containsOnly(Step.NONE);
+    assertThat(answers).extracting(ShardRecovery::step).containsOnly(Step.NONE);
     assertThat(scenario.group.getTruncationIndexes()).isEmpty();
   }
 
@@ -555,7 +555,7 @@ class MissingBatchScenarioTest {
   private long countFallbacks() {
     return answers.stream()
         .filter(answer -> answer.step() == Step.RESTORE_OLDER_CHECKPOINT)
-        .map(GroupRecovery::keptIndex)
+        .map(ShardRecovery::keptIndex)
         .distinct()
         .count();
   }

@@ -71,7 +71,7 @@ class OverloadScenarioTest {
                 .getWormhole()
                 .orElseThrow()
                 .sampleStatus()
-                .groups()
+                .shards()
                 .get(0)
                 .slots()
                 .get(OVERLOADED_SLOT)

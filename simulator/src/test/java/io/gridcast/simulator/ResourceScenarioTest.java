@@ -57,7 +57,7 @@ class ResourceScenarioTest {
   void viewIsCheckpointedOnlyOnceFourOtherMembersHaveItsBatches() {
     Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     BooleanSupplier isViewCheckpointed =
-        () -> scenario.getStatus().diagnostics().groups().get(0).isViewCheckpointed();
+        () -> scenario.getStatus().diagnostics().shards().get(0).isViewCheckpointed();
     Fault partition = scenario.faults.partitionLinks(List.of(4, 5, 6));
     scenario.sendMessages(10);
 
@@ -73,7 +73,7 @@ class ResourceScenarioTest {
 
     scenario.faults.fillDisk(2);
     scenario.faults.killReplica(0, 2);
-    scenario.waitUntil("the exit", () -> !scenario.getStatus().groups().get(0).view().isMember(2));
+    scenario.waitUntil("the exit", () -> !scenario.getStatus().shards().get(0).view().isMember(2));
     assertThat(scenario.cell.runUntil(isViewCheckpointed, 100 * Nanos.MILLISECOND)).isTrue();
   }
 

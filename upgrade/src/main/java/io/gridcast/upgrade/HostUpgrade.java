@@ -7,7 +7,7 @@ import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.core.InitialGroup;
+import io.gridcast.wormhole.core.InitialShard;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.Wormhole;
 import java.io.IOException;
@@ -135,7 +135,7 @@ final class HostUpgrade {
             .formatted(release, jvm.javaHome(), jvm.options()));
     localHost.deleteStagedReplicas();
     localHost.archiveLog(bundleImage.digest());
-    List<InitialGroup> groups = new ArrayList<>();
+    List<InitialShard> groups = new ArrayList<>();
     List<Path> stagedDirectories = new ArrayList<>();
     for (ReleasedLog.Group group : log.groups()) {
       Path directory = localHost.stageReplica(group.id());
@@ -144,7 +144,7 @@ final class HostUpgrade {
           new Replay(
               bundle.inventory().isolation(), jvm, applications.getCode(group.id()), group.id());
       groups.add(
-          new InitialGroup(
+          new InitialShard(
               group.id(),
               group.view(),
               new GroupUpgrade(group, replay, hosts, options).convertGroup(directory),
@@ -159,7 +159,7 @@ final class HostUpgrade {
     if (!rolloutFailure.isEmpty()) {
       progress.accept("warning: " + rolloutFailure);
     }
-    byte[] state = InitialGroup.encodeCell(log.cellMicros(), groups, image, rolloutFailure);
+    byte[] state = InitialShard.encodeCell(log.cellMicros(), groups, image, rolloutFailure);
     localHost.installReplicas(stagedDirectories);
     // The bundle's own files stay valid for the release, in case a backup of its state is restored.
     bundleImage.store().recordUpgrade(bundleImage.digest(), image.digest());

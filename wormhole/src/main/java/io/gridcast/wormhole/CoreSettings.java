@@ -11,8 +11,8 @@ import java.util.Set;
  * The settings of one wormhole's protocol core. All but {@code host} are equal throughout a cell.
  *
  * @param host this wormhole's index in its cell, which is also its replicas' slot
- * @param groups the identifiers of the cell's groups
- * @param rebuildInterval the time between a group's planned rebuilds; zero disables the schedule
+ * @param shards the identifiers of the cell's shards
+ * @param rebuildInterval the time between a shard's planned rebuilds; zero disables the schedule
  * @param electionTimeout the coordinator's silence that starts an election; heartbeats and
  *     retransmissions are fractions of it, so a WAN needs only this raised, to 3 round trips
  * @param hostTimeout a host's silence after which its replicas are removed from their views
@@ -24,7 +24,7 @@ import java.util.Set;
  */
 public record CoreSettings(
     int host,
-    List<Integer> groups,
+    List<Integer> shards,
     Duration rebuildInterval,
     Duration electionTimeout,
     Duration hostTimeout,
@@ -33,7 +33,7 @@ public record CoreSettings(
     int maxTransfersPerHost,
     long controlBytesPerSecond,
     int segmentBytes) {
-  public static final int MAX_GROUPS = 1000;
+  public static final int MAX_SHARDS = 1000;
   public static final Duration DEFAULT_REBUILD_INTERVAL = Duration.ofMinutes(3);
   public static final int DEFAULT_TRANSFERS_PER_HOST = 8;
 
@@ -41,11 +41,11 @@ public record CoreSettings(
   private static final long MAX_DURATION_MILLIS = Duration.ofDays(30).toMillis();
 
   public CoreSettings {
-    groups = List.copyOf(groups);
+    shards = List.copyOf(shards);
     checkRange("host", host, 0, Thresholds.SLOT_COUNT - 1);
-    checkRange("groupCount", groups.size(), 1, MAX_GROUPS);
-    if (Set.copyOf(groups).size() != groups.size() || Collections.min(groups) < 0) {
-      throw new IllegalArgumentException("groups=" + groups + " must be distinct and not negative");
+    checkRange("groupCount", shards.size(), 1, MAX_SHARDS);
+    if (Set.copyOf(shards).size() != shards.size() || Collections.min(shards) < 0) {
+      throw new IllegalArgumentException("groups=" + shards + " must be distinct and not negative");
     }
     if (!rebuildInterval.isZero()) {
       checkRange("rebuildIntervalMillis", rebuildInterval.toMillis(), 1000, MAX_DURATION_MILLIS);
@@ -58,17 +58,17 @@ public record CoreSettings(
         MAX_DURATION_MILLIS);
     checkRange("coldStartTimeoutMillis", coldStartTimeout.toMillis(), 0, MAX_DURATION_MILLIS);
     checkRange("maxClockSkewMillis", maxClockSkew.toMillis(), 1, MAX_DURATION_MILLIS);
-    checkRange("maxTransfersPerHost", maxTransfersPerHost, 2, MAX_GROUPS);
+    checkRange("maxTransfersPerHost", maxTransfersPerHost, 2, MAX_SHARDS);
     checkRange("controlBytesPerSecond", controlBytesPerSecond, 100_000, 100_000_000_000L);
     checkRange("segmentBytes", segmentBytes, 1024, 1 << 28);
   }
 
   /** Returns the settings for a LAN. */
   public static CoreSettings createDefault(
-      int host, List<Integer> groups, Duration rebuildInterval) {
+      int host, List<Integer> shards, Duration rebuildInterval) {
     return new CoreSettings(
         host,
-        groups,
+        shards,
         rebuildInterval,
         Duration.ofMillis(50),
         Duration.ofSeconds(3),
@@ -76,7 +76,7 @@ public record CoreSettings(
         Duration.ofMillis(500),
         DEFAULT_TRANSFERS_PER_HOST,
         50_000_000,
-        (2 << 20) + groups.size() * (128 << 10));
+        (2 << 20) + shards.size() * (128 << 10));
   }
 
   /** Returns T_D, the time within which a slot that left its view must be a member again. */

@@ -3,7 +3,7 @@ package io.gridcast.wormhole;
 import io.gridcast.base.Digest;
 
 /**
- * The order to start one incarnation. A group has one directory and at most one process on each
+ * The order to start one incarnation. A shard has one directory and at most one process on each
  * endpoint.
  *
  * @param wipesDirectory whether the endpoint's directory is first replaced by an empty one
@@ -12,7 +12,7 @@ import io.gridcast.base.Digest;
  * @param image the digest of the image to verify and run
  */
 public record ReplicaLaunch(
-    int group,
+    int shard,
     long incarnation,
     int endpoint,
     boolean wipesDirectory,

@@ -33,11 +33,11 @@ public interface WormholePorts {
   void sendControl(int host, byte[] frame);
 
   /**
-   * Passes a notice to the group's replica on {@code endpoint}, reliably and in order.
+   * Passes a notice to the shard's replica on {@code endpoint}, reliably and in order.
    *
    * @return false if the notice was not taken; {@code WormholeCore#onReplicaWritable} must follow
    */
-  boolean trySendNotice(int group, int endpoint, WormholeNotice notice);
+  boolean trySendNotice(int shard, int endpoint, WormholeNotice notice);
 
   /**
    * Signs {@code unsigned}, and passes it to the replica if that incarnation is still connected.
@@ -63,15 +63,15 @@ public interface WormholePorts {
   void startReplica(ReplicaLaunch launch);
 
   /** Disconnects the replica on {@code endpoint} and kills its process tree, if there is one. */
-  void killReplica(int group, int endpoint);
+  void killReplica(int shard, int endpoint);
 
   /**
    * Erases the directory of {@code endpoint}, if any, after every earlier kill on that endpoint.
    */
-  void eraseDirectory(int group, int endpoint);
+  void eraseDirectory(int shard, int endpoint);
 
   /** Returns whether {@code endpoint} has a directory. */
-  boolean hasDirectory(int group, int endpoint);
+  boolean hasDirectory(int shard, int endpoint);
 
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);

@@ -64,13 +64,13 @@ final class AuditFollower implements AutoCloseable {
       Map<Integer, Occupant> byGroup =
           event.type() == AuditEvent.Type.VIEW ? occupants : successors;
       Member.State state = AuditViews.parseState(event);
-      Occupant previous = byGroup.get(event.group());
+      Occupant previous = byGroup.get(event.shard());
       IncarnationId replica =
           state == Member.State.DOWN && previous != null
               ? previous.replica
-              : new IncarnationId(event.group(), slot, event.incarnation());
-      successors.remove(event.group(), new Occupant(replica, Member.State.JOINING));
-      byGroup.put(event.group(), new Occupant(replica, state));
+              : new IncarnationId(event.shard(), slot, event.incarnation());
+      successors.remove(event.shard(), new Occupant(replica, Member.State.JOINING));
+      byGroup.put(event.shard(), new Occupant(replica, state));
     }
   }
 }

@@ -6,8 +6,8 @@ import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.HostRecord.Counters;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Member;
 import java.time.Duration;
@@ -122,13 +122,13 @@ final class HostSampler {
   private boolean isCaughtUp(WormholeStatus status, Map<Integer, Long> committedIndexes) {
     status
         .cell()
-        .groups()
-        .forEach(group -> committedIndexes.putIfAbsent(group.group(), group.lastIndex()));
-    return status.cell().groups().stream()
+        .shards()
+        .forEach(group -> committedIndexes.putIfAbsent(group.shard(), group.lastIndex()));
+    return status.cell().shards().stream()
         .filter(this::isCorrectMember)
         .allMatch(
             group ->
-                group.local().appliedIndex() >= committedIndexes.getOrDefault(group.group(), 0L));
+                group.local().appliedIndex() >= committedIndexes.getOrDefault(group.shard(), 0L));
   }
 
   /** A wormhole counts from its start, so the difference is taken only within one process. */
@@ -149,8 +149,8 @@ final class HostSampler {
   }
 
   private void addGroupBytes(WormholeStatus status, int sign) {
-    for (GroupStatus group : status.cell().groups()) {
-      measuredGroupBytes.merge(group.group(), sign * group.local().controlBytes(), Long::sum);
+    for (ShardStatus group : status.cell().shards()) {
+      measuredGroupBytes.merge(group.shard(), sign * group.local().controlBytes(), Long::sum);
     }
   }
 
@@ -159,9 +159,9 @@ final class HostSampler {
     Map<Integer, Long> backpressureCounts = new HashMap<>();
     status
         .replicas()
-        .forEach(replica -> backpressureCounts.put(replica.group(), replica.backpressureCount()));
+        .forEach(replica -> backpressureCounts.put(replica.shard(), replica.backpressureCount()));
     long sentBytes = 0;
-    for (GroupStatus group : status.cell().groups()) {
+    for (ShardStatus group : status.cell().shards()) {
       Map<ReplicaCounter, Long> values = new EnumMap<>(ReplicaCounter.class);
       List<Long> reported = group.local().counters();
       for (ReplicaCounter counter : ReplicaCounter.values()) {
@@ -173,9 +173,9 @@ final class HostSampler {
         continue;
       }
       long droppedCount =
-          group.local().droppedCallCount() + backpressureCounts.getOrDefault(group.group(), 0L);
+          group.local().droppedCallCount() + backpressureCounts.getOrDefault(group.shard(), 0L);
       Counters current = new Counters(identifyReplica(group), values, droppedCount);
-      Counters previous = counters.put(group.group(), current);
+      Counters previous = counters.put(group.shard(), current);
       sentBytes += getNetworkBytes(current);
       if (previous != null && previous.replica().equals(current.replica())) {
         sentBytes -= getNetworkBytes(previous);
@@ -200,15 +200,15 @@ final class HostSampler {
         + counters.getValue(ReplicaCounter.TRANSFER_FETCHED_BYTES);
   }
 
-  private void recordDigests(WormholeStatus status, Predicate<GroupStatus> isFinal) {
+  private void recordDigests(WormholeStatus status, Predicate<ShardStatus> isFinal) {
     LogStatus log = status.cell().log();
     context
         .journal()
         .append(
             new HostRecord.CellLog(
                 context.index(), log.commitIndex(), log.commitHash().word0(), log.halted()));
-    for (GroupStatus group : status.cell().groups()) {
-      GroupStatus.Local local = group.local();
+    for (ShardStatus group : status.cell().shards()) {
+      ShardStatus.Local local = group.local();
       if (isCorrectMember(group) && local.appliedIndex() > 0) {
         context
             .journal()
@@ -224,23 +224,23 @@ final class HostSampler {
 
   private List<Long> listMemberPids(WormholeStatus status) {
     Set<Integer> groups = new HashSet<>();
-    status.cell().groups().stream()
+    status.cell().shards().stream()
         .filter(this::isCorrectMember)
-        .forEach(group -> groups.add(group.group()));
+        .forEach(group -> groups.add(group.shard()));
     return status.replicas().stream()
-        .filter(replica -> replica.pid() != 0 && groups.contains(replica.group()))
+        .filter(replica -> replica.pid() != 0 && groups.contains(replica.shard()))
         .map(WormholeStatus.ReplicaProcess::pid)
         .toList();
   }
 
-  private boolean isCorrectMember(GroupStatus group) {
+  private boolean isCorrectMember(ShardStatus group) {
     Member member = group.view().slots().get(context.getSlot());
     return member.state() == Member.State.MEMBER
         && member.incarnation() == group.local().incarnation()
         && !isAttacked.test(identifyReplica(group));
   }
 
-  private IncarnationId identifyReplica(GroupStatus group) {
-    return new IncarnationId(group.group(), context.getSlot(), group.local().incarnation());
+  private IncarnationId identifyReplica(ShardStatus group) {
+    return new IncarnationId(group.shard(), context.getSlot(), group.local().incarnation());
   }
 }

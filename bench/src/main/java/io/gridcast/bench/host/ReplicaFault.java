@@ -37,7 +37,7 @@ final class ReplicaFault extends ScheduledFault {
   @Override
   List<Path> listCandidateDirectories() {
     return listOccupantProcesses().stream()
-        .filter(replica -> isCandidate() && fault.groups().contains(replica.group()))
+        .filter(replica -> isCandidate() && fault.groups().contains(replica.shard()))
         .map(replica -> Path.of(replica.dataDirectory()))
         .toList();
   }
@@ -89,16 +89,16 @@ final class ReplicaFault extends ScheduledFault {
         .findStatus()
         .map(WormholeStatus::replicas)
         .orElse(List.of())
-        .forEach(replica -> byGroup.putIfAbsent(replica.group(), replica));
+        .forEach(replica -> byGroup.putIfAbsent(replica.shard(), replica));
     return List.copyOf(byGroup.values());
   }
 
   private void findTargets() {
     targets = new LinkedHashMap<>();
     for (WormholeStatus.ReplicaProcess replica : listOccupantProcesses()) {
-      if (replica.pid() != 0 && remainingGroups.contains(replica.group())) {
+      if (replica.pid() != 0 && remainingGroups.contains(replica.shard())) {
         IncarnationId id =
-            new IncarnationId(replica.group(), context.getSlot(), replica.incarnation());
+            new IncarnationId(replica.shard(), context.getSlot(), replica.incarnation());
         ProcessHandle.of(replica.pid()).ifPresent(process -> targets.put(id, process));
         directories.put(id, Path.of(replica.dataDirectory()));
       }

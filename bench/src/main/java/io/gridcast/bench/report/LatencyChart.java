@@ -92,7 +92,7 @@ final class LatencyChart {
       if (seconds >= nextSeconds && plot.containsTime(seconds)) {
         String title =
             "group "
-                + view.group()
+                + view.shard()
                 + " view "
                 + view.viewNumber()
                 + ": slot "

@@ -62,7 +62,7 @@ final class MembershipHistory {
     for (AuditEvent event : new LinkedHashSet<>(auditEvents)) {
       AuditEvent other =
           AuditViews.isView(event)
-              ? views.putIfAbsent(List.of((long) event.group(), event.viewNumber()), event)
+              ? views.putIfAbsent(List.of((long) event.shard(), event.viewNumber()), event)
               : null;
       if (other == null) {
         events.add(event);
@@ -121,8 +121,8 @@ final class MembershipHistory {
   }
 
   private void applyEvent(AuditEvent event) {
-    List<Integer> slot = List.of(event.group(), event.slot());
-    IncarnationId named = new IncarnationId(event.group(), event.slot(), event.incarnation());
+    List<Integer> slot = List.of(event.shard(), event.slot());
+    IncarnationId named = new IncarnationId(event.shard(), event.slot(), event.incarnation());
     IncarnationId occupant = occupants.getOrDefault(slot, named);
     long timeMicros = getRunMicros(event);
 

@@ -77,7 +77,7 @@ final class RecoveryChecker {
     Map<List<Integer>, NavigableSet<Long>> wipeTimes = new HashMap<>();
     for (AuditEvent event : membership.listEvents(AuditEvent.Type.REBUILD_STARTED)) {
       wipeTimes
-          .computeIfAbsent(List.of(event.group(), event.slot()), unused -> new TreeSet<>())
+          .computeIfAbsent(List.of(event.shard(), event.slot()), unused -> new TreeSet<>())
           .add(membership.getRunMicros(event));
     }
     Set<IncarnationId> checkedReplicas = new HashSet<>();
@@ -89,7 +89,7 @@ final class RecoveryChecker {
       long joinMicros = membership.getRunMicros(event);
       NavigableSet<Long> times =
           wipeTimes.computeIfAbsent(
-              List.of(event.group(), event.slot()), unused -> new TreeSet<>());
+              List.of(event.shard(), event.slot()), unused -> new TreeSet<>());
       long latestWipeMicros =
           findUnfinishedTurn(event).map(rebuild -> rebuild.startMicros() - 1).orElse(joinMicros);
       long wipeMicros = Objects.requireNonNullElse(times.floor(latestWipeMicros), joinMicros);
@@ -122,7 +122,7 @@ final class RecoveryChecker {
     long joinMicros = membership.getRunMicros(join);
     long evidenceMicros =
         membership.listEvents(AuditEvent.Type.SUCCESSOR).stream()
-            .filter(event -> event.group() == join.group() && event.slot() == join.slot())
+            .filter(event -> event.shard() == join.shard() && event.slot() == join.slot())
             .filter(event -> event.viewNumber() > join.viewNumber())
             .map(membership::getRunMicros)
             .reduce(
@@ -130,7 +130,7 @@ final class RecoveryChecker {
     return membership.listRebuilds().stream()
         .filter(
             rebuild ->
-                rebuild.removed().group() == join.group()
+                rebuild.removed().group() == join.shard()
                     && rebuild.removed().slot() == join.slot())
         .filter(
             rebuild -> rebuild.startMicros() <= joinMicros && evidenceMicros < rebuild.endMicros())
@@ -155,11 +155,11 @@ final class RecoveryChecker {
         membership.listRebuilds().stream()
             .filter(rebuild -> rebuild.startMicros() <= toMicros && toMicros <= rebuild.endMicros())
             .map(MembershipHistory.Rebuild::removed)
-            .filter(removed -> removed.group() == event.group() && removed.slot() == event.slot())
+            .filter(removed -> removed.group() == event.shard() && removed.slot() == event.slot())
             .findFirst()
-            .orElse(new IncarnationId(event.group(), event.slot(), 0));
+            .orElse(new IncarnationId(event.shard(), event.slot(), 0));
     return faults.isSuccessorFaulty(predecessor, fromMicros, toMicros)
-        || faults.lacksQuorum(event.group(), event.slot(), fromMicros, toMicros);
+        || faults.lacksQuorum(event.shard(), event.slot(), fromMicros, toMicros);
   }
 
   private boolean isInRun(AuditEvent event) {
@@ -179,6 +179,6 @@ final class RecoveryChecker {
   }
 
   private static IncarnationId identifyReplica(AuditEvent event) {
-    return new IncarnationId(event.group(), event.slot(), event.incarnation());
+    return new IncarnationId(event.shard(), event.slot(), event.incarnation());
   }
 }

@@ -20,7 +20,7 @@ final class ViewChecker {
   static long checkViews(
       MembershipHistory membership, List<GroupSummary> groups, ViolationLog violations) {
     Map<Integer, List<AuditEvent>> events =
-        membership.listViews().stream().collect(Collectors.groupingBy(AuditEvent::group));
+        membership.listViews().stream().collect(Collectors.groupingBy(AuditEvent::shard));
     return groups.stream()
         .mapToLong(
             group ->

@@ -81,7 +81,7 @@ public final class AuditCommand extends OperatorCommand {
   }
 
   private boolean isSelected(AuditEvent event) {
-    return (group == null || group == event.group())
+    return (group == null || group == event.shard())
         && (types.isEmpty() || types.contains(event.type()));
   }
 }

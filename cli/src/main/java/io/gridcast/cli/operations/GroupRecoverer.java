@@ -4,9 +4,9 @@ import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.wormhole.admin.GroupRecovery;
-import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Orders the steps of {@link GroupRecovery} for the groups of the cells that have a coordinator.
+ * Orders the steps of {@link ShardRecovery} for the groups of the cells that have a coordinator.
  */
 final class GroupRecoverer {
   private static final long POLL_INTERVAL_MILLIS = 250;
@@ -33,8 +33,8 @@ final class GroupRecoverer {
   /** The groups that have not been seen to serve. One that has is never ordered anything. */
   private final Map<Integer, Integer> cellsByGroup = new TreeMap<>();
 
-  private final Map<Integer, GroupRecovery> lastSteps = new HashMap<>();
-  private final Map<Integer, GroupRecovery> printedSteps = new HashMap<>();
+  private final Map<Integer, ShardRecovery> lastSteps = new HashMap<>();
+  private final Map<Integer, ShardRecovery> printedSteps = new HashMap<>();
   private String lastError = "";
 
   GroupRecoverer(List<HostBundle> hosts, DeploymentStatus status, Consumer<String> output) {
@@ -73,10 +73,10 @@ final class GroupRecoverer {
         AdminClient wormhole = OperatorCommand.selectWormhole(status, entry.getValue());
         int group = entry.getKey();
         // A step is printed before it is ordered, since the order's answer can be lost.
-        GroupRecovery planned = wormhole.recoverGroup(group, false);
+        ShardRecovery planned = wormhole.recoverShard(group, false);
         handleStep(group, planned, acceptsDataLoss);
         if (acceptsDataLoss && needsOrder(planned)) {
-          handleStep(group, wormhole.recoverGroup(group, true), true);
+          handleStep(group, wormhole.recoverShard(group, true), true);
         }
       } catch (IOException | RefusedException e) {
         lastError = "; " + e.getMessage(); // An election or a restart ends before the timeout.
@@ -90,13 +90,13 @@ final class GroupRecoverer {
   }
 
   private boolean isUnrecoverable(int group) {
-    GroupRecovery recovery = lastSteps.get(group);
+    ShardRecovery recovery = lastSteps.get(group);
     return recovery != null && recovery.step() == Step.IMPOSSIBLE;
   }
 
-  void handleStep(int group, GroupRecovery recovery, boolean isOrdered) {
+  void handleStep(int group, ShardRecovery recovery, boolean isOrdered) {
     lastSteps.put(group, recovery);
-    GroupRecovery printed = printedSteps.get(group);
+    ShardRecovery printed = printedSteps.get(group);
     if (recovery.step() == Step.NONE) {
       cellsByGroup.remove(group);
       if (printed != null) {
@@ -112,19 +112,19 @@ final class GroupRecoverer {
     }
   }
 
-  private static boolean needsOrder(GroupRecovery recovery) {
+  private static boolean needsOrder(ShardRecovery recovery) {
     return recovery.step() == Step.TRUNCATE_LOG || recovery.step() == Step.RESTORE_OLDER_CHECKPOINT;
   }
 
   private String describeGroup(int group) {
-    GroupRecovery recovery = lastSteps.get(group);
+    ShardRecovery recovery = lastSteps.get(group);
     return "group="
         + group
         + " "
         + (recovery == null ? "has no known state" : describeStep(recovery));
   }
 
-  private static String describeStep(GroupRecovery recovery) {
+  private static String describeStep(ShardRecovery recovery) {
     Set<Integer> hostIndexes = recovery.missingIndexes().keySet();
     return switch (recovery.step()) {
       case NONE, WAIT -> describeReports(recovery.missingIndexes());

@@ -9,7 +9,7 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -96,7 +96,7 @@ public final class RebuildCommand extends OperatorCommand {
 
   private String describeProgress(GroupReport report, long previousCount) {
     ReplicaReport replica = report.replicas().get(slot);
-    GroupStatus.Slot committed = replica.committed();
+    ShardStatus.Slot committed = replica.committed();
     if (replica.isRebuiltSince(previousCount)) {
       return "rebuilt; incarnation %s is a member of view %s"
           .formatted(committed.incarnation(), report.committed().view().number());

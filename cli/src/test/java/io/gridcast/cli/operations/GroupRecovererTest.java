@@ -3,8 +3,8 @@ package io.gridcast.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.monitoring.status.DeploymentStatus;
-import io.gridcast.wormhole.admin.GroupRecovery;
-import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +19,10 @@ class GroupRecovererTest {
         new GroupRecoverer(
             List.of(), new DeploymentStatus(List.of(), new TreeMap<>(), List.of()), lines::add);
     Map<Integer, Long> missingIndexes = Map.of(0, 20L);
-    GroupRecovery truncation = new GroupRecovery(Step.TRUNCATE_LOG, missingIndexes, 19, 49, 0);
+    ShardRecovery truncation = new ShardRecovery(Step.TRUNCATE_LOG, missingIndexes, 19, 49, 0);
 
     recoverer.handleStep(
-        0, new GroupRecovery(Step.RESTORE_OLDER_CHECKPOINT, missingIndexes, 20, 42, 0), true);
+        0, new ShardRecovery(Step.RESTORE_OLDER_CHECKPOINT, missingIndexes, 20, 42, 0), true);
     recoverer.handleStep(0, truncation, true);
     recoverer.handleStep(0, truncation, true);
 

@@ -103,12 +103,12 @@ public final class CoreTargets {
           return cell.countBatches(0) > batchCount;
         });
     for (int slot = HOSTILE_COUNT; slot < Thresholds.SLOT_COUNT; slot++) {
-      assertThat(cell.getGroup(0).slots().get(slot))
+      assertThat(cell.getShard(0).slots().get(slot))
           .matches(
               state ->
                   state.incarnation() == 1
                       && state.suspicion().isEmpty()
-                      && cell.getGroup(0).view().isMember(state.slot()),
+                      && cell.getShard(0).view().isMember(state.slot()),
               "still a member");
     }
     for (LogEntry entry : cell.entries.get(0).values()) {

@@ -153,7 +153,7 @@ public final class CapacityMonitor implements AutoCloseable {
   }
 
   private boolean hasOverdueRebuild(CellStatus status) {
-    return status.groups().stream()
+    return status.shards().stream()
         .anyMatch(group -> group.slots().get(bundle.getSlot()).overdue());
   }
 

@@ -30,7 +30,7 @@ public final class AuditFormat {
   public static String formatText(AuditEvent event) {
     return LINE_FORMAT.formatted(
         TIME_FORMAT.format(getTime(event)),
-        event.group(),
+        event.shard(),
         event.slot(),
         event.incarnation(),
         event.viewNumber(),
@@ -46,7 +46,7 @@ public final class AuditFormat {
         .put("time", getTime(event).toString())
         .put("cell_index", event.cellIndex())
         .put("event", Labels.formatLabel(event.type()))
-        .put("group", event.group())
+        .put("group", event.shard())
         .put("slot", event.slot())
         .put("incarnation", event.incarnation())
         .put("view", event.viewNumber())

@@ -4,7 +4,7 @@ import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ final class LateRequestTotals {
   }
 
   private void recordReplica(int group, ReplicaReport replica, @Nullable Long earlierTotal) {
-    GroupStatus.Local local = replica.local();
+    ShardStatus.Local local = replica.local();
     if (local == null
         || !replica.isMember()
         || local.incarnation() != replica.committed().incarnation()) {

@@ -9,8 +9,8 @@ import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.monitoring.status.StatusJson;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -92,7 +92,7 @@ final class OverviewJson {
   }
 
   private static void writeSlot(ReplicaReport replica, ObjectNode node) {
-    GroupStatus.Slot slot = replica.committed();
+    ShardStatus.Slot slot = replica.committed();
     node.put("state", Labels.formatLabel(slot.state())).put("incarnation", slot.incarnation());
     node.put("age_s", slot.ageMillis() / 1000).put("rebuilds", slot.rebuildCount());
     node.put(

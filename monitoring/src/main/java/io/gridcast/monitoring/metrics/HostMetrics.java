@@ -9,8 +9,8 @@ import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -27,7 +27,7 @@ final class HostMetrics {
   private record EventKey(int group, AuditEvent.Type type) {}
 
   void countEvent(AuditEvent event) {
-    eventCounts.merge(new EventKey(event.group(), event.type()), 1L, Long::sum);
+    eventCounts.merge(new EventKey(event.shard(), event.type()), 1L, Long::sum);
   }
 
   /** Returns the metrics of the only host in {@code status}. */
@@ -140,7 +140,7 @@ final class HostMetrics {
   }
 
   private static void addGroup(MetricsBuilder metrics, Labels labels, GroupReport group) {
-    List<GroupStatus.Slot> slots = group.committed().slots();
+    List<ShardStatus.Slot> slots = group.committed().slots();
     metrics.addGauge(
         "group_view", "The view number.", labels, (double) group.committed().view().number());
     metrics.addGauge("group_members", "Members of the view.", labels, group.getMemberCount());
@@ -170,12 +170,12 @@ final class HostMetrics {
         "group_overdue_slots",
         "Slots that are past their rebuild deadline.",
         labels,
-        (double) slots.stream().filter(GroupStatus.Slot::overdue).count());
+        (double) slots.stream().filter(ShardStatus.Slot::overdue).count());
     metrics.addGauge(
         "group_max_slot_age_seconds",
         "The longest time since a slot's last rebuild.",
         labels,
-        slots.stream().mapToLong(GroupStatus.Slot::ageMillis).max().orElse(0) / 1e3);
+        slots.stream().mapToLong(ShardStatus.Slot::ageMillis).max().orElse(0) / 1e3);
   }
 
   /** Zero counts are exported too, so that {@code increase} sees the first event. */

@@ -10,7 +10,7 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.admin.AdminCodec;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -149,15 +149,15 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
 
   /** Rejects the answer of another host, and one that the merge could not index. */
   private static void checkStatus(HostBundle host, WormholeStatus status) throws IOException {
-    List<GroupStatus> groups = status.cell().groups();
+    List<ShardStatus> groups = status.cell().shards();
     if (status.host() != host.getSlot()
-        || !groups.stream().map(GroupStatus::group).sorted().toList().equals(host.getGroups())) {
+        || !groups.stream().map(ShardStatus::shard).sorted().toList().equals(host.getGroups())) {
       throw new IOException(
           "the answer's slot or groups are not those of host=" + host.host().name());
     }
-    for (GroupStatus group : groups) {
+    for (ShardStatus group : groups) {
       if (group.slots().size() != Thresholds.SLOT_COUNT) {
-        throw new IOException("group=" + group.group() + " has slotCount=" + group.slots().size());
+        throw new IOException("group=" + group.shard() + " has slotCount=" + group.slots().size());
       }
     }
   }

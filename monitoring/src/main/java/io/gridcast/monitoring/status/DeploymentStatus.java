@@ -69,7 +69,7 @@ public record DeploymentStatus(
     for (HostReport host : hosts) {
       for (CellStatus.Alarm alarm : host.alarms()) {
         alarms.putIfAbsent(
-            List.of(host.getCell(), alarm.type(), alarm.group(), alarm.slot()),
+            List.of(host.getCell(), alarm.type(), alarm.shard(), alarm.slot()),
             new CellAlarm(host.getCell(), alarm));
       }
     }

@@ -4,7 +4,7 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.DataFileWatcher.State;
 import io.gridcast.wormhole.tools.Alarms;
@@ -36,17 +36,17 @@ public final class DiskAlarms {
   static WormholeStatus addAlarms(HostBundle bundle, WormholeStatus status) {
     List<Alarm> alarms = new ArrayList<>(HostAlarms.readAlarms(bundle));
     long maxStateBytes = 0;
-    for (GroupStatus group : status.cell().groups()) {
+    for (ShardStatus group : status.cell().shards()) {
       List<Long> counters = group.local().counters();
       maxStateBytes = Math.max(maxStateBytes, counters.get(ReplicaCounter.STATE_BYTES.ordinal()));
       long fileState = counters.get(ReplicaCounter.DATA_FILE_STATE.ordinal());
       if (fileState != State.INTACT.ordinal()) {
         State state = fileState == State.RESTORED.ordinal() ? State.RESTORED : State.LOST;
-        alarms.add(Alarm.createForFiles(state, group.group(), status.host()));
+        alarms.add(Alarm.createForFiles(state, group.shard(), status.host()));
       }
     }
     for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
-      Alarm alarm = Alarm.createForFiles(State.LOST, replica.group(), status.host());
+      Alarm alarm = Alarm.createForFiles(State.LOST, replica.shard(), status.host());
       if (hasLostDirectory(replica) && !alarms.contains(alarm)) {
         alarms.add(alarm);
       }

@@ -2,8 +2,8 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record GroupReport(
     int cell,
-    GroupStatus committed,
+    ShardStatus committed,
     CellLogState logState,
     List<ReplicaReport> replicas,
     List<CellStatus.Alarm> alarms) {
   public int getGroup() {
-    return committed.group();
+    return committed.shard();
   }
 
   public boolean isCurrent() {

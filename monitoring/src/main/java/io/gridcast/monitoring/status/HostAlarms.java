@@ -33,7 +33,7 @@ public final class HostAlarms {
   /** Replaces any alarm of the same type and group. {@code group} is -1 for the whole host. */
   public synchronized void raiseAlarm(
       AlarmType type, int group, String message, Duration duration) {
-    expiryNanos.keySet().removeIf(alarm -> alarm.type() == type && alarm.group() == group);
+    expiryNanos.keySet().removeIf(alarm -> alarm.type() == type && alarm.shard() == group);
     expiryNanos.put(
         new Alarm(type, group, bundle.getSlot(), message),
         nanoClock.getAsLong() + duration.toNanos());

@@ -1,9 +1,9 @@
 package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.file.Path;
@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param local the replica's untrusted figures, or null if its wormhole did not answer
  */
 public record ReplicaReport(
-    GroupStatus.Slot committed,
+    ShardStatus.Slot committed,
     @Nullable Long pid,
     @Nullable Path dataDirectory,
-    GroupStatus.@Nullable Local local,
+    ShardStatus.@Nullable Local local,
     @Nullable Successor successor) {
   /** The joiner that will replace the slot's occupant. The components are as for the occupant. */
   public record Successor(
-      GroupStatus.Successor committed,
+      ShardStatus.Successor committed,
       @Nullable Long pid,
       @Nullable Path dataDirectory,
-      GroupStatus.@Nullable Local local) {
+      ShardStatus.@Nullable Local local) {
     public long getCounter(ReplicaCounter counter) {
       return readCounter(local, counter);
     }
@@ -76,7 +76,7 @@ public record ReplicaReport(
         .orElse(null);
   }
 
-  private static long readCounter(GroupStatus.@Nullable Local local, ReplicaCounter counter) {
+  private static long readCounter(ShardStatus.@Nullable Local local, ReplicaCounter counter) {
     return local == null || counter.ordinal() >= local.counters().size()
         ? 0
         : local.counters().get(counter.ordinal());

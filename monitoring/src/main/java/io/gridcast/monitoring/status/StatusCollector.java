@@ -2,8 +2,8 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
@@ -82,7 +82,7 @@ public final class StatusCollector {
           hosts.stream()
               .filter(host -> host.getCell() == cell)
               .forEach(host -> hostsBySlot.put(host.bundle().getSlot(), host));
-          for (GroupStatus group : status.groups()) {
+          for (ShardStatus group : status.shards()) {
             groups.add(
                 new GroupReport(
                     cell,
@@ -91,11 +91,11 @@ public final class StatusCollector {
                     group.slots().stream()
                         .map(
                             slot ->
-                                describeReplica(group.group(), slot, hostsBySlot.get(slot.slot())))
+                                describeReplica(group.shard(), slot, hostsBySlot.get(slot.slot())))
                         .toList(),
                     alarms.stream()
                         .map(DeploymentStatus.CellAlarm::alarm)
-                        .filter(alarm -> alarm.group() == group.group())
+                        .filter(alarm -> alarm.shard() == group.shard())
                         .toList()));
           }
         });
@@ -104,19 +104,19 @@ public final class StatusCollector {
   }
 
   private static ReplicaReport describeReplica(
-      int group, GroupStatus.Slot slot, @Nullable HostReport host) {
+      int group, ShardStatus.Slot slot, @Nullable HostReport host) {
     Optional<WormholeStatus> status = Optional.ofNullable(host).map(HostReport::status);
-    Optional<GroupStatus> local =
+    Optional<ShardStatus> local =
         status.stream()
-            .flatMap(found -> found.cell().groups().stream())
-            .filter(found -> found.group() == group)
+            .flatMap(found -> found.cell().shards().stream())
+            .filter(found -> found.shard() == group)
             .findFirst();
     ReplicaEndpoint endpoint = new ReplicaEndpoint(group, slot.endpoint());
     return new ReplicaReport(
         slot,
         findPid(status, endpoint),
         findDirectory(host, endpoint),
-        local.map(GroupStatus::local).orElse(null),
+        local.map(ShardStatus::local).orElse(null),
         slot.successor()
             .map(
                 successor ->
@@ -124,7 +124,7 @@ public final class StatusCollector {
                         successor,
                         findPid(status, endpoint.getOther()),
                         findDirectory(host, endpoint.getOther()),
-                        local.flatMap(GroupStatus::localSuccessor).orElse(null)))
+                        local.flatMap(ShardStatus::localSuccessor).orElse(null)))
             .orElse(null));
   }
 
@@ -133,7 +133,7 @@ public final class StatusCollector {
         .flatMap(found -> found.replicas().stream())
         .filter(
             process ->
-                process.group() == endpoint.group()
+                process.shard() == endpoint.shard()
                     && process.endpoint() == endpoint.index()
                     && process.pid() != 0)
         .map(WormholeStatus.ReplicaProcess::pid)

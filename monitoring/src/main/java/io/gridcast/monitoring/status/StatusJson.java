@@ -7,9 +7,9 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.util.Locale;
 import java.util.Objects;
@@ -51,7 +51,7 @@ public final class StatusJson {
   private static void writeAlarm(DeploymentStatus.CellAlarm cellAlarm, ObjectNode node) {
     CellStatus.Alarm alarm = cellAlarm.alarm();
     node.put("type", formatLabel(alarm.type())).put("cell", cellAlarm.cell());
-    node.put("group", alarm.group() < 0 ? null : Integer.valueOf(alarm.group()));
+    node.put("group", alarm.shard() < 0 ? null : Integer.valueOf(alarm.shard()));
     node.put("slot", alarm.slot() < 0 ? null : Integer.valueOf(alarm.slot()));
     node.put("message", alarm.message());
   }
@@ -104,7 +104,7 @@ public final class StatusJson {
   }
 
   private static void writeReplica(ReplicaReport replica, ObjectNode node) {
-    GroupStatus.Slot slot = replica.committed();
+    ShardStatus.Slot slot = replica.committed();
     node.put("slot", slot.slot());
     writeIncarnation(replica, node);
     node.put("age_s", slot.ageMillis() / 1e3).put("rebuilds", slot.rebuildCount());
@@ -121,7 +121,7 @@ public final class StatusJson {
   }
 
   public static void writeSuccessor(ReplicaReport.Successor successor, ObjectNode node) {
-    GroupStatus.Local local = successor.local();
+    ShardStatus.Local local = successor.local();
     node.put("incarnation", successor.committed().incarnation()).put("pid", successor.pid());
     node.put("progress", formatLabel(successor.committed().progress()));
     node.put("data_directory", Objects.toString(successor.dataDirectory(), null));
@@ -142,8 +142,8 @@ public final class StatusJson {
 
   /** Writes the fields that describe one process, as opposed to its slot. */
   private static void writeIncarnation(ReplicaReport replica, ObjectNode node) {
-    GroupStatus.Slot slot = replica.committed();
-    GroupStatus.Local local = replica.local();
+    ShardStatus.Slot slot = replica.committed();
+    ShardStatus.Local local = replica.local();
     node.put("incarnation", slot.incarnation());
     node.put("state", formatLabel(slot.state())).put("pid", replica.pid());
     node.put("progress", replica.isMember() ? formatLabel(slot.progress()) : null);

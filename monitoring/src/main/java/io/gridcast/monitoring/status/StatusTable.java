@@ -1,8 +1,8 @@
 package io.gridcast.monitoring.status;
 
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -147,7 +147,7 @@ public final class StatusTable {
   }
 
   private static String formatSlot(ReplicaReport replica) {
-    GroupStatus.Slot slot = replica.committed();
+    ShardStatus.Slot slot = replica.committed();
     List<String> notes = new ArrayList<>();
     if (!replica.isMember()) {
       notes.add(StatusJson.formatLabel(slot.state()));

@@ -3,9 +3,9 @@ package io.gridcast.monitoring.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.nio.file.Path;
@@ -83,7 +83,7 @@ class GroupReportTest {
   @CsvSource({"1, false", "7, true"})
   void readinessToleratesARebuildOnlyAmongSeveralLocalSlots(int localCount, boolean expected) {
     GroupReport remote = createReport(0, "RMMMMMM", true);
-    GroupStatus.Local running = new GroupStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
+    ShardStatus.Local running = new ShardStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
 
     List<ReplicaReport> replicas = new ArrayList<>(remote.replicas());
     for (int slot = 0; slot < localCount; slot++) {
@@ -102,11 +102,11 @@ class GroupReportTest {
   }
 
   private static GroupReport createReport(int group, String codes, boolean current) {
-    List<GroupStatus.Slot> slots = new ArrayList<>();
+    List<ShardStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < codes.length(); slot++) {
       char code = codes.charAt(slot);
       slots.add(
-          new GroupStatus.Slot(
+          new ShardStatus.Slot(
               slot,
               code == 'M' || code == 'S' || code == 'B' ? Member.State.MEMBER : Member.State.DOWN,
               1,
@@ -124,7 +124,7 @@ class GroupReportTest {
     }
     return new GroupReport(
         0,
-        new GroupStatus(
+        new ShardStatus(
             group,
             View.INITIAL,
             0,

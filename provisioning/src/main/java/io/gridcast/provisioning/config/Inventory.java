@@ -164,7 +164,7 @@ public record Inventory(
         Math.max(lan.electionTimeout().toMillis(), Math.round(3 * roundTripMillis));
     return new CoreSettings(
         lan.host(),
-        lan.groups(),
+        lan.shards(),
         lan.rebuildInterval(),
         Duration.ofMillis(electionMillis),
         Duration.ofMillis(Math.max(lan.hostTimeout().toMillis(), 10 * electionMillis)),

@@ -81,7 +81,7 @@ public record CellSettings(
             Duration.ofMillis(rebuildIntervalMillis));
     return new CoreSettings(
         host,
-        defaults.groups(),
+        defaults.shards(),
         defaults.rebuildInterval(),
         Duration.ofMillis(electionTimeoutMillis),
         defaults.hostTimeout(),

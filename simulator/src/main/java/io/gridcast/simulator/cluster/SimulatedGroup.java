@@ -12,7 +12,7 @@ import io.gridcast.simulator.check.MembershipChecker;
 import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.admin.GroupRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
@@ -185,13 +185,13 @@ public final class SimulatedGroup {
   }
 
   /** Records what a wormhole has told an operator who accepts data loss. No other loss is legal. */
-  public void recordRecoveryOrder(GroupRecovery recovery) {
-    if (recovery.step() == GroupRecovery.Step.RESTORE_OLDER_CHECKPOINT
+  public void recordRecoveryOrder(ShardRecovery recovery) {
+    if (recovery.step() == ShardRecovery.Step.RESTORE_OLDER_CHECKPOINT
         && fallbackEndViewNumber != Long.MAX_VALUE) {
       fallbackStartViewNumber = log.getView().number();
       fallbackEndViewNumber = Long.MAX_VALUE;
     }
-    if (recovery.step() == GroupRecovery.Step.TRUNCATE_LOG) {
+    if (recovery.step() == ShardRecovery.Step.TRUNCATE_LOG) {
       announcedKeptIndexes.add(recovery.keptIndex());
     }
   }

@@ -152,7 +152,7 @@ public final class SimulatedWormhole implements WormholePorts {
 
   @Override
   public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
-    WormholeSocket socket = sockets.get(getSocketId(unsigned.group(), endpoint));
+    WormholeSocket socket = sockets.get(getSocketId(unsigned.shard(), endpoint));
     if (socket != null && socket.getReplica().getIncarnation() == incarnation) {
       socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
     }
@@ -187,15 +187,15 @@ public final class SimulatedWormhole implements WormholePorts {
     if (host.hasForeignDisk()) {
       throw Invariant.DURABILITY.createViolation("%s joined the cell on a foreign disk", process);
     }
-    SimulatedGroup group = cell.getGroup(launch.group());
+    SimulatedGroup group = cell.getGroup(launch.shard());
     if (launch.wipesDirectory()) {
-      eraseDirectory(launch.group(), launch.endpoint());
+      eraseDirectory(launch.shard(), launch.endpoint());
     }
     SimulatedReplica replica =
         new SimulatedReplica(
             environment, group, host, launch, cell.getImages().getImage(launch.image()));
     WormholeSocket socket = new WormholeSocket(environment, group, this, replica);
-    if (sockets.put(getSocketId(launch.group(), launch.endpoint()), socket) != null) {
+    if (sockets.put(getSocketId(launch.shard(), launch.endpoint()), socket) != null) {
       throw Invariant.OLD_KEY_REJECTED.createViolation(
           "%s was started while its endpoint was in use", replica);
     }
@@ -248,7 +248,7 @@ public final class SimulatedWormhole implements WormholePorts {
 
   @Override
   public void recordAudit(AuditEvent event) {
-    cell.getGroup(event.group()).recordAudit(event);
+    cell.getGroup(event.shard()).recordAudit(event);
   }
 
   /** Forgets a replica that has exited by itself, and tells the core. */

@@ -9,7 +9,7 @@ import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.admin.GroupRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -242,14 +242,14 @@ public final class Faults {
   }
 
   /** Orders the next step of a recovery that accepts data loss, and passes on the answer. */
-  public void recoverGroup(int viaHost, int group, Consumer<GroupRecovery> listener) {
-    Consumer<GroupRecovery> recorder = cell.getGroup(group)::recordRecoveryOrder;
+  public void recoverGroup(int viaHost, int group, Consumer<ShardRecovery> listener) {
+    Consumer<ShardRecovery> recorder = cell.getGroup(group)::recordRecoveryOrder;
     cell.getHost(viaHost)
         .getWormhole()
         .ifPresent(
             wormhole ->
                 wormhole.submitCommand(
-                    core -> recorder.andThen(listener).accept(core.recoverGroup(group, true))));
+                    core -> recorder.andThen(listener).accept(core.recoverShard(group, true))));
   }
 
   /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */

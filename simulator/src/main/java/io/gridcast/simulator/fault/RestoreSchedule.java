@@ -6,8 +6,8 @@ import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
-import io.gridcast.wormhole.admin.GroupRecovery;
-import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class RestoreSchedule {
         .scheduleAfter(random.nextUniform(0, MAX_ORDER_GAP_NANOS), this::repeatOrders);
   }
 
-  private void checkStep(SimulatedGroup group, GroupRecovery answer) {
+  private void checkStep(SimulatedGroup group, ShardRecovery answer) {
     if (answer.step() == Step.NONE) {
       return;
     }

@@ -3,8 +3,8 @@ package io.gridcast.wormhole.tools;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -32,17 +32,17 @@ public record AdminClient(Path socket, Duration timeout) {
   }
 
   /**
-   * Orders a rebuild, which waits for the group's rebuild position and the host's transfer limit.
+   * Orders a rebuild, which waits for the shard's rebuild position and the host's transfer limit.
    *
    * @param queueIfUnsafe whether to wait, instead of refusing, when too few other members remain
    * @return the slot's {@code rebuildCount} before this rebuild, which may be one that an earlier
    *     order has started; the rebuild is done when the slot is a member with a higher count and is
    *     no longer {@code ordered}
    */
-  public long orderRebuild(int group, int slot, boolean queueIfUnsafe) throws IOException {
+  public long orderRebuild(int shard, int slot, boolean queueIfUnsafe) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.ORDER_REBUILD, group, slot, queueIfUnsafe, Digest.ZERO),
+            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Digest.ZERO),
         Long.class);
   }
 
@@ -50,10 +50,10 @@ public record AdminClient(Path socket, Duration timeout) {
    * Orders a rebuild of this host's slot that discards the directory of {@code endpoint}, also if
    * that belongs to the joiner of an earlier order. It waits until it is safe.
    */
-  public void replaceDirectory(int group, int endpoint) throws IOException {
+  public void replaceDirectory(int shard, int endpoint) throws IOException {
     sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.REPLACE_DIRECTORY, group, endpoint, false, Digest.ZERO),
+            AdminRequest.Operation.REPLACE_DIRECTORY, shard, endpoint, false, Digest.ZERO),
         Long.class);
   }
 
@@ -71,12 +71,12 @@ public record AdminClient(Path socket, Duration timeout) {
   }
 
   /**
-   * Restarts the group on the pinned image, whose application applies every entry after the last
+   * Restarts the shard on the pinned image, whose application applies every entry after the last
    * committed checkpoint again. Results that clients have accepted may change.
    */
-  public void orderReplay(int group) throws IOException {
+  public void orderReplay(int shard) throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, group, 0, false, Digest.ZERO),
+        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Digest.ZERO),
         Long.class);
   }
 
@@ -88,14 +88,14 @@ public record AdminClient(Path socket, Duration timeout) {
   }
 
   /**
-   * Returns the next step for a group whose committed data no running replica supplies. With {@code
-   * acceptsDataLoss} it also orders that step, which lapses if the group's view changes first.
+   * Returns the next step for a shard whose committed data no running replica supplies. With {@code
+   * acceptsDataLoss} it also orders that step, which lapses if the shard's view changes first.
    */
-  public GroupRecovery recoverGroup(int group, boolean acceptsDataLoss) throws IOException {
+  public ShardRecovery recoverShard(int shard, boolean acceptsDataLoss) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.RECOVER_GROUP, group, 0, acceptsDataLoss, Digest.ZERO),
-        GroupRecovery.class);
+            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Digest.ZERO),
+        ShardRecovery.class);
   }
 
   /** Reports the rate at which this host can receive and store state. */

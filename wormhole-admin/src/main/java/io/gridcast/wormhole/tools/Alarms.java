@@ -4,9 +4,9 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.Diagnostics;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
@@ -32,8 +32,8 @@ public final class Alarms {
     checks.checkLog();
     checks.addUnlessEmpty(AlarmType.ROLLOUT_HALTED, -1, -1, status.diagnostics().rolloutFailure());
     checks.checkTransferRates();
-    for (int index = 0; index < status.groups().size(); index++) {
-      checks.checkGroup(status.groups().get(index), status.diagnostics().groups().get(index));
+    for (int index = 0; index < status.shards().size(); index++) {
+      checks.checkShard(status.shards().get(index), status.diagnostics().shards().get(index));
     }
     return checks.alarms;
   }
@@ -100,7 +100,7 @@ public final class Alarms {
    */
   private void checkTransferRates() {
     LongSummaryStatistics sizes =
-        diagnostics.groups().stream().mapToLong(Diagnostics.Group::stateBytes).summaryStatistics();
+        diagnostics.shards().stream().mapToLong(Diagnostics.Shard::stateBytes).summaryStatistics();
     long roundMillis = Thresholds.SLOT_COUNT * status.rebuildIntervalMillis();
     long requiredRate =
         1000
@@ -120,14 +120,14 @@ public final class Alarms {
     }
   }
 
-  private void checkGroup(GroupStatus group, Diagnostics.Group facts) {
-    int id = group.group();
-    if (group.throttled()) {
+  private void checkShard(ShardStatus shard, Diagnostics.Shard facts) {
+    int id = shard.shard();
+    if (shard.throttled()) {
       addAlarm(
           AlarmType.THROTTLED,
           id,
           -1,
-          "no checkpoint since index=" + group.checkpointIndex() + "; batches are held back");
+          "no checkpoint since index=" + shard.checkpointIndex() + "; batches are held back");
     }
     addUnlessEmpty(AlarmType.IMAGE_REFUSED, id, diagnostics.host(), facts.imageError());
     if (facts.divergence().startsWith(Diagnostics.UNDECIDED_PREFIX)) {
@@ -145,11 +145,11 @@ public final class Alarms {
           "the replicas of group=" + id + " diverged: " + facts.divergence());
     }
     facts.failure().ifPresent(report -> addFailureAlarm(id, report));
-    for (GroupStatus.Slot slot : group.slots()) {
+    for (ShardStatus.Slot slot : shard.slots()) {
       checkSlot(id, slot, facts.slots().get(slot.slot()));
     }
-    if (group.stalled()) {
-      List<Integer> activeSlots = listSlots(group, true, Progress.ACTIVE);
+    if (shard.stalled()) {
+      List<Integer> activeSlots = listSlots(shard, true, Progress.ACTIVE);
       addAlarm(
           AlarmType.STALLED,
           id,
@@ -158,15 +158,15 @@ public final class Alarms {
               .formatted(id, activeSlots, Thresholds.QUORUM));
     }
     if (!facts.hasRecentCommit()) {
-      checkIdleQuorum(group);
+      checkIdleQuorum(shard);
     }
-    checkJoiners(group);
+    checkJoiners(shard);
   }
 
-  /** Progress is each member's own claim, and an idle group has no commit that would confirm it. */
-  private void checkIdleQuorum(GroupStatus group) {
-    List<Integer> activeSlots = listSlots(group, true, Progress.ACTIVE);
-    List<Integer> blockedSlots = listSlots(group, true, Progress.BLOCKED);
+  /** Progress is each member's own claim, and an idle shard has no commit that would confirm it. */
+  private void checkIdleQuorum(ShardStatus shard) {
+    List<Integer> activeSlots = listSlots(shard, true, Progress.ACTIVE);
+    List<Integer> blockedSlots = listSlots(shard, true, Progress.BLOCKED);
     int minVoterCount = activeSlots.size() - Thresholds.MAX_HOSTILE;
     int maxVoterCount =
         activeSlots.size()
@@ -174,50 +174,50 @@ public final class Alarms {
     if (minVoterCount < Thresholds.QUORUM && maxVoterCount >= Thresholds.QUORUM) {
       addAlarm(
           AlarmType.STALL_UNDECIDED,
-          group.group(),
+          shard.shard(),
           -1,
           ("group=%s is idle, and whether it can commit depends on the claims of members that may"
                   + " be hostile: activeSlots=%s blockedSlots=%s quorum=%s")
-              .formatted(group.group(), activeSlots, blockedSlots, Thresholds.QUORUM));
+              .formatted(shard.shard(), activeSlots, blockedSlots, Thresholds.QUORUM));
     }
   }
 
   /** One of the blocked joiners must be correct, so that hostile ones cannot raise the alarm. */
-  private void checkJoiners(GroupStatus group) {
-    List<Integer> blockedSlots = listSlots(group, false, Progress.BLOCKED);
+  private void checkJoiners(ShardStatus shard) {
+    List<Integer> blockedSlots = listSlots(shard, false, Progress.BLOCKED);
     long memberCount =
-        group.slots().stream().filter(slot -> slot.state() == Member.State.MEMBER).count();
+        shard.slots().stream().filter(slot -> slot.state() == Member.State.MEMBER).count();
     if (memberCount < Thresholds.QUORUM && blockedSlots.size() > Thresholds.MAX_HOSTILE) {
       addAlarm(
           AlarmType.DATA_MISSING,
-          group.group(),
+          shard.shard(),
           -1,
           ("no reachable replica has the committed data of group=%s: blockedSlots=%s"
                   + " checkpointIndex=%s lastIndex=%s; its directories may be old, empty or"
                   + " another group's")
-              .formatted(group.group(), blockedSlots, group.checkpointIndex(), group.lastIndex()));
+              .formatted(shard.shard(), blockedSlots, shard.checkpointIndex(), shard.lastIndex()));
     }
   }
 
-  private static List<Integer> listSlots(GroupStatus group, boolean isMember, Progress progress) {
-    return group.slots().stream()
+  private static List<Integer> listSlots(ShardStatus shard, boolean isMember, Progress progress) {
+    return shard.slots().stream()
         .filter(
             slot ->
                 (slot.state() == Member.State.MEMBER) == isMember && slot.progress() == progress)
-        .map(GroupStatus.Slot::slot)
+        .map(ShardStatus.Slot::slot)
         .toList();
   }
 
-  private void addFailureAlarm(int group, WormholeCall.FailureReport report) {
+  private void addFailureAlarm(int shard, WormholeCall.FailureReport report) {
     AlarmType type = report.diverged() ? AlarmType.REPLICA_DIVERGED : AlarmType.APPLICATION_FAILED;
     String cause =
         report.diverged()
             ? "the replica diverged from the committed checkpoint"
             : "an application call failed";
-    addAlarm(type, group, diagnostics.host(), cause + ": group=" + group + " " + report.location());
+    addAlarm(type, shard, diagnostics.host(), cause + ": group=" + shard + " " + report.location());
   }
 
-  private void checkSlot(int group, GroupStatus.Slot slot, Diagnostics.Slot facts) {
+  private void checkSlot(int shard, ShardStatus.Slot slot, Diagnostics.Slot facts) {
     if (slot.overdue()) {
       String cause =
           slot.successor().isEmpty()
@@ -225,7 +225,7 @@ public final class Alarms {
               : "its successor is not ready after seconds=";
       addAlarm(
           AlarmType.OVERDUE,
-          group,
+          shard,
           slot.slot(),
           cause + facts.waitSeconds() + ", lastStop=" + facts.lastStop());
     }
@@ -233,28 +233,28 @@ public final class Alarms {
     if (boundMillis > 0 && slot.ageMillis() + Budgets.LEASE_NANOS / 1_000_000 > boundMillis) {
       addAlarm(
           AlarmType.EXPOSURE_EXCEEDED,
-          group,
+          shard,
           slot.slot(),
           "ageMillis=" + slot.ageMillis() + " plus one lease exceeds boundMillis=" + boundMillis);
     }
     if (slot.suspicion().equals(AlarmType.CRASH_LOOP.name())) {
-      addAlarm(AlarmType.CRASH_LOOP, group, slot.slot(), "crashCount=" + facts.crashCount());
+      addAlarm(AlarmType.CRASH_LOOP, shard, slot.slot(), "crashCount=" + facts.crashCount());
     } else if (facts.hasRecentCrashLoop()) {
       addAlarm(
           AlarmType.CRASH_LOOP,
-          group,
+          shard,
           slot.slot(),
           "a replica was in a crash loop in the last 5 minutes, and its directory was discarded");
     }
   }
 
-  private void addUnlessEmpty(AlarmType type, int group, int slot, String message) {
+  private void addUnlessEmpty(AlarmType type, int shard, int slot, String message) {
     if (!message.isEmpty()) {
-      addAlarm(type, group, slot, message);
+      addAlarm(type, shard, slot, message);
     }
   }
 
-  private void addAlarm(AlarmType type, int group, int slot, String message) {
-    alarms.add(new Alarm(type, group, slot, message));
+  private void addAlarm(AlarmType type, int shard, int slot, String message) {
+    alarms.add(new Alarm(type, shard, slot, message));
   }
 }

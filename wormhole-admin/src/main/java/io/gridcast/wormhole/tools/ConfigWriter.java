@@ -33,7 +33,7 @@ public final class ConfigWriter {
     values.put("cell_id", config.cellId());
     values.put("host", core.host());
     values.put(
-        "groups", core.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        "groups", core.shards().stream().map(String::valueOf).collect(Collectors.joining(",")));
     values.put("rebuild_interval_ms", core.rebuildInterval().toMillis());
     values.put("election_timeout_ms", core.electionTimeout().toMillis());
     values.put("host_timeout_ms", core.hostTimeout().toMillis());

@@ -37,13 +37,13 @@ import java.util.stream.IntStream;
  * Measures 7 wormhole processes alone: one thread plays every replica. It prints the time from the
  * votes to the fourth delivery, CPU per commit, and the outage when the coordinator is killed.
  *
- * <p>Arguments: an empty directory, groups, batches per second, seconds, then the wormholes' JVM
+ * <p>Arguments: an empty directory, shards, batches per second, seconds, then the wormholes' JVM
  * options.
  */
 final class CommitBenchmark {
   private static final int WARMUP_SECONDS = Integer.getInteger("warmupSeconds", 15);
 
-  private static final class Group {
+  private static final class Shard {
     final List<Connection> connections = new ArrayList<>();
     final Queue<Digest> waitingDigests = new ArrayDeque<>();
     final Map<Digest, Integer> deliveryCounts = new HashMap<>();
@@ -52,14 +52,14 @@ final class CommitBenchmark {
   private static final class Connection {
     final ByteBuffer input = ByteBuffer.allocate(1 << 16);
     final ByteBuffer output = ByteBuffer.allocate(1 << 20);
-    Group group;
+    Shard shard;
     SocketChannel socket;
     long viewNumber;
     long checkpointIndex;
   }
 
   private final Selector selector = Selector.open();
-  private final List<Group> groups = new ArrayList<>();
+  private final List<Shard> shards = new ArrayList<>();
   private final List<Long> latencyMicros = new ArrayList<>();
   private final List<Connection> unflushedConnections = new ArrayList<>();
   private final Random random = new Random(1);
@@ -67,18 +67,18 @@ final class CommitBenchmark {
   private CommitBenchmark() throws IOException {}
 
   public static void main(String[] args) throws Exception {
-    List<Integer> groupIds = IntStream.range(0, Integer.parseInt(args[1])).boxed().toList();
+    List<Integer> shardIds = IntStream.range(0, Integer.parseInt(args[1])).boxed().toList();
     int rate = Integer.parseInt(args[2]);
     List<String> command = new ArrayList<>(ProcessCell.getJavaCommand(WormholeMain.class));
     command.addAll(command.indexOf("-cp"), List.of(args).subList(4, args.length));
     try (ProcessCell cell =
-        new ProcessCell(Path.of(args[0]), groupIds, List.of("/bin/sh", "-c", "exec sleep 600"))) {
+        new ProcessCell(Path.of(args[0]), shardIds, List.of("/bin/sh", "-c", "exec sleep 600"))) {
       for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
         cell.startHost(host, command);
       }
       CommitBenchmark benchmark = new CommitBenchmark();
-      for (int groupId : groupIds) {
-        benchmark.connectGroup(cell, groupId);
+      for (int shardId : shardIds) {
+        benchmark.connectShard(cell, shardId);
       }
       readTotals(cell); // The first status is slow, and must not fall into the measured time.
       benchmark.runLoad(0, 1);
@@ -123,15 +123,15 @@ final class CommitBenchmark {
     return totals;
   }
 
-  private void connectGroup(ProcessCell cell, int groupId) throws Exception {
-    Group group = new Group();
-    groups.add(group);
+  private void connectShard(ProcessCell cell, int shardId) throws Exception {
+    Shard shard = new Shard();
+    shards.add(shard);
 
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
-      Path path = cell.configs.get(host).getReplicaSocket(new ReplicaEndpoint(groupId, 0));
+      Path path = cell.configs.get(host).getReplicaSocket(new ReplicaEndpoint(shardId, 0));
       Connection connection = new Connection();
-      connection.group = group;
-      group.connections.add(connection);
+      connection.shard = shard;
+      shard.connections.add(connection);
       ProcessCell.waitUntil(
           () -> {
             connection.socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
@@ -149,7 +149,7 @@ final class CommitBenchmark {
   /** Sends Poisson arrivals, and returns their sorted latencies. */
   private List<Long> runLoad(int rate, int seconds) throws IOException {
     latencyMicros.clear();
-    groups.forEach(group -> group.waitingDigests.clear());
+    shards.forEach(shard -> shard.waitingDigests.clear());
     long endNanos = BootClock.getNanos() + TimeUnit.SECONDS.toNanos(seconds);
     long arrivalNanos = rate == 0 ? endNanos : BootClock.getNanos();
     for (long nowNanos = BootClock.getNanos();
@@ -158,9 +158,9 @@ final class CommitBenchmark {
       for (;
           nowNanos >= arrivalNanos;
           arrivalNanos += 1 + (long) (random.nextExponential() * 1e9 / rate)) {
-        Group group = groups.get(random.nextInt(groups.size()));
-        group.waitingDigests.add(new Digest(arrivalNanos, 0, 0, 0));
-        openBatch(group);
+        Shard shard = shards.get(random.nextInt(shards.size()));
+        shard.waitingDigests.add(new Digest(arrivalNanos, 0, 0, 0));
+        openBatch(shard);
       }
       flushCalls();
       selector.selectNow(this::readNotices);
@@ -190,7 +190,7 @@ final class CommitBenchmark {
   }
 
   private void onNotice(Connection connection, WormholeNotice notice) {
-    Map<Digest, Integer> deliveryCounts = connection.group.deliveryCounts;
+    Map<Digest, Integer> deliveryCounts = connection.shard.deliveryCounts;
     if (notice instanceof LogEntry.ViewCommitted entry) {
       connection.viewNumber = entry.view().number();
       sendCall(connection, new WormholeCall.Synced(entry.index()));
@@ -202,7 +202,7 @@ final class CommitBenchmark {
       deliveryCounts.computeIfPresent(entry.digest(), (digest, count) -> count + 1);
       if (deliveryCounts.remove(entry.digest(), Thresholds.QUORUM)) {
         latencyMicros.add((BootClock.getNanos() - entry.digest().word0()) / 1000);
-        openBatch(connection.group);
+        openBatch(connection.shard);
       }
     }
     if (notice instanceof LogEntry entry
@@ -213,12 +213,12 @@ final class CommitBenchmark {
   }
 
   /** Like a replica, it keeps its open batches within the tally's room. */
-  private void openBatch(Group group) {
-    if (!group.waitingDigests.isEmpty()
-        && group.deliveryCounts.size() < Budgets.MAX_OPEN_VOTES / 4) {
-      Digest digest = group.waitingDigests.remove();
-      group.deliveryCounts.put(digest, 0);
-      group.connections.forEach(connection -> sendVote(connection, digest));
+  private void openBatch(Shard shard) {
+    if (!shard.waitingDigests.isEmpty()
+        && shard.deliveryCounts.size() < Budgets.MAX_OPEN_VOTES / 4) {
+      Digest digest = shard.waitingDigests.remove();
+      shard.deliveryCounts.put(digest, 0);
+      shard.connections.forEach(connection -> sendVote(connection, digest));
     }
   }
 

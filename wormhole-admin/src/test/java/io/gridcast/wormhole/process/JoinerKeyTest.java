@@ -4,7 +4,7 @@ import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -44,7 +44,7 @@ class JoinerKeyTest {
   @Test
   void refusesKeyOfAnotherMember() throws Exception {
     assertKeyIsRefused(1, getKey(6));
-    assertThat(getGroup(6).view().isMember(6)).isTrue();
+    assertThat(getShard(6).view().isMember(6)).isTrue();
   }
 
   /** The wormholes cannot distinguish it from a key that left the view arbitrarily long ago. */
@@ -54,7 +54,7 @@ class JoinerKeyTest {
   }
 
   private static void assertKeyIsRefused(int host, VerificationKey key) throws Exception {
-    long incarnation = getGroup(host).local().incarnation();
+    long incarnation = getShard(host).local().incarnation();
     var replica = cell.getClient(host).getStatus().replicas().get(0);
     Files.writeString(
         Path.of(replica.dataDirectory(), JoiningReplicaMain.KEY_FILE), key.toString());
@@ -62,23 +62,23 @@ class JoinerKeyTest {
 
     waitForMember(host, incarnation + 1);
     assertThat(getKey(host)).isNotEqualTo(key);
-    assertThat(getGroup(host).slots().get(host).rebuildCount()).isEqualTo(1);
+    assertThat(getShard(host).slots().get(host).rebuildCount()).isEqualTo(1);
   }
 
   private static void waitForMember(int host, long minIncarnation) throws Exception {
     waitUntil(
         () -> {
-          GroupStatus group = getGroup(host);
-          return group.view().isMember(host)
-              && group.view().slots().get(host).incarnation() >= minIncarnation;
+          ShardStatus shard = getShard(host);
+          return shard.view().isMember(host)
+              && shard.view().slots().get(host).incarnation() >= minIncarnation;
         });
   }
 
   private static VerificationKey getKey(int host) throws IOException {
-    return getGroup(host).view().slots().get(host).key();
+    return getShard(host).view().slots().get(host).key();
   }
 
-  private static GroupStatus getGroup(int host) throws IOException {
-    return cell.getClient(host).getStatus().cell().groups().get(0);
+  private static ShardStatus getShard(int host) throws IOException {
+    return cell.getClient(host).getStatus().cell().shards().get(0);
   }
 }

@@ -33,7 +33,7 @@ final class ProcessCell implements AutoCloseable {
 
   private final Path root;
 
-  ProcessCell(Path root, List<Integer> groups, List<String> replicaCommand) throws IOException {
+  ProcessCell(Path root, List<Integer> shards, List<String> replicaCommand) throws IOException {
     this.root = root;
     List<InetSocketAddress> addresses = findFreeAddresses();
 
@@ -42,7 +42,7 @@ final class ProcessCell implements AutoCloseable {
       Digest digest = writeImage(base.resolve("images"), "version 1");
       WormholeConfig config =
           new WormholeConfig(
-              CoreSettings.createDefault(host, groups, Duration.ZERO),
+              CoreSettings.createDefault(host, shards, Duration.ZERO),
               new CellId(1),
               addresses,
               base.resolve("keys"),

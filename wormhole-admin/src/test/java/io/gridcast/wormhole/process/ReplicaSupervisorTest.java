@@ -54,7 +54,7 @@ class ReplicaSupervisorTest {
   private void startReplica(ReplicaEndpoint endpoint, long incarnation) {
     supervisor.startReplica(
         new ReplicaLaunch(
-            endpoint.group(), incarnation, endpoint.index(), false, false, config.imageDigest()),
+            endpoint.shard(), incarnation, endpoint.index(), false, false, config.imageDigest()),
         new ReplicaSocket(endpoint, incarnation, null, socket -> {}),
         () -> {},
         reason -> {});

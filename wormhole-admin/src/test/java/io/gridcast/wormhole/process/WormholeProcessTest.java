@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
@@ -173,13 +173,13 @@ class WormholeProcessTest {
   private static void waitForMember(int host, long minIncarnation) throws Exception {
     waitUntil(
         () -> {
-          GroupStatus group = cell.getClient(host).getStatus().cell().groups().get(0);
-          return group.view().isMember(host) && group.local().incarnation() >= minIncarnation;
+          ShardStatus shard = cell.getClient(host).getStatus().cell().shards().get(0);
+          return shard.view().isMember(host) && shard.local().incarnation() >= minIncarnation;
         });
   }
 
   private static long getCounter(int host, int counter) throws IOException {
-    return cell.getClient(host).getStatus().cell().groups().get(0).local().counters().get(counter);
+    return cell.getClient(host).getStatus().cell().shards().get(0).local().counters().get(counter);
   }
 
   private static ProcessHandle getReplicaProcess(int host) throws IOException {

@@ -8,11 +8,11 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.Diagnostics;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.Collections;
@@ -80,7 +80,7 @@ class AlarmsTest {
   }
 
   @Test
-  void reportsUndecidedStallOfIdleGroupWhoseQuorumNeedsOneOfAnyTwoMembers() {
+  void reportsUndecidedStallOfIdleShardWhoseQuorumNeedsOneOfAnyTwoMembers() {
     hasRecentCommit = false;
     for (memberCount = 3; memberCount <= 7; memberCount++) {
       assertThat(listAlarms().stream().anyMatch(alarm -> alarm.type() == AlarmType.STALL_UNDECIDED))
@@ -89,10 +89,10 @@ class AlarmsTest {
     }
   }
 
-  private GroupStatus.Slot createSlot(int index) {
+  private ShardStatus.Slot createSlot(int index) {
     boolean isJoiner = index >= memberCount && index < memberCount + blockedJoinerCount;
     Member.State otherState = index < memberCount ? Member.State.MEMBER : Member.State.DOWN;
-    return new GroupStatus.Slot(
+    return new ShardStatus.Slot(
         index,
         isJoiner ? Member.State.JOINING : otherState,
         1,
@@ -110,13 +110,13 @@ class AlarmsTest {
   }
 
   private List<Alarm> listAlarms() {
-    List<GroupStatus.Slot> slots =
+    List<ShardStatus.Slot> slots =
         IntStream.range(0, Math.max(1, memberCount + blockedJoinerCount))
             .mapToObj(this::createSlot)
             .toList();
-    GroupStatus.Local local = new GroupStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
-    Diagnostics.Group facts =
-        new Diagnostics.Group(
+    ShardStatus.Local local = new ShardStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
+    Diagnostics.Shard facts =
+        new Diagnostics.Shard(
             4_000_000_000L,
             false,
             hasRecentCommit,
@@ -146,7 +146,7 @@ class AlarmsTest {
             new RolloutStatus(Digest.ZERO, Digest.ZERO, false, 1, false, ""),
             List.of(),
             List.of(
-                new GroupStatus(
+                new ShardStatus(
                     0,
                     View.INITIAL,
                     0,

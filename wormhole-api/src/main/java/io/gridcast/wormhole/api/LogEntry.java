@@ -3,9 +3,9 @@ package io.gridcast.wormhole.api;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 
-/** A committed entry of one group's log. */
+/** A committed entry of one shard's log. */
 public sealed interface LogEntry extends WormholeNotice {
-  /** Returns the position in the group's log. Positions start at 1 and have no gaps. */
+  /** Returns the position in the shard's log. Positions start at 1 and have no gaps. */
   long index();
 
   /** Returns the agreed time since the Unix epoch, which never decreases. */

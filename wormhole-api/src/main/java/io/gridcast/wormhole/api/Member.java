@@ -25,7 +25,7 @@ public record Member(State state, long incarnation, VerificationKey key, int end
     this(state, incarnation, key, 0);
   }
 
-  /** Returns the index of an endpoint of {@code slot} among the addresses of a group. */
+  /** Returns the index of an endpoint of {@code slot} among the addresses of a shard. */
   public static int getAddressIndex(int slot, int endpoint) {
     return endpoint * Thresholds.SLOT_COUNT + slot;
   }

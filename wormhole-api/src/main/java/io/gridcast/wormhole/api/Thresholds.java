@@ -4,13 +4,13 @@ import io.gridcast.base.Decoder;
 
 /** Every threshold, derived from f and k. None is lowered because a view is small. */
 public final class Thresholds {
-  /** f: replicas of a group that may be hostile at once. */
+  /** f: replicas of a shard that may be hostile at once. */
   public static final int MAX_HOSTILE = 2;
 
-  /** k: replicas of a group that may be in a rebuild at once. */
+  /** k: replicas of a shard that may be in a rebuild at once. */
   public static final int MAX_REBUILDING = 1;
 
-  /** Slots in a group, and hosts in a cell. */
+  /** Slots in a shard, and hosts in a cell. */
   public static final int SLOT_COUNT = 2 * MAX_HOSTILE + 2 * MAX_REBUILDING + 1;
 
   /** Votes, progress reports or accusations that decide; also a majority of a cell's wormholes. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The agreed occupants of a group's slots.
+ * The agreed occupants of a shard's slots.
  *
  * @param successors for each slot, the joiner on its other endpoint that will replace its occupant,
  *     or {@link Member#NONE}. The view that removes the occupant moves it to {@code slots}.

@@ -8,18 +8,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
- * A wormhole's signature over a group's view, made after a quorum round that began after {@code
+ * A wormhole's signature over a shard's view, made after a quorum round that began after {@code
  * nonceRoot} arrived. It is a lease for each client whose nonce is under that root.
  *
- * @param logIndex the group's last committed entry when the round ended
+ * @param logIndex the shard's last committed entry when the round ended
  * @param timestampMicros the cell's agreed time of the round
- * @param epochMicros when the cell last started after an outage of unknown length, or the group
+ * @param epochMicros when the cell last started after an outage of unknown length, or the shard
  *     lost data; whatever was given an expiry before then has expired
- * @param forks the group's most recent forks, oldest first
+ * @param forks the shard's most recent forks, oldest first
  */
 public record ViewCertificate(
     HistoryId historyId,
-    int group,
+    int shard,
     View view,
     long logIndex,
     long timestampMicros,
@@ -39,7 +39,7 @@ public record ViewCertificate(
   public ViewCertificate signWith(Signer signer) {
     return new ViewCertificate(
         historyId,
-        group,
+        shard,
         view,
         logIndex,
         timestampMicros,
@@ -54,7 +54,7 @@ public record ViewCertificate(
   public ViewCertificate withForks(List<Fork> value) {
     return new ViewCertificate(
         historyId,
-        group,
+        shard,
         view,
         logIndex,
         timestampMicros,
@@ -87,7 +87,7 @@ public record ViewCertificate(
   private Encoder writeFields(Encoder encoder) {
     return encoder
         .put(historyId)
-        .putInt(group)
+        .putInt(shard)
         .put(view)
         .putLong(logIndex)
         .putLong(timestampMicros)

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * Everything that a replica can tell its wormhole. No call names its sender: the socket determines
- * the group, slot and incarnation. On the socket, each is padded with zeros to {@link
+ * the shard, slot and incarnation. On the socket, each is padded with zeros to {@link
  * #FRAME_BYTES}.
  */
 public sealed interface WormholeCall extends Encodable {

@@ -10,9 +10,9 @@ import io.gridcast.base.Digest;
  *     rollout continues after a failure, or a recovery may lose data
  */
 public record AdminRequest(
-    Operation operation, int group, int slot, boolean force, Digest image, long bytesPerSecond) {
-  public AdminRequest(Operation operation, int group, int slot, boolean force, Digest image) {
-    this(operation, group, slot, force, image, 0);
+    Operation operation, int shard, int slot, boolean force, Digest image, long bytesPerSecond) {
+  public AdminRequest(Operation operation, int shard, int slot, boolean force, Digest image) {
+    this(operation, shard, slot, force, image, 0);
   }
 
   /** The methods of {@code AdminClient}. */
@@ -23,7 +23,7 @@ public record AdminRequest(
     FORCE_COLD_START,
     ORDER_REPLAY,
     SET_TRANSFER_RATE,
-    RECOVER_GROUP,
+    RECOVER_SHARD,
     REPLACE_DIRECTORY
   }
 }

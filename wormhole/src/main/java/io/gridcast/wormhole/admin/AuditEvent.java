@@ -7,7 +7,7 @@ import java.util.Locale;
  *
  * @param cellIndex the position of the cell log's record that caused the event
  * @param timestampMicros that record's committed time since the Unix epoch
- * @param viewNumber the group's view after the event
+ * @param viewNumber the shard's view after the event
  * @param kind the kind of the slot's current rebuild, or {@code NONE}
  * @param reason one word: for {@code VIEW} the slot's new state and, after a colon, why its last
  *     incarnation ended; for a reactive rebuild the accusation's reason or {@code CRASH_LOOP}
@@ -16,7 +16,7 @@ public record AuditEvent(
     long cellIndex,
     long timestampMicros,
     Type type,
-    int group,
+    int shard,
     int slot,
     long incarnation,
     long viewNumber,
@@ -55,7 +55,7 @@ public record AuditEvent(
         cellIndex,
         timestampMicros,
         type,
-        group,
+        shard,
         slot,
         incarnation,
         viewNumber,

@@ -18,21 +18,21 @@ public record CellStatus(
     long exposureBoundMillis,
     RolloutStatus rollout,
     List<Alarm> alarms,
-    List<GroupStatus> groups,
+    List<ShardStatus> shards,
     Diagnostics diagnostics) {
-  /** An active alarm. {@code group} and {@code slot} are -1 where they do not apply. */
-  public record Alarm(AlarmType type, int group, int slot, String message) {
+  /** An active alarm. {@code shard} and {@code slot} are -1 where they do not apply. */
+  public record Alarm(AlarmType type, int shard, int slot, String message) {
     /** Returns the alarm for data files that are not intact. */
-    public static Alarm createForFiles(DataFileWatcher.State state, int group, int slot) {
+    public static Alarm createForFiles(DataFileWatcher.State state, int shard, int slot) {
       return state == DataFileWatcher.State.RESTORED
           ? new Alarm(
               AlarmType.FILES_RESTORED,
-              group,
+              shard,
               slot,
               "data files were deleted or replaced, and have been written again")
           : new Alarm(
               AlarmType.FILES_LOST,
-              group,
+              shard,
               slot,
               "data files were deleted or changed; a restart would not find their content");
     }
@@ -47,7 +47,7 @@ public record CellStatus(
         exposureBoundMillis,
         rollout,
         Stream.concat(alarms.stream(), Stream.of(alarm)).toList(),
-        groups,
+        shards,
         diagnostics);
   }
 

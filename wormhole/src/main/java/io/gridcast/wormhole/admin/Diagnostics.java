@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param unreachableHosts the cause for each host that is not reachable, or does not keep up
  * @param rolloutFailure why the rollout halted, or empty
  * @param transferRates each host's measured bytes per second, or 0
- * @param groups in the order of {@link CellStatus#groups}
+ * @param shards in the order of {@link CellStatus#shards}
  */
 public record Diagnostics(
     int host,
@@ -23,18 +23,18 @@ public record Diagnostics(
     Map<Integer, String> unreachableHosts,
     String rolloutFailure,
     List<Long> transferRates,
-    List<Group> groups) {
-  /** Starts a {@link Group#divergence} that the hostile members alone could have caused. */
+    List<Shard> shards) {
+  /** Starts a {@link Shard#divergence} that the hostile members alone could have caused. */
   public static final String UNDECIDED_PREFIX = "undecided,";
 
   /**
-   * One group. {@code imageError} and {@code failure} concern this host's replica.
+   * One shard. {@code imageError} and {@code failure} concern this host's replica.
    *
    * @param isViewCheckpointed whether a committed checkpoint includes the entry of the current view
    * @param hasRecentCommit whether a batch has committed in the last 2 s
    * @param divergence how the checkpoint votes differ, or empty
    */
-  public record Group(
+  public record Shard(
       long stateBytes,
       boolean isViewCheckpointed,
       boolean hasRecentCommit,

@@ -13,13 +13,13 @@ public record WormholeStatus(
     Lateness lateness,
     long transferBytesPerSecond) {
   /**
-   * This host's replica of one group, or its successor, which follows it in the list.
+   * This host's replica of one shard, or its successor, which follows it in the list.
    *
    * @param pid the replica itself, below any wrapper; the wrapper until it has connected; or 0
    * @param backpressureCount how often its socket was not read because it exceeded its call rate
    */
   public record ReplicaProcess(
-      int group,
+      int shard,
       int endpoint,
       long incarnation,
       long pid,

@@ -1,20 +1,20 @@
 package io.gridcast.wormhole.config;
 
 /**
- * One of the two sets of resources that a host has for a group's replicas: a socket, a directory, a
+ * One of the two sets of resources that a host has for a shard's replicas: a socket, a directory, a
  * user, ports and control groups. A successor uses the set that its predecessor does not.
  */
-public record ReplicaEndpoint(int group, int index) {
+public record ReplicaEndpoint(int shard, int index) {
   public String getDirectoryName() {
-    return "group-" + group + (index == 0 ? "" : "_" + index);
+    return "group-" + shard + (index == 0 ? "" : "_" + index);
   }
 
   public ReplicaEndpoint getOther() {
-    return new ReplicaEndpoint(group, 1 - index);
+    return new ReplicaEndpoint(shard, 1 - index);
   }
 
   @Override
   public String toString() {
-    return group + "_" + index;
+    return shard + "_" + index;
   }
 }

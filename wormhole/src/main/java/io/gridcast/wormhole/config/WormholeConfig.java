@@ -25,7 +25,7 @@ import java.util.function.Function;
  * @param logDirectory the audit log and the replicas' captured output
  * @param imagesDirectory holds each image in a subdirectory named by its {@link ImageDigest}
  * @param imageDigest the image that is used until another is pinned in the cell log
- * @param replicaCommand the program and its first arguments. In each, {@code {group}}, {@code
+ * @param replicaCommand the program and its first arguments. In each, {@code {shard}}, {@code
  *     {slot}}, {@code {image}}, {@code {directory}} and {@code {socket}} are replaced.
  */
 public record WormholeConfig(
@@ -73,9 +73,9 @@ public record WormholeConfig(
     return replicasDirectory.resolve(endpoint.getDirectoryName());
   }
 
-  /** Returns the captured output of the group's replicas. Older output has the suffix ".1". */
-  public Path getReplicaOutputFile(int group) {
-    return logDirectory.resolve("group-" + group + ".log");
+  /** Returns the captured output of the shard's replicas. Older output has the suffix ".1". */
+  public Path getReplicaOutputFile(int shard) {
+    return logDirectory.resolve("group-" + shard + ".log");
   }
 
   /** Returns the file of {@code AuditEvent} lines. Older lines are in a file with suffix ".1". */
@@ -131,7 +131,7 @@ public record WormholeConfig(
             file.getValue("rebuild_interval_ms", millis, CoreSettings.DEFAULT_REBUILD_INTERVAL));
     return new CoreSettings(
         defaults.host(),
-        defaults.groups(),
+        defaults.shards(),
         defaults.rebuildInterval(),
         file.getValue("election_timeout_ms", millis, defaults.electionTimeout()),
         file.getValue("host_timeout_ms", millis, defaults.hostTimeout()),

@@ -14,11 +14,11 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.core.Command.Batch;
 import io.gridcast.wormhole.core.Command.CommitCheckpoint;
-import io.gridcast.wormhole.core.Command.GroupCommand;
 import io.gridcast.wormhole.core.Command.Launch;
 import io.gridcast.wormhole.core.Command.MarkOverdue;
 import io.gridcast.wormhole.core.Command.MarkSuspect;
 import io.gridcast.wormhole.core.Command.OrderRebuild;
+import io.gridcast.wormhole.core.Command.ShardCommand;
 import io.gridcast.wormhole.log.LogRecord;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 /** The replicated state machine. It depends on committed records alone, never on settings. */
 final class CellState {
 
-  final Map<Integer, GroupState> groups = new LinkedHashMap<>();
+  final Map<Integer, ShardState> shards = new LinkedHashMap<>();
   Rollout rollout = new Rollout();
 
   /** Each host's measured transfer rate in bytes per second, or 0. */
@@ -54,14 +54,14 @@ final class CellState {
     this.auditLog = auditLog;
   }
 
-  /** Returns the group, which is in its initial state if no command has named it yet. */
-  GroupState getGroup(int id) {
-    GroupState group = groups.get(id);
-    return group != null ? group : new GroupState(id, nowMicros);
+  /** Returns the shard, which is in its initial state if no command has named it yet. */
+  ShardState getShard(int id) {
+    ShardState shard = shards.get(id);
+    return shard != null ? shard : new ShardState(id, nowMicros);
   }
 
-  long getEpochMicros(GroupState group) {
-    return Math.max(epochMicros, group.truncatedAtMicros);
+  long getEpochMicros(ShardState shard) {
+    return Math.max(epochMicros, shard.truncatedAtMicros);
   }
 
   void beginRecord(LogRecord record) {
@@ -70,35 +70,35 @@ final class CellState {
     previousMicros = nowMicros;
     nowMicros = record.timestampMicros();
     if (record.kind() != LogRecord.Kind.ORDINARY) {
-      groups.values().forEach(group -> group.addFork(group.history.getLastIndex(), nowMicros));
+      shards.values().forEach(shard -> shard.addFork(shard.history.getLastIndex(), nowMicros));
     }
   }
 
   void applyCommand(Command command) {
-    if (command instanceof GroupCommand groupCommand) {
-      applyToGroup(
-          groups.computeIfAbsent(groupCommand.group(), id -> new GroupState(id, nowMicros)),
-          groupCommand);
+    if (command instanceof ShardCommand shardCommand) {
+      applyToShard(
+          shards.computeIfAbsent(shardCommand.shard(), id -> new ShardState(id, nowMicros)),
+          shardCommand);
     } else if (command instanceof Command.BeginEpoch epoch && epoch.epochMicros() > epochMicros) {
       epochMicros = epoch.epochMicros();
       postponeSchedule(nowMicros - previousMicros, List.of());
       if (boots.isEmpty()) {
-        groups.values().forEach(this::announceEpoch);
+        shards.values().forEach(this::announceEpoch);
       }
     } else if (command instanceof Command.ResumeSchedule resume && !boots.isEmpty()) {
       postponeSchedule(Math.max(0, nowMicros - previousMicros - resume.maxIdleMicros()), boots);
     } else if (command instanceof Command.SetTransferRate rate) {
       transferRates[rate.host()] = rate.bytesPerSecond();
     } else {
-      rollout.applyCommand(command, groups.values());
+      rollout.applyCommand(command, shards.values());
     }
   }
 
   int estimateSnapshotBytes() {
-    return groups.values().stream()
+    return shards.values().stream()
         .mapToInt(
-            group ->
-                group.history.getEncodedSize() + group.olderCheckpoints.getEncodedSize() + 4096)
+            shard ->
+                shard.history.getEncodedSize() + shard.olderCheckpoints.getEncodedSize() + 4096)
         .sum();
   }
 
@@ -111,12 +111,12 @@ final class CellState {
         .putLong(epochMicros)
         .put(rollout)
         .putLong(reactiveRefillMicros)
-        .putList(List.copyOf(groups.values()));
+        .putList(List.copyOf(shards.values()));
     List<Encodable> histories =
-        groups.values().stream().map(group -> group.history.captureEntries()).toList();
-    List<List<Fork>> forks = groups.values().stream().map(group -> group.forks).toList();
+        shards.values().stream().map(shard -> shard.history.captureEntries()).toList();
+    List<List<Fork>> forks = shards.values().stream().map(shard -> shard.forks).toList();
     Encoder recoveryStates = new Encoder(4096);
-    groups.values().forEach(group -> group.writeRecoveryState(recoveryStates));
+    shards.values().forEach(shard -> shard.writeRecoveryState(recoveryStates));
     return output -> {
       output.putFixedBytes(encoder.toBytes());
       histories.forEach(output::put);
@@ -131,135 +131,135 @@ final class CellState {
     epochMicros = decoder.getLong();
     rollout = Rollout.readFrom(decoder);
     reactiveRefillMicros = decoder.getLong();
-    groups.clear();
+    shards.clear();
     decoder
-        .getList(Integer.MAX_VALUE, GroupState::readFrom)
-        .forEach(group -> groups.put(group.id, group));
-    groups.values().forEach(group -> group.history = EntryHistory.readFrom(decoder));
-    groups.values().forEach(group -> group.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
-    groups.values().forEach(group -> group.restoreRecoveryState(decoder));
+        .getList(Integer.MAX_VALUE, ShardState::readFrom)
+        .forEach(shard -> shards.put(shard.id, shard));
+    shards.values().forEach(shard -> shard.history = EntryHistory.readFrom(decoder));
+    shards.values().forEach(shard -> shard.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
+    shards.values().forEach(shard -> shard.restoreRecoveryState(decoder));
   }
 
   private void postponeSchedule(long stepMicros, List<LogRecord.Boot> survivingBoots) {
-    groups.values().forEach(group -> group.postponeSchedule(stepMicros, survivingBoots));
+    shards.values().forEach(shard -> shard.postponeSchedule(stepMicros, survivingBoots));
     previousMicros = nowMicros; // A later command of this record must not repeat the step.
   }
 
-  private void applyToGroup(GroupState group, GroupCommand command) {
+  private void applyToShard(ShardState shard, ShardCommand command) {
     if (command instanceof Batch batch) {
-      commitBatch(group, batch);
+      commitBatch(shard, batch);
     } else if (command instanceof CommitCheckpoint commit) {
-      commitCheckpoint(group, commit);
+      commitCheckpoint(shard, commit);
     } else if (command instanceof Launch launch) {
-      new SlotLifecycle(this, group, launch.slot()).launchIncarnation(launch);
+      new SlotLifecycle(this, shard, launch.slot()).launchIncarnation(launch);
     } else if (command instanceof Command.IncarnationCommand change) {
-      new SlotLifecycle(this, group, change.slot()).applyToIncarnation(change);
+      new SlotLifecycle(this, shard, change.slot()).applyToIncarnation(change);
     } else if (command instanceof MarkSuspect mark
-        && group.slots[mark.slot()].isRunning(mark.incarnation())) {
-      group.slots[mark.slot()].suspicion = mark.reason().name();
-      group.slots[mark.slot()].suspectIncarnation = mark.incarnation();
+        && shard.slots[mark.slot()].isRunning(mark.incarnation())) {
+      shard.slots[mark.slot()].suspicion = mark.reason().name();
+      shard.slots[mark.slot()].suspectIncarnation = mark.incarnation();
     } else if (command instanceof MarkOverdue mark) {
-      new SlotLifecycle(this, group, mark.slot()).markOverdue(mark.deadlineStartMicros());
+      new SlotLifecycle(this, shard, mark.slot()).markOverdue(mark.deadlineStartMicros());
     } else if (command instanceof OrderRebuild order
-        && group.slots[order.slot()].orderCount == order.orderCount()) {
-      group.slots[order.slot()].orderCount++;
-      group.slots[order.slot()].ordered = true;
+        && shard.slots[order.slot()].orderCount == order.orderCount()) {
+      shard.slots[order.slot()].orderCount++;
+      shard.slots[order.slot()].ordered = true;
     } else if (command instanceof Command.Rebuild rebuild
-        && rebuild.viewNumber() == group.view.number()) {
-      group.lastTurnMicros = Math.max(group.lastTurnMicros, rebuild.turnMicros());
-      group.reactiveRefillMicros = rebuild.groupRefillMicros();
+        && rebuild.viewNumber() == shard.view.number()) {
+      shard.lastTurnMicros = Math.max(shard.lastTurnMicros, rebuild.turnMicros());
+      shard.reactiveRefillMicros = rebuild.shardRefillMicros();
       reactiveRefillMicros = Math.max(reactiveRefillMicros, rebuild.cellRefillMicros());
-      new SlotLifecycle(this, group, rebuild.slot())
+      new SlotLifecycle(this, shard, rebuild.slot())
           .startRebuild(rebuild.kind(), rebuild.removesFirst());
-    } else if (command instanceof Command.Activate && rollout.canActivate(group)) {
-      activateApplication(group);
+    } else if (command instanceof Command.Activate && rollout.canActivate(shard)) {
+      activateApplication(shard);
 
     } else if (command instanceof Command.MarkDiverged mark) {
-      markDiverged(group, mark);
-    } else if (command instanceof Command.Replay replay && rollout.canReplay(group, replay)) {
-      replayGroup(group, replay.version());
+      markDiverged(shard, mark);
+    } else if (command instanceof Command.Replay replay && rollout.canReplay(shard, replay)) {
+      replayShard(shard, replay.version());
     } else if (command instanceof Command.RecoverData order) {
-      new DataRecovery(this, group).applyOrder(order);
+      new DataRecovery(this, shard).applyOrder(order);
     }
   }
 
   /** It has no effect after a void that was appended first, or if an earlier term committed it. */
-  private void commitBatch(GroupState group, Batch batch) {
-    if (group.history.isOpen(batch)) {
-      group.lastBatchMicros = nowMicros;
-      group.history.appendEntry(
-          new LogEntry.BatchCommitted(group.getNextIndex(), nowMicros, batch.digest()));
+  private void commitBatch(ShardState shard, Batch batch) {
+    if (shard.history.isOpen(batch)) {
+      shard.lastBatchMicros = nowMicros;
+      shard.history.appendEntry(
+          new LogEntry.BatchCommitted(shard.getNextIndex(), nowMicros, batch.digest()));
     }
   }
 
-  private void commitCheckpoint(GroupState group, CommitCheckpoint commit) {
-    if (commit.viewNumber() == group.view.number()
-        && commit.checkpoint().index() > group.checkpoint.index()) {
-      group.archiveCheckpoint();
-      group.history.discardThrough(group.checkpoint.index());
-      group.applications.headMap(group.applications.floorKey(group.checkpoint.index())).clear();
-      group.checkpoint = commit.checkpoint();
-      group.divergence = ContradictionTally.isMarked(group) ? group.divergence : "";
-      group.history.appendEntry(
-          new LogEntry.CheckpointCommitted(group.getNextIndex(), nowMicros, group.checkpoint));
+  private void commitCheckpoint(ShardState shard, CommitCheckpoint commit) {
+    if (commit.viewNumber() == shard.view.number()
+        && commit.checkpoint().index() > shard.checkpoint.index()) {
+      shard.archiveCheckpoint();
+      shard.history.discardThrough(shard.checkpoint.index());
+      shard.applications.headMap(shard.applications.floorKey(shard.checkpoint.index())).clear();
+      shard.checkpoint = commit.checkpoint();
+      shard.divergence = ContradictionTally.isMarked(shard) ? shard.divergence : "";
+      shard.history.appendEntry(
+          new LogEntry.CheckpointCommitted(shard.getNextIndex(), nowMicros, shard.checkpoint));
     }
   }
 
-  private void markDiverged(GroupState group, Command.MarkDiverged mark) {
-    if (mark.checkpointIndex() == group.checkpoint.index()
-        && group.acceptsDivergence(mark.evidence())) {
-      group.divergence = mark.evidence();
+  private void markDiverged(ShardState shard, Command.MarkDiverged mark) {
+    if (mark.checkpointIndex() == shard.checkpoint.index()
+        && shard.acceptsDivergence(mark.evidence())) {
+      shard.divergence = mark.evidence();
       if (!mark.evidence().startsWith(Diagnostics.UNDECIDED_PREFIX)) {
-        recordAudit(AuditEvent.Type.DIVERGED, group, -1, 0, RebuildKind.NONE, mark.evidence());
+        recordAudit(AuditEvent.Type.DIVERGED, shard, -1, 0, RebuildKind.NONE, mark.evidence());
       }
     }
   }
 
   /** Every incarnation ends here, so no state or vote of the replaced versions survives. */
-  private void replayGroup(GroupState group, Digest version) {
-    group.applications.tailMap(group.checkpoint.index()).clear();
-    group.applications.put(group.checkpoint.index(), version);
-    group.replayIndex = group.checkpoint.index();
-    group.addFork(group.checkpoint.index(), nowMicros);
-    group.divergence = "";
-    for (int index = 0; index < group.slots.length; index++) {
-      new SlotLifecycle(this, group, index).stopForReplay();
+  private void replayShard(ShardState shard, Digest version) {
+    shard.applications.tailMap(shard.checkpoint.index()).clear();
+    shard.applications.put(shard.checkpoint.index(), version);
+    shard.replayIndex = shard.checkpoint.index();
+    shard.addFork(shard.checkpoint.index(), nowMicros);
+    shard.divergence = "";
+    for (int index = 0; index < shard.slots.length; index++) {
+      new SlotLifecycle(this, shard, index).stopForReplay();
     }
   }
 
-  private void activateApplication(GroupState group) {
+  private void activateApplication(ShardState shard) {
     Digest version = rollout.pinnedImage.manifest().getTargetApplication();
-    group.applications.put(group.getNextIndex(), version);
-    group.divergence = ContradictionTally.isMarked(group) ? "" : group.divergence;
-    group.history.appendEntry(
-        new LogEntry.ApplicationActivated(group.getNextIndex(), nowMicros, version));
+    shard.applications.put(shard.getNextIndex(), version);
+    shard.divergence = ContradictionTally.isMarked(shard) ? "" : shard.divergence;
+    shard.history.appendEntry(
+        new LogEntry.ApplicationActivated(shard.getNextIndex(), nowMicros, version));
   }
 
   /** Without a cold start no replica restarts, so no other view would carry the new epoch. */
-  private void announceEpoch(GroupState group) {
-    View view = group.view;
-    commitView(group, new View(view.number() + 1, view.slots(), view.successors()), 0);
+  private void announceEpoch(ShardState shard) {
+    View view = shard.view;
+    commitView(shard, new View(view.number() + 1, view.slots(), view.successors()), 0);
     Member member = view.slots().get(0);
     recordAudit(
         AuditEvent.Type.VIEW,
-        group,
+        shard,
         0,
         member.incarnation(),
         RebuildKind.NONE,
         member.state().name());
   }
 
-  void commitView(GroupState group, View view, long joinerSettings) {
-    group.view = view;
+  void commitView(ShardState shard, View view, long joinerSettings) {
+    shard.view = view;
 
-    group.history.appendEntry(
+    shard.history.appendEntry(
         new LogEntry.ViewCommitted(
-            group.getNextIndex(), nowMicros, getEpochMicros(group), group.view, joinerSettings));
+            shard.getNextIndex(), nowMicros, getEpochMicros(shard), shard.view, joinerSettings));
   }
 
   void recordAudit(
       AuditEvent.Type type,
-      GroupState group,
+      ShardState shard,
       int slot,
       long incarnation,
       RebuildKind kind,
@@ -269,10 +269,10 @@ final class CellState {
             cellIndex,
             nowMicros,
             type,
-            group.id,
+            shard.id,
             slot,
             incarnation,
-            group.view.number(),
+            shard.view.number(),
             kind,
             reason));
   }

@@ -24,23 +24,23 @@ import java.util.List;
  * it was made for, and has no effect in any other, so a late or repeated one is harmless.
  */
 sealed interface Command extends Encodable {
-  /** A command for one group. */
-  sealed interface GroupCommand extends Command {
-    int group();
+  /** A command for one shard. */
+  sealed interface ShardCommand extends Command {
+    int shard();
   }
 
   /** A command that has an effect only while that incarnation runs. */
-  sealed interface IncarnationCommand extends GroupCommand {
+  sealed interface IncarnationCommand extends ShardCommand {
     int slot();
 
     long incarnation();
   }
 
   /** From a host it is its replica's vote; in the log it is a quorum's. */
-  record Batch(int group, long voidIndex, Digest digest) implements GroupCommand {
+  record Batch(int shard, long voidIndex, Digest digest) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).putInt(group).putLong(voidIndex).put(digest);
+      encoder.putByte(0).putInt(shard).putLong(voidIndex).put(digest);
     }
   }
 
@@ -64,27 +64,27 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record CommitCheckpoint(int group, long viewNumber, Checkpoint checkpoint)
-      implements GroupCommand {
+  record CommitCheckpoint(int shard, long viewNumber, Checkpoint checkpoint)
+      implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(1).putInt(group).putLong(viewNumber).put(checkpoint);
+      encoder.putByte(1).putInt(shard).putLong(viewNumber).put(checkpoint);
     }
   }
 
   /** Ends the incarnation on {@code endpoint}, and lets the boot {@code bootId} start another. */
-  record Launch(int group, int slot, int endpoint, long lastIncarnation, long bootId)
-      implements GroupCommand {
+  record Launch(int shard, int slot, int endpoint, long lastIncarnation, long bootId)
+      implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putInt(group).putByte(slot).putByte(endpoint);
+      encoder.putByte(2).putInt(shard).putByte(slot).putByte(endpoint);
       encoder.putLong(lastIncarnation).putLong(bootId);
     }
   }
 
   /** Unless {@code isWipeDeferred}, it proves that the host has done a pending wipe. */
   record Join(
-      int group,
+      int shard,
       int slot,
       long incarnation,
       VerificationKey key,
@@ -95,7 +95,7 @@ sealed interface Command extends Encodable {
     public void writeTo(Encoder encoder) {
       encoder
           .putByte(isWipeDeferred ? 52 : 3)
-          .putInt(group)
+          .putInt(shard)
           .putByte(slot)
           .putLong(incarnation)
           .put(key)
@@ -104,11 +104,11 @@ sealed interface Command extends Encodable {
   }
 
   /** Records a joiner's sync: a successor replaces its predecessor, and any other is a member. */
-  record Admit(int group, int slot, long incarnation, long syncedIndex)
+  record Admit(int shard, int slot, long incarnation, long syncedIndex)
       implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(4).putInt(group).putByte(slot).putLong(incarnation).putLong(syncedIndex);
+      encoder.putByte(4).putInt(shard).putByte(slot).putLong(incarnation).putLong(syncedIndex);
     }
   }
 
@@ -132,33 +132,33 @@ sealed interface Command extends Encodable {
     DATA_RECOVERY
   }
 
-  record Stop(int group, int slot, long incarnation, StopCause cause)
+  record Stop(int shard, int slot, long incarnation, StopCause cause)
       implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(5).putInt(group).putByte(slot).putLong(incarnation).putEnum(cause);
+      encoder.putByte(5).putInt(shard).putByte(slot).putLong(incarnation).putEnum(cause);
     }
   }
 
-  record MarkSuspect(int group, int slot, long incarnation, AccusationReason reason)
-      implements GroupCommand {
+  record MarkSuspect(int shard, int slot, long incarnation, AccusationReason reason)
+      implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(6).putInt(group).putByte(slot).putLong(incarnation).putEnum(reason);
+      encoder.putByte(6).putInt(shard).putByte(slot).putLong(incarnation).putEnum(reason);
     }
   }
 
-  record MarkOverdue(int group, int slot, long deadlineStartMicros) implements GroupCommand {
+  record MarkOverdue(int shard, int slot, long deadlineStartMicros) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(7).putInt(group).putByte(slot).putLong(deadlineStartMicros);
+      encoder.putByte(7).putInt(shard).putByte(slot).putLong(deadlineStartMicros);
     }
   }
 
-  record OrderRebuild(int group, int slot, long orderCount) implements GroupCommand {
+  record OrderRebuild(int shard, int slot, long orderCount) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(8).putInt(group).putByte(slot).putLong(orderCount);
+      encoder.putByte(8).putInt(shard).putByte(slot).putLong(orderCount);
     }
   }
 
@@ -168,39 +168,39 @@ sealed interface Command extends Encodable {
    * @param viewNumber the view in which the scheduler counted the other members
    * @param removesFirst whether the slot's occupant leaves now, before its successor is ready
    * @param turnMicros the planned turn that this uses up, or 0
-   * @param groupRefillMicros when the group's budget for reactive rebuilds is full again
+   * @param shardRefillMicros when the shard's budget for reactive rebuilds is full again
    * @param cellRefillMicros the same for the cell's budget
    */
   record Rebuild(
-      int group,
+      int shard,
       int slot,
       long viewNumber,
       RebuildKind kind,
       boolean removesFirst,
       long turnMicros,
-      long groupRefillMicros,
+      long shardRefillMicros,
       long cellRefillMicros)
-      implements GroupCommand {
+      implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(9).putInt(group).putByte(slot).putLong(viewNumber).putEnum(kind);
+      encoder.putByte(9).putInt(shard).putByte(slot).putLong(viewNumber).putEnum(kind);
       encoder.putBoolean(removesFirst).putLong(turnMicros);
-      encoder.putLong(groupRefillMicros).putLong(cellRefillMicros);
+      encoder.putLong(shardRefillMicros).putLong(cellRefillMicros);
     }
   }
 
   /** A host's latest checkpoint votes and accusations. It never enters the log. */
   record MemberReport(
-      int group,
+      int shard,
       long incarnation,
       List<Checkpoint> checkpoints,
       List<WormholeCall.Accusation> accusations)
-      implements GroupCommand {
+      implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
       encoder
           .putByte(12)
-          .putInt(group)
+          .putInt(shard)
           .putLong(incarnation)
           .putList(checkpoints)
           .putList(accusations);
@@ -208,10 +208,10 @@ sealed interface Command extends Encodable {
   }
 
   /** A report that the sending host's replica contradicted the checkpoint of {@code location}. */
-  record Contradiction(int group, String location) implements GroupCommand {
+  record Contradiction(int shard, String location) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      Rollout.putText(encoder.putByte(40).putInt(group), location);
+      Rollout.putText(encoder.putByte(40).putInt(shard), location);
     }
   }
 
@@ -247,54 +247,54 @@ sealed interface Command extends Encodable {
   }
 
   /** Activates the pinned image's application, if {@link Rollout#canActivate} still holds. */
-  record Activate(int group) implements GroupCommand {
+  record Activate(int shard) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(17).putInt(group);
+      encoder.putByte(17).putInt(shard);
     }
   }
 
-  record SetProgress(int group, int slot, long incarnation, Progress progress, long stateBytes)
+  record SetProgress(int shard, int slot, long incarnation, Progress progress, long stateBytes)
       implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(18).putInt(group).putByte(slot).putLong(incarnation).putEnum(progress);
+      encoder.putByte(18).putInt(shard).putByte(slot).putLong(incarnation).putEnum(progress);
       encoder.putLong(stateBytes);
     }
   }
 
   /** Correct members disagree on the checkpoint that follows {@code checkpointIndex}. */
-  record MarkDiverged(int group, long checkpointIndex, String evidence) implements GroupCommand {
+  record MarkDiverged(int shard, long checkpointIndex, String evidence) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      Rollout.putText(encoder.putByte(24).putInt(group).putLong(checkpointIndex), evidence);
+      Rollout.putText(encoder.putByte(24).putInt(shard).putLong(checkpointIndex), evidence);
     }
   }
 
   /**
    * Restarts every slot, to apply all entries after {@code checkpointIndex} with {@code version}.
    */
-  record Replay(int group, long checkpointIndex, Digest version) implements GroupCommand {
+  record Replay(int shard, long checkpointIndex, Digest version) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(25).putInt(group).putLong(checkpointIndex).put(version);
+      encoder.putByte(25).putInt(shard).putLong(checkpointIndex).put(version);
     }
   }
 
   /** See {@link WormholeCall.MissingData}. */
-  record SetMissingIndex(int group, int slot, long incarnation, long missingIndex)
+  record SetMissingIndex(int shard, int slot, long incarnation, long missingIndex)
       implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(50).putInt(group).putByte(slot).putLong(incarnation).putLong(missingIndex);
+      encoder.putByte(50).putInt(shard).putByte(slot).putLong(incarnation).putLong(missingIndex);
     }
   }
 
   /** An operator's order to go on without the entry or the checkpoint at {@code missingIndex}. */
-  record RecoverData(int group, long viewNumber, long missingIndex) implements GroupCommand {
+  record RecoverData(int shard, long viewNumber, long missingIndex) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(51).putInt(group).putLong(viewNumber).putLong(missingIndex);
+      encoder.putByte(51).putInt(shard).putLong(viewNumber).putLong(missingIndex);
     }
   }
 

@@ -19,7 +19,7 @@ final class CommandQueue {
   private static final int FOLLOWER_COUNT = Thresholds.SLOT_COUNT - 1;
 
   /** Hosts and the scheduler repeat a command that is dropped at this limit. */
-  private static final int MAX_COMMANDS = 16 * CoreSettings.MAX_GROUPS;
+  private static final int MAX_COMMANDS = 16 * CoreSettings.MAX_SHARDS;
 
   private final ChannelBudget budget;
   private final ObjIntConsumer<Command> onCharged;

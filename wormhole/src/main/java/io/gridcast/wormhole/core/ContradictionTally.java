@@ -7,12 +7,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * The coordinator's soft state on the members of one group that contradict a committed checkpoint.
+ * The coordinator's soft state on the members of one shard that contradict a committed checkpoint.
  * If they are enough to have answered a client, that checkpoint may have withdrawn confirmed
  * results.
  */
 final class ContradictionTally {
-  /** A host repeats its report at this interval, until the group is marked. */
+  /** A host repeats its report at this interval, until the shard is marked. */
   static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long LIFETIME_NANOS = 3 * REPEAT_NANOS;
@@ -22,8 +22,8 @@ final class ContradictionTally {
   private final long[] reportedAtNanos = new long[Thresholds.SLOT_COUNT];
 
   /** Such a mark outlasts checkpoints. Only another version of the application clears it. */
-  static boolean isMarked(GroupState group) {
-    return group.divergence.startsWith(EVIDENCE_PREFIX);
+  static boolean isMarked(ShardState shard) {
+    return shard.divergence.startsWith(EVIDENCE_PREFIX);
   }
 
   /** Returns the evidence once the hostile members alone cannot explain the matching reports. */

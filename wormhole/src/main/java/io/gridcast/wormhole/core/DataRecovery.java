@@ -1,9 +1,9 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.admin.GroupRecovery;
-import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The state machine's transitions for a group whose committed data no running replica supplies.
+ * The state machine's transitions for a shard whose committed data no running replica supplies.
  *
  * <p>A step needs the same report from every slot that runs. A correct replica reports an entry as
  * missing only after it has verified all earlier ones by digest, and has searched its directories.
@@ -29,42 +29,42 @@ import java.util.stream.LongStream;
  */
 final class DataRecovery {
   private final CellState cell;
-  private final GroupState group;
+  private final ShardState shard;
 
-  DataRecovery(CellState cell, GroupState group) {
+  DataRecovery(CellState cell, ShardState shard) {
     this.cell = cell;
-    this.group = group;
+    this.shard = shard;
   }
 
   /** Returns the next step. A slot counts only with what it has reported in its host's boot. */
-  GroupRecovery planStep(IntPredicate isReachable, IntToLongFunction getBootId) {
+  ShardRecovery planStep(IntPredicate isReachable, IntToLongFunction getBootId) {
     Map<Integer, Long> missingIndexes = new TreeMap<>();
     int servingCount = 0;
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      Occupant occupant = group.slots[slot].current;
+      Occupant occupant = shard.slots[slot].current;
       boolean isCurrentBoot = occupant.lastBootId == getBootId.applyAsLong(slot);
       if (isReachable.test(slot) || occupant.bootId != 0) {
         missingIndexes.put(slot, isCurrentBoot ? getMissingIndex(slot) : 0);
         servingCount +=
-            isCurrentBoot && group.view.isMember(slot) && occupant.missingIndex == 0 ? 1 : 0;
+            isCurrentBoot && shard.view.isMember(slot) && occupant.missingIndex == 0 ? 1 : 0;
       }
     }
     Step step = servingCount >= Thresholds.QUORUM ? Step.NONE : selectStep(missingIndexes.values());
-    long lastIndex = group.history.getLastIndex();
+    long lastIndex = shard.history.getLastIndex();
     if (step != Step.TRUNCATE_LOG) {
-      return new GroupRecovery(
-          step, missingIndexes, group.getJoinCheckpoint().index(), lastIndex, 0);
+      return new ShardRecovery(
+          step, missingIndexes, shard.getJoinCheckpoint().index(), lastIndex, 0);
     }
     long missingIndex = missingIndexes.values().iterator().next();
-    OlderCheckpoints.Entry fallback = group.olderCheckpoints.fallback;
-    return new GroupRecovery(
+    OlderCheckpoints.Entry fallback = shard.olderCheckpoints.fallback;
+    return new ShardRecovery(
         step,
         missingIndexes,
         missingIndex - 1,
         lastIndex,
-        fallback != null && !group.canReplayFrom(fallback.checkpoint())
+        fallback != null && !shard.canReplayFrom(fallback.checkpoint())
             ? fallback.timestampMicros()
-            : group.history.getEntry(missingIndex).timestampMicros());
+            : shard.history.getEntry(missingIndex).timestampMicros());
   }
 
   /** Each step changes the view, so an order takes effect at most once. */
@@ -72,14 +72,14 @@ final class DataRecovery {
     if (!isApplicable(order)) {
       return;
     }
-    if (order.missingIndex() > group.getJoinCheckpoint().index()) {
+    if (order.missingIndex() > shard.getJoinCheckpoint().index()) {
       stopOccupants(occupant -> true);
       truncateLog(order.missingIndex() - 1);
     } else {
       OlderCheckpoints.Entry older = findOlderCheckpoint().orElseThrow();
       stopOccupants(occupant -> true);
-      group.olderCheckpoints.fallback = older;
-      group.applications.put(older.checkpoint().index(), older.application());
+      shard.olderCheckpoints.fallback = older;
+      shard.applications.put(older.checkpoint().index(), older.application());
     }
   }
 
@@ -89,12 +89,12 @@ final class DataRecovery {
         IntStream.range(0, Thresholds.SLOT_COUNT)
             .filter(
                 slot ->
-                    group.slots[slot].current.bootId != 0
+                    shard.slots[slot].current.bootId != 0
                         || getMissingIndex(slot) == order.missingIndex())
             .mapToObj(this::getMissingIndex)
             .toList();
     Step step = selectStep(missingIndexes);
-    return order.viewNumber() == group.view.number()
+    return order.viewNumber() == shard.view.number()
         && (step == Step.RESTORE_OLDER_CHECKPOINT || step == Step.TRUNCATE_LOG)
         && missingIndexes.get(0) == order.missingIndex();
   }
@@ -103,9 +103,9 @@ final class DataRecovery {
    * A returning host may hold a newer checkpoint, whose nodes an older one's restore would free.
    */
   void cancelFallback() {
-    OlderCheckpoints.Entry fallback = group.olderCheckpoints.fallback;
+    OlderCheckpoints.Entry fallback = shard.olderCheckpoints.fallback;
     if (fallback != null) {
-      group.olderCheckpoints.fallback = null;
+      shard.olderCheckpoints.fallback = null;
       stopOccupants(occupant -> occupant.joinCheckpoint.equals(fallback.checkpoint()));
     }
   }
@@ -115,9 +115,9 @@ final class DataRecovery {
       return Step.WAIT;
     }
     long missingIndex = missingIndexes.iterator().next();
-    Checkpoint checkpoint = group.getJoinCheckpoint();
+    Checkpoint checkpoint = shard.getJoinCheckpoint();
     long maxIndex =
-        group.canReplayFrom(checkpoint) ? group.history.getLastIndex() : checkpoint.index() + 1;
+        shard.canReplayFrom(checkpoint) ? shard.history.getLastIndex() : checkpoint.index() + 1;
     if (missingIndex == 0 || missingIndex > maxIndex) {
       return Step.WAIT;
     } else if (missingIndex > checkpoint.index()) {
@@ -131,8 +131,8 @@ final class DataRecovery {
    * occupant searches the directory of a successor that its host has not launched.
    */
   private long getMissingIndex(int slotIndex) {
-    SlotState slot = group.slots[slotIndex];
-    long checkpointIndex = group.getJoinCheckpoint().index();
+    SlotState slot = shard.slots[slotIndex];
+    long checkpointIndex = shard.getJoinCheckpoint().index();
     // A replica that is stuck before the checkpoint lacks that checkpoint too.
     long[] indexes =
         slot.listOccupants().stream()
@@ -149,22 +149,22 @@ final class DataRecovery {
 
   /** Any directory holds the empty state, so that is a fallback only with the entries after it. */
   private Optional<OlderCheckpoints.Entry> findOlderCheckpoint() {
-    return group
+    return shard
         .olderCheckpoints
-        .findNewestBefore(group.getJoinCheckpoint().index())
-        .filter(older -> older.checkpoint().index() > 0 || group.canReplayFrom(older.checkpoint()))
+        .findNewestBefore(shard.getJoinCheckpoint().index())
+        .filter(older -> older.checkpoint().index() > 0 || shard.canReplayFrom(older.checkpoint()))
         .filter(older -> cell.rollout.pinnedImage.hasApplication(older.application()));
   }
 
   private void stopOccupants(Predicate<Occupant> filter) {
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      new SlotLifecycle(cell, group, slot).stopForRecovery(filter);
+      new SlotLifecycle(cell, shard, slot).stopForRecovery(filter);
     }
   }
 
   /** The discarded views are committed again, so that the view numbers stay consecutive. */
   private void truncateLog(long keptIndex) {
-    EntryHistory history = group.history;
+    EntryHistory history = shard.history;
     long lastIndex = history.getLastIndex();
     List<LogEntry> discardedEntries =
         LongStream.rangeClosed(Math.max(keptIndex + 1, history.getFirstIndex()), lastIndex)
@@ -172,30 +172,30 @@ final class DataRecovery {
             .toList();
     boolean discardsCheckpointCommit =
         discardedEntries.stream().anyMatch(LogEntry.CheckpointCommitted.class::isInstance);
-    group.history = history.copyThrough(keptIndex);
-    group.applications.tailMap(keptIndex, false).clear();
-    group.replayIndex = group.replayIndex > keptIndex ? -1 : group.replayIndex;
-    group.addFork(keptIndex, cell.nowMicros);
+    shard.history = history.copyThrough(keptIndex);
+    shard.applications.tailMap(keptIndex, false).clear();
+    shard.replayIndex = shard.replayIndex > keptIndex ? -1 : shard.replayIndex;
+    shard.addFork(keptIndex, cell.nowMicros);
     // A kept command must expire, since its claim may be among the discarded entries.
-    group.truncatedAtMicros = cell.nowMicros;
+    shard.truncatedAtMicros = cell.nowMicros;
     cell.recordAudit(
         AuditEvent.Type.LOG_TRUNCATED,
-        group,
+        shard,
         -1,
         0,
         RebuildKind.NONE,
         (keptIndex + 1) + ".." + lastIndex);
     if (discardsCheckpointCommit) {
-      group.checkpoint = group.getJoinCheckpoint();
-      group.olderCheckpoints.fallback = null;
-      group.olderCheckpoints.discardFrom(group.checkpoint.index());
+      shard.checkpoint = shard.getJoinCheckpoint();
+      shard.olderCheckpoints.fallback = null;
+      shard.olderCheckpoints.discardFrom(shard.checkpoint.index());
       // A replica learns from this entry which checkpoint its votes must name.
-      group.history.appendEntry(
-          new LogEntry.CheckpointCommitted(group.getNextIndex(), cell.nowMicros, group.checkpoint));
+      shard.history.appendEntry(
+          new LogEntry.CheckpointCommitted(shard.getNextIndex(), cell.nowMicros, shard.checkpoint));
     }
     for (LogEntry entry : discardedEntries) {
       if (entry instanceof LogEntry.ViewCommitted change) {
-        cell.commitView(group, change.view(), change.joinerSettings());
+        cell.commitView(shard, change.view(), change.joinerSettings());
       }
     }
   }

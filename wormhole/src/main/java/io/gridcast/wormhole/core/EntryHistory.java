@@ -10,7 +10,7 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** A group's retained entries, encoded back to back so that they cost the collector nothing. */
+/** A shard's retained entries, encoded back to back so that they cost the collector nothing. */
 final class EntryHistory {
 
   private long firstIndex;

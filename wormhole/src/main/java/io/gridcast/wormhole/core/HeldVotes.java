@@ -24,8 +24,8 @@ final class HeldVotes {
     this.sharedFlush = sharedFlush;
   }
 
-  void requestFlush(int group, long lastWriteNumber) {
-    flushNumber = sharedFlush.requestFlush(group);
+  void requestFlush(int shard, long lastWriteNumber) {
+    flushNumber = sharedFlush.requestFlush(shard);
     writeNumber = lastWriteNumber;
   }
 

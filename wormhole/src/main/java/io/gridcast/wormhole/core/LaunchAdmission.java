@@ -26,9 +26,9 @@ final class LaunchAdmission {
   private final CellLog log;
   private final CellState state;
   private final WormholePorts ports;
-  private final Set<Integer> waitingGroups = new LinkedHashSet<>();
+  private final Set<Integer> waitingShards = new LinkedHashSet<>();
 
-  /** By group, the slot's last incarnation when its next launch was admitted. */
+  /** By shard, the slot's last incarnation when its next launch was admitted. */
   private final Map<Integer, Long> admittedIncarnations = new HashMap<>();
 
   private @Nullable TransferAdmission previousScan;
@@ -42,61 +42,61 @@ final class LaunchAdmission {
   }
 
   /** Returns false if the launch of {@code occupant} must be requested again later. */
-  boolean tryAdmitLaunch(GroupState group, Occupant occupant, long nowNanos) {
-    if (!awaitsFirstLaunch(occupant) || isAdmitted(group)) {
+  boolean tryAdmitLaunch(ShardState shard, Occupant occupant, long nowNanos) {
+    if (!awaitsFirstLaunch(occupant) || isAdmitted(shard)) {
       return true;
     }
-    waitingGroups.add(group.id);
+    waitingShards.add(shard.id);
     if (nowNanos >= scanAtNanos) {
       scanAtNanos = nowNanos + SCAN_INTERVAL_NANOS;
-      admitWaitingGroups();
+      admitWaitingShards();
     }
-    return isAdmitted(group);
+    return isAdmitted(shard);
   }
 
-  private void admitWaitingGroups() {
+  private void admitWaitingShards() {
     int host = settings.host();
     long nowMicros = log.getCellMicros();
     TransferAdmission transfers =
         new TransferAdmission(settings, state.transferRates[host], previousScan, nowMicros);
     previousScan = transfers;
     long reservedBytes = 0;
-    for (GroupState group : state.groups.values()) {
-      Occupant joiner = getSlot(group).getNewest();
+    for (ShardState shard : state.shards.values()) {
+      Occupant joiner = getSlot(shard).getNewest();
       boolean isRunning = joiner.bootId != 0;
-      if (isAdmitted(group) || (isRunning && transfers.isTransferring(group, host, nowMicros))) {
-        transfers.addJoiner(group.getStateBytes());
+      if (isAdmitted(shard) || (isRunning && transfers.isTransferring(shard, host, nowMicros))) {
+        transfers.addJoiner(shard.getStateBytes());
       }
-      boolean isRebuilding = isRunning && getSlot(group).rebuildKind != RebuildKind.NONE;
-      if (isAdmitted(group) || (isRebuilding && joiner.progress == Progress.ACTIVE)) {
-        reservedBytes += getRequiredBytes(group);
+      boolean isRebuilding = isRunning && getSlot(shard).rebuildKind != RebuildKind.NONE;
+      if (isAdmitted(shard) || (isRebuilding && joiner.progress == Progress.ACTIVE)) {
+        reservedBytes += getRequiredBytes(shard);
       }
     }
     long freeBytes = ports.getFreeBytes();
-    waitingGroups.removeIf(id -> !awaitsFirstLaunch(getSlot(state.getGroup(id)).getNewest()));
-    for (int id : waitingGroups) {
-      GroupState group = state.getGroup(id);
+    waitingShards.removeIf(id -> !awaitsFirstLaunch(getSlot(state.getShard(id)).getNewest()));
+    for (int id : waitingShards) {
+      ShardState shard = state.getShard(id);
       // One rebuild always starts: only its end frees a directory.
-      if (reservedBytes > 0 && reservedBytes + getRequiredBytes(group) > freeBytes) {
+      if (reservedBytes > 0 && reservedBytes + getRequiredBytes(shard) > freeBytes) {
         break;
       }
-      if (!getSlot(group).isVacated() || transfers.requestRoom(group.getStateBytes())) {
-        admittedIncarnations.put(id, getSlot(group).lastIncarnation);
-        transfers.addJoiner(group.getStateBytes());
-        reservedBytes += getRequiredBytes(group);
+      if (!getSlot(shard).isVacated() || transfers.requestRoom(shard.getStateBytes())) {
+        admittedIncarnations.put(id, getSlot(shard).lastIncarnation);
+        transfers.addJoiner(shard.getStateBytes());
+        reservedBytes += getRequiredBytes(shard);
       }
     }
-    waitingGroups.removeIf(id -> isAdmitted(state.getGroup(id)));
+    waitingShards.removeIf(id -> isAdmitted(state.getShard(id)));
   }
 
-  private boolean isAdmitted(GroupState group) {
-    SlotState slot = getSlot(group);
+  private boolean isAdmitted(ShardState shard) {
+    SlotState slot = getSlot(shard);
     return awaitsFirstLaunch(slot.getNewest())
-        && admittedIncarnations.getOrDefault(group.id, -1L) == slot.lastIncarnation;
+        && admittedIncarnations.getOrDefault(shard.id, -1L) == slot.lastIncarnation;
   }
 
-  private SlotState getSlot(GroupState group) {
-    return group.slots[settings.host()];
+  private SlotState getSlot(ShardState shard) {
+    return shard.slots[settings.host()];
   }
 
   private static boolean awaitsFirstLaunch(Occupant occupant) {
@@ -104,7 +104,7 @@ final class LaunchAdmission {
   }
 
   /** A quarter of the state is for padding, and for the checkpoints during the transfer. */
-  private static long getRequiredBytes(GroupState group) {
-    return MIN_REQUIRED_BYTES + group.getStateBytes() / 4 * 5;
+  private static long getRequiredBytes(ShardState shard) {
+    return MIN_REQUIRED_BYTES + shard.getStateBytes() / 4 * 5;
   }
 }

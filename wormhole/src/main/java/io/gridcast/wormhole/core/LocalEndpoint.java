@@ -20,7 +20,7 @@ final class LocalEndpoint {
 
   private final HostContext context;
   private final WipeDeferral deferral;
-  private final int groupId;
+  private final int shardId;
   private final int endpoint;
   private final RepeatedCommand lifecycleCommand;
   private long startedIncarnation;
@@ -30,10 +30,10 @@ final class LocalEndpoint {
   private long backoffNanos;
   private long launchAtNanos = Long.MIN_VALUE;
 
-  LocalEndpoint(HostContext context, WipeDeferral deferral, int groupId, int endpoint) {
+  LocalEndpoint(HostContext context, WipeDeferral deferral, int shardId, int endpoint) {
     this.context = context;
     this.deferral = deferral;
-    this.groupId = groupId;
+    this.shardId = shardId;
     this.endpoint = endpoint;
     lifecycleCommand = new RepeatedCommand(context.outbox());
   }
@@ -51,37 +51,37 @@ final class LocalEndpoint {
   void killProcess() {
     if (session != null) {
       session = null;
-      context.ports().killReplica(groupId, endpoint);
+      context.ports().killReplica(shardId, endpoint);
     }
   }
 
   /** Returns when to call again. */
-  long poll(GroupState group, long nowNanos) {
-    SlotState slot = group.slots[context.host()];
+  long poll(ShardState shard, long nowNanos) {
+    SlotState slot = shard.slots[context.host()];
     Occupant occupant = slot.findOnEndpoint(endpoint);
     if (occupant == null || occupant.bootId != context.bootId()) {
       killProcess();
-      erasePartialCopy(group, occupant);
+      erasePartialCopy(shard, occupant);
       return occupant != null
               && slot.mayLaunch(endpoint, context.bootId())
-              && !group.isRestartSuppressed(context.host())
-              && !deferral.defersSuccessor(group, occupant)
-          ? requestLaunch(group, occupant, nowNanos)
+              && !shard.isRestartSuppressed(context.host())
+              && !deferral.defersSuccessor(shard, occupant)
+          ? requestLaunch(shard, occupant, nowNanos)
           : Long.MAX_VALUE;
     }
     if (session != null && session.incarnation != occupant.incarnation) {
       killProcess();
     } else if (session != null
-        && (session.hasFallenBehind(group, occupant)
+        && (session.hasFallenBehind(shard, occupant)
             || !session.historyId.equals(context.historyId().get()))) {
       onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
-    } else if (session != null && session.isWipeDeferred && deferral.hasRunningQuorum(group)) {
+    } else if (session != null && session.isWipeDeferred && deferral.hasRunningQuorum(shard)) {
       onFailure(session.incarnation, StopCause.DATA_RECOVERY, nowNanos);
     }
     if (occupant.incarnation > startedIncarnation) {
       startedIncarnation = occupant.incarnation;
       startedAtNanos = nowNanos;
-      boolean wipesDirectory = deferral.decideWipe(group, occupant);
+      boolean wipesDirectory = deferral.decideWipe(shard, occupant);
       session =
           new ReplicaSession(
               context, occupant.incarnation, occupant.wipePending && !wipesDirectory, nowNanos);
@@ -92,7 +92,7 @@ final class LocalEndpoint {
           .ports()
           .startReplica(
               new ReplicaLaunch(
-                  groupId,
+                  shardId,
                   occupant.incarnation,
                   endpoint,
                   wipesDirectory,
@@ -100,31 +100,31 @@ final class LocalEndpoint {
                   occupant.image.digest()));
     }
     return session != null
-        ? session.poll(group, occupant, nowNanos)
+        ? session.poll(shard, occupant, nowNanos)
         : lifecycleCommand.sendIfDue(
-            new Command.Stop(groupId, context.host(), occupant.incarnation, stopCause), nowNanos);
+            new Command.Stop(shardId, context.host(), occupant.incarnation, stopCause), nowNanos);
   }
 
   /**
    * Frees the space of a rebuild that filled the disk, so that another can finish. It must be this
    * boot's, since a booting host passes through old states.
    */
-  private void erasePartialCopy(GroupState group, @Nullable Occupant occupant) {
+  private void erasePartialCopy(ShardState shard, @Nullable Occupant occupant) {
     if (occupant != null
         && occupant.wipePending
         && occupant.stopCause == StopCause.DISK_FULL
         && occupant.lastBootId == context.bootId()
         && occupant.incarnation != erasedIncarnation
-        && !deferral.defersErasure(group, occupant)) {
+        && !deferral.defersErasure(shard, occupant)) {
       erasedIncarnation = occupant.incarnation;
-      context.ports().eraseDirectory(groupId, endpoint);
+      context.ports().eraseDirectory(shardId, endpoint);
     }
   }
 
-  private long requestLaunch(GroupState group, Occupant occupant, long nowNanos) {
+  private long requestLaunch(ShardState shard, Occupant occupant, long nowNanos) {
     // The first start of a boot is never delayed, so an operator can end the wait by a restart.
     long retryAtNanos =
-        startedIncarnation == 0 ? nowNanos : startedAtNanos + group.getRetryDelayMicros() * 1000;
+        startedIncarnation == 0 ? nowNanos : startedAtNanos + shard.getRetryDelayMicros() * 1000;
     if (occupant.stopCause != StopCause.REPLAY
         && occupant.stopCause != StopCause.DATA_RECOVERY
         && nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
@@ -133,16 +133,16 @@ final class LocalEndpoint {
     // Each futile start would add entries, and so lengthen the retry delay that outlasts the fault.
     if (occupant.stopCause == StopCause.DISK_FULL
         && startedIncarnation != 0
-        && group.isThrottled()
+        && shard.isThrottled()
         && context.ports().isDiskFull()) {
       return nowNanos + MAX_BACKOFF_NANOS;
     }
-    if (!context.launchAdmission().tryAdmitLaunch(group, occupant, nowNanos)) {
+    if (!context.launchAdmission().tryAdmitLaunch(shard, occupant, nowNanos)) {
       return nowNanos + LaunchAdmission.SCAN_INTERVAL_NANOS;
     }
-    long lastIncarnation = group.slots[context.host()].lastIncarnation;
+    long lastIncarnation = shard.slots[context.host()].lastIncarnation;
     return lifecycleCommand.sendIfDue(
-        new Command.Launch(groupId, context.host(), endpoint, lastIncarnation, context.bootId()),
+        new Command.Launch(shardId, context.host(), endpoint, lastIncarnation, context.bootId()),
         nowNanos);
   }
 }

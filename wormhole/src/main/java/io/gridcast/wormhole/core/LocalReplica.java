@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.base.Digest;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** This host's slot of one group: its member, and during a rebuild that member's successor. */
+/** This host's slot of one shard: its member, and during a rebuild that member's successor. */
 final class LocalReplica {
 
   /** A failure report outlasts its incarnation by this long, so that monitoring samples it. */
@@ -26,7 +26,7 @@ final class LocalReplica {
    */
   private static final long CONTRADICTION_LIFETIME_NANOS = Budgets.LEASE_NANOS / 2;
 
-  final int groupId;
+  final int shardId;
 
   /** Why the last start was refused, or empty. */
   String imageError = "";
@@ -46,11 +46,11 @@ final class LocalReplica {
   /** When to tell the coordinator of a contradicted checkpoint, or {@code Long.MAX_VALUE}. */
   private long contradictionDueNanos = Long.MAX_VALUE;
 
-  LocalReplica(HostContext context, int groupId) {
+  LocalReplica(HostContext context, int shardId) {
     this.context = context;
-    this.groupId = groupId;
+    this.shardId = shardId;
     WipeDeferral deferral = new WipeDeferral(context);
-    Arrays.setAll(endpoints, endpoint -> new LocalEndpoint(context, deferral, groupId, endpoint));
+    Arrays.setAll(endpoints, endpoint -> new LocalEndpoint(context, deferral, shardId, endpoint));
   }
 
   void onCall(long incarnation, WormholeCall call, long nowNanos) {
@@ -61,11 +61,11 @@ final class LocalReplica {
         if (call instanceof WormholeCall.FailureReport report) {
           failure = report;
           failedAtNanos = nowNanos;
-          SlotState slot = context.state().getGroup(groupId).slots[context.host()];
+          SlotState slot = context.state().getShard(shardId).slots[context.host()];
           failedRebuildCount = slot.rebuildKind == RebuildKind.NONE ? slot.rebuildCount : -1;
           contradictionDueNanos =
               Math.min(contradictionDueNanos, nowNanos + ContradictionTally.REPEAT_NANOS);
-        } else if (!session.onCall(context.state().getGroup(groupId), call, nowNanos)) {
+        } else if (!session.onCall(context.state().getShard(shardId), call, nowNanos)) {
           droppedCallCount++;
         }
       }
@@ -102,69 +102,69 @@ final class LocalReplica {
 
   /** Returns when to call again. */
   long poll(long nowNanos) {
-    GroupState group = context.state().getGroup(groupId);
-    Occupant current = group.slots[context.host()].current;
+    ShardState shard = context.state().getShard(shardId);
+    Occupant current = shard.slots[context.host()].current;
     if (current.bootId == 0 && current.stopCause == StopCause.REPLAY) {
       failure = null;
     }
     // The other endpoint is first, so that a predecessor is killed before its directory is erased.
     long endpointNanos =
         Math.min(
-            endpoints[1 - current.endpoint].poll(group, nowNanos),
-            endpoints[current.endpoint].poll(group, nowNanos));
+            endpoints[1 - current.endpoint].poll(shard, nowNanos),
+            endpoints[current.endpoint].poll(shard, nowNanos));
     if (nowNanos >= contradictionDueNanos) {
-      reportContradiction(group, nowNanos);
+      reportContradiction(shard, nowNanos);
     }
     return Math.min(endpointNanos, contradictionDueNanos);
   }
 
   /** The report outlasts its incarnation, which exits at once, but not the slot's rebuild. */
-  private void reportContradiction(GroupState group, long nowNanos) {
+  private void reportContradiction(ShardState shard, long nowNanos) {
     contradictionDueNanos = Long.MAX_VALUE;
     WormholeCall.FailureReport report = findRecentFailure().orElse(null);
     boolean isCurrent =
-        group.slots[context.host()].rebuildCount == failedRebuildCount
+        shard.slots[context.host()].rebuildCount == failedRebuildCount
             || nowNanos - failedAtNanos < CONTRADICTION_LIFETIME_NANOS;
-    if (report != null && report.diverged() && isCurrent && !ContradictionTally.isMarked(group)) {
-      context.outbox().trySend(new Command.Contradiction(groupId, report.location()));
+    if (report != null && report.diverged() && isCurrent && !ContradictionTally.isMarked(shard)) {
+      context.outbox().trySend(new Command.Contradiction(shardId, report.location()));
       contradictionDueNanos = nowNanos + ContradictionTally.REPEAT_NANOS;
     }
   }
 
   void deliverEntries() {
-    GroupState group = context.state().getGroup(groupId);
-    for (Occupant occupant : group.slots[context.host()].listOccupants()) {
+    ShardState shard = context.state().getShard(shardId);
+    for (Occupant occupant : shard.slots[context.host()].listOccupants()) {
       ReplicaSession session = endpoints[occupant.endpoint].session;
       if (session != null
           && occupant.isRunning(session.incarnation)
           && session.historyId.equals(context.historyId().get())) {
-        session.deliverEntries(group, occupant);
+        session.deliverEntries(shard, occupant);
       }
     }
   }
 
   void reportProgress(long nowNanos) {
-    GroupState group = context.state().getGroup(groupId);
-    for (Occupant occupant : group.slots[context.host()].listOccupants()) {
+    ShardState shard = context.state().getShard(shardId);
+    for (Occupant occupant : shard.slots[context.host()].listOccupants()) {
       ReplicaSession session = endpoints[occupant.endpoint].session;
       if (session != null) {
-        session.reportProgress(group, occupant, nowNanos);
+        session.reportProgress(shard, occupant, nowNanos);
       }
     }
   }
 
-  GroupStatus.Local getStatus(Occupant occupant) {
+  ShardStatus.Local getStatus(Occupant occupant) {
     ReplicaSession session = endpoints[occupant.endpoint].session;
-    long controlBytes = context.outbox().getByteCount(groupId);
+    long controlBytes = context.outbox().getByteCount(shardId);
     return session == null
-        ? new GroupStatus.Local(
+        ? new ShardStatus.Local(
             0,
             0,
             Digest.ZERO,
             Collections.nCopies(WormholeCall.CounterReport.MAX_COUNTERS, 0L),
             controlBytes,
             droppedCallCount)
-        : new GroupStatus.Local(
+        : new ShardStatus.Local(
             session.incarnation,
             session.appliedReport.index(),
             session.appliedReport.historyDigest(),

@@ -56,18 +56,18 @@ final class MemberReporter {
   }
 
   /** Returns when to call again. */
-  long sendIfDue(GroupState group, long nowNanos) {
+  long sendIfDue(ShardState shard, long nowNanos) {
     if (nowNanos < dueAtNanos) {
       return dueAtNanos;
     }
-    checkpoints.headMap(group.checkpoint.index(), true).clear();
+    checkpoints.headMap(shard.checkpoint.index(), true).clear();
     boolean withdrawn =
         accusations
             .values()
             .removeIf(
                 timed ->
                     nowNanos >= timed.expiresAtNanos()
-                        || !group.slots[timed.accusation().slot()].isRunning(
+                        || !shard.slots[timed.accusation().slot()].isRunning(
                             timed.accusation().incarnation()));
 
     long waitNanos = budget.getWaitNanos(1, nowNanos);
@@ -81,7 +81,7 @@ final class MemberReporter {
           accusations.values().stream().map(TimedAccusation::accusation).toList();
       outbox.trySend(
           new Command.MemberReport(
-              group.id, incarnation, List.copyOf(checkpoints.values()), active));
+              shard.id, incarnation, List.copyOf(checkpoints.values()), active));
       dueAtNanos = nowNanos + REPEAT_NANOS;
     }
     return dueAtNanos;

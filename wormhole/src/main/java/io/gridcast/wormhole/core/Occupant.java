@@ -52,7 +52,7 @@ final class Occupant implements Encodable {
 
   /**
    * The entry that it has reported as missing, or 0. It outlasts a restart after a join timeout, or
-   * the reports of all slots might never coincide. {@link GroupState} stores it.
+   * the reports of all slots might never coincide. {@link ShardState} stores it.
    */
   long missingIndex;
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A group's superseded checkpoints, against which the data of an outdated disk can be verified. */
+/** A shard's superseded checkpoints, against which the data of an outdated disk can be verified. */
 final class OlderCheckpoints implements Encodable {
   static final int MAX_COUNT = 32;
   private static final int ENTRY_BYTES = 2 * (Long.BYTES + Digest.BYTES);

@@ -83,12 +83,12 @@ final class OpenVotes {
   }
 
   /** Returns when to call again. */
-  long sendDueVotes(GroupState group, long nowNanos) {
-    long deadlineNanos = sendQueue(0, group, nowNanos);
+  long sendDueVotes(ShardState shard, long nowNanos) {
+    long deadlineNanos = sendQueue(0, shard, nowNanos);
     if (nowNanos >= repeatAtNanos) {
       repeatAtNanos = Long.MAX_VALUE;
       for (int sendCount = 1; sendCount < queues.size(); sendCount++) {
-        long dueAtNanos = sendQueue(sendCount, group, nowNanos);
+        long dueAtNanos = sendQueue(sendCount, shard, nowNanos);
         repeatAtNanos = Math.min(repeatAtNanos, dueAtNanos);
       }
     }
@@ -96,7 +96,7 @@ final class OpenVotes {
   }
 
   /** Returns when the queue's next vote can be sent. */
-  private long sendQueue(int sendCount, GroupState group, long nowNanos) {
+  private long sendQueue(int sendCount, ShardState shard, long nowNanos) {
     Deque<OpenVote> queue = queues.get(sendCount);
     TokenBucket budget = sendCount == 0 ? voteBudget : repeatBudget;
     int backoffIndex = Math.min(sendCount, BACKOFF_FACTORS.length - 1);
@@ -108,7 +108,7 @@ final class OpenVotes {
       if (vote.removed) {
         continue;
       }
-      if (!group.history.isOpen(vote.batch)) {
+      if (!shard.history.isOpen(vote.batch)) {
         removeVote(vote.batch.digest());
       } else if (nowNanos < vote.dueAtNanos) {
         return vote.dueAtNanos;

@@ -3,9 +3,9 @@ package io.gridcast.wormhole.core;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -30,36 +30,36 @@ final class OperatorOrders {
     addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 
-  long orderRebuild(GroupState group, int slot, boolean queueIfUnsafe) {
+  long orderRebuild(ShardState shard, int slot, boolean queueIfUnsafe) {
     if (slot < 0 || slot >= Thresholds.SLOT_COUNT) {
       throw new RefusedException("slot=" + slot + " is outside 0.." + (Thresholds.SLOT_COUNT - 1));
     }
-    if (!group.slots[slot].ordered && isFulfillingOrder(group.slots[slot])) {
-      return group.slots[slot].rebuildCount - 1;
+    if (!shard.slots[slot].ordered && isFulfillingOrder(shard.slots[slot])) {
+      return shard.slots[slot].rebuildCount - 1;
     }
-    int otherCount = group.countMembersExcept(slot);
+    int otherCount = shard.countMembersExcept(slot);
     if (otherCount < Thresholds.QUORUM && !queueIfUnsafe) {
       throw new RefusedException(
           "rebuilding slot="
               + slot
               + " of group="
-              + group.id
+              + shard.id
               + " would leave memberCount="
               + otherCount
               + ", below quorum="
               + Thresholds.QUORUM);
     }
-    if (!group.slots[slot].ordered) {
-      addOrder(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
+    if (!shard.slots[slot].ordered) {
+      addOrder(new Command.OrderRebuild(shard.id, slot, shard.slots[slot].orderCount));
     }
-    return group.slots[slot].rebuildCount;
+    return shard.slots[slot].rebuildCount;
   }
 
   /** A rebuild that is under way discards the directory, unless it is that of its own joiner. */
-  void replaceDirectory(GroupState group, int endpoint) {
-    SlotState slot = group.slots[context.host()];
+  void replaceDirectory(ShardState shard, int endpoint) {
+    SlotState slot = shard.slots[context.host()];
     if (!slot.ordered && (slot.getNewest().endpoint == endpoint || !isFulfillingOrder(slot))) {
-      addOrder(new Command.OrderRebuild(group.id, context.host(), slot.orderCount));
+      addOrder(new Command.OrderRebuild(shard.id, context.host(), slot.orderCount));
     }
   }
 
@@ -72,22 +72,22 @@ final class OperatorOrders {
     return pinCount + 1;
   }
 
-  void orderReplay(GroupState group) {
+  void orderReplay(ShardState shard) {
     Rollout rollout = context.state().rollout;
     Digest version = rollout.pinnedImage.manifest().getTargetApplication();
-    Command.Replay replay = new Command.Replay(group.id, group.checkpoint.index(), version);
-    if (!rollout.canReplay(group, replay)) {
+    Command.Replay replay = new Command.Replay(shard.id, shard.checkpoint.index(), version);
+    if (!rollout.canReplay(shard, replay)) {
       throw new RefusedException(
-          "group=" + group.id + " already runs version=" + version + "; pin a corrected image");
+          "group=" + shard.id + " already runs version=" + version + "; pin a corrected image");
     }
     addOrder(replay);
   }
 
-  void orderRecovery(GroupState group, GroupRecovery recovery) {
-    if (recovery.step() == GroupRecovery.Step.TRUNCATE_LOG) {
-      addOrder(new Command.RecoverData(group.id, group.view.number(), recovery.keptIndex() + 1));
-    } else if (recovery.step() == GroupRecovery.Step.RESTORE_OLDER_CHECKPOINT) {
-      addOrder(new Command.RecoverData(group.id, group.view.number(), recovery.keptIndex()));
+  void orderRecovery(ShardState shard, ShardRecovery recovery) {
+    if (recovery.step() == ShardRecovery.Step.TRUNCATE_LOG) {
+      addOrder(new Command.RecoverData(shard.id, shard.view.number(), recovery.keptIndex() + 1));
+    } else if (recovery.step() == ShardRecovery.Step.RESTORE_OLDER_CHECKPOINT) {
+      addOrder(new Command.RecoverData(shard.id, shard.view.number(), recovery.keptIndex()));
     }
   }
 
@@ -95,8 +95,8 @@ final class OperatorOrders {
     transferRate = new Command.SetTransferRate(context.host(), bytesPerSecond);
   }
 
-  boolean isRebuildPending(GroupState group, int slot) {
-    return pending.contains(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
+  boolean isRebuildPending(ShardState shard, int slot) {
+    return pending.contains(new Command.OrderRebuild(shard.id, slot, shard.slots[slot].orderCount));
   }
 
   /** Returns when to call again. */
@@ -156,13 +156,13 @@ final class OperatorOrders {
       return !rate.equals(transferRate)
           || context.state().transferRates[rate.host()] == rate.bytesPerSecond();
     } else if (command instanceof Command.RecoverData order) {
-      GroupState group = context.state().getGroup(order.group());
-      return !new DataRecovery(context.state(), group).isApplicable(order);
+      ShardState shard = context.state().getShard(order.shard());
+      return !new DataRecovery(context.state(), shard).isApplicable(order);
     } else if (command instanceof Command.Replay replay) {
-      return !rollout.canReplay(context.state().getGroup(replay.group()), replay);
+      return !rollout.canReplay(context.state().getShard(replay.shard()), replay);
     }
     return command instanceof Command.OrderRebuild order
-        ? context.state().getGroup(order.group()).slots[order.slot()].orderCount
+        ? context.state().getShard(order.shard()).slots[order.slot()].orderCount
             > order.orderCount()
         : rollout.pinCount > ((Command.ProposePin) command).pinCount();
   }

@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 final class RebuildScheduler {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** Reactive rebuilds of one group: a burst, then f in every 3 deadlines (one interval). */
-  private static final int GROUP_REACTIVE_BURST = Thresholds.MAX_HOSTILE + 1;
+  /** Reactive rebuilds of one shard: a burst, then f in every 3 deadlines (one interval). */
+  private static final int SHARD_REACTIVE_BURST = Thresholds.MAX_HOSTILE + 1;
 
   private static final int CELL_REACTIVE_BURST = Thresholds.SLOT_COUNT;
 
@@ -40,13 +40,13 @@ final class RebuildScheduler {
   /** A joiner gets at most T_D times 2 to this power. */
   static final int MAX_JOIN_BACKOFF_SHIFT = 4;
 
-  private record SlotId(int group, int slot) {}
+  private record SlotId(int shard, int slot) {}
 
   /** A rebuild that is due. {@code turnMicros} is the planned turn that it uses up, or 0. */
   private record Candidate(
-      GroupState group, int slot, RebuildKind kind, boolean removesFirst, long turnMicros) {
+      ShardState shard, int slot, RebuildKind kind, boolean removesFirst, long turnMicros) {
     long getCreatedAtMicros() {
-      return group.slots[slot].current.createdAtMicros;
+      return shard.slots[slot].current.createdAtMicros;
     }
   }
 
@@ -54,7 +54,7 @@ final class RebuildScheduler {
   private final CellLog log;
   private final CellState state;
   private final CommandQueue queue;
-  private final Function<GroupState, GroupTally> getTally;
+  private final Function<ShardState, ShardTally> getTally;
   private final long deadlineMicros;
 
   /** The age at which a slot's rebuild is due, or {@code Long.MAX_VALUE / 2} without a schedule. */
@@ -65,12 +65,12 @@ final class RebuildScheduler {
 
   private final Set<Command> unappliedCommands = new HashSet<>();
 
-  /** The time in which a group's budget gains one reactive rebuild. */
-  private final long groupTokenMicros;
+  /** The time in which a shard's budget gains one reactive rebuild. */
+  private final long shardTokenMicros;
 
   /**
    * Over a cell, suspects get as many rebuilds as the schedule makes. Each start costs its host
-   * seconds of CPU, so an attacker who is detected in every group could otherwise overload it.
+   * seconds of CPU, so an attacker who is detected in every shard could otherwise overload it.
    */
   private final long cellTokenMicros;
 
@@ -89,7 +89,7 @@ final class RebuildScheduler {
       CellLog log,
       CellState state,
       CommandQueue queue,
-      Function<GroupState, GroupTally> getTally) {
+      Function<ShardState, ShardTally> getTally) {
     this.settings = settings;
     this.log = log;
     this.state = state;
@@ -103,15 +103,15 @@ final class RebuildScheduler {
         dueAgeMicros
             + deadlineMicros
             - Math.min(deadlineMicros / 8, settings.electionTimeout().toMillis() * 4000);
-    groupTokenMicros = 3 * deadlineMicros / Thresholds.MAX_HOSTILE;
-    cellTokenMicros = Math.min(groupTokenMicros, 3 * deadlineMicros / settings.groups().size());
+    shardTokenMicros = 3 * deadlineMicros / Thresholds.MAX_HOSTILE;
+    cellTokenMicros = Math.min(shardTokenMicros, 3 * deadlineMicros / settings.shards().size());
   }
 
   void onApplied(Command command) {
     unappliedCommands.remove(command);
   }
 
-  /** Scans all groups, once the last scan's commands are applied. The log's timers drive it. */
+  /** Scans all shards, once the last scan's commands are applied. The log's timers drive it. */
   void poll(long pollNanos) {
     if (pollNanos < scanAtNanos || !unappliedCommands.isEmpty()) {
       return;
@@ -132,37 +132,37 @@ final class RebuildScheduler {
       queue.addCommand(new Command.CommitPin(state.rollout.pinCount));
     }
     List<Candidate> candidates = new ArrayList<>();
-    for (int groupId : settings.groups()) {
-      GroupState group = state.groups.get(groupId);
-      if (group == null) {
+    for (int shardId : settings.shards()) {
+      ShardState shard = state.shards.get(shardId);
+      if (shard == null) {
         continue;
       }
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-        checkLiveness(group, slot);
-        checkAccusations(group, slot);
-        if (admissions[slot].isTransferring(group, slot, nowMicros)) {
-          admissions[slot].addJoiner(group.getStateBytes());
+        checkLiveness(shard, slot);
+        checkAccusations(shard, slot);
+        if (admissions[slot].isTransferring(shard, slot, nowMicros)) {
+          admissions[slot].addJoiner(shard.getStateBytes());
         }
       }
       getTally
-          .apply(group)
-          .findDivergence(group, nowNanos)
-          .filter(group::acceptsDivergence)
-          .map(evidence -> new Command.MarkDiverged(groupId, group.checkpoint.index(), evidence))
+          .apply(shard)
+          .findDivergence(shard, nowNanos)
+          .filter(shard::acceptsDivergence)
+          .map(evidence -> new Command.MarkDiverged(shardId, shard.checkpoint.index(), evidence))
           .ifPresent(this::proposeCommand);
-      if (state.rollout.canActivate(group)) {
-        proposeCommand(new Command.Activate(group.id));
+      if (state.rollout.canActivate(shard)) {
+        proposeCommand(new Command.Activate(shard.id));
       }
-      if (group.hasRunningQuorum(log::getLastBootId)) {
-        addPlannedCandidates(group, candidates);
-        addUnplannedCandidates(group, candidates);
+      if (shard.hasRunningQuorum(log::getLastBootId)) {
+        addPlannedCandidates(shard, candidates);
+        addUnplannedCandidates(shard, candidates);
       }
     }
     candidates.sort(Comparator.comparingLong(Candidate::getCreatedAtMicros)); // The earliest bound.
-    Set<GroupState> changedGroups = new HashSet<>();
+    Set<ShardState> changedShards = new HashSet<>();
     for (Candidate candidate : candidates) {
-      if (!changedGroups.contains(candidate.group) && isAdmitted(candidate)) {
-        changedGroups.add(candidate.group);
+      if (!changedShards.contains(candidate.shard) && isAdmitted(candidate)) {
+        changedShards.add(candidate.shard);
         proposeRebuild(candidate);
       }
     }
@@ -173,9 +173,9 @@ final class RebuildScheduler {
     return Math.min(nowMicros - joiner.launchedAtMicros, log.getNanosSinceOutage(nowNanos) / 1000);
   }
 
-  private void checkLiveness(GroupState group, int slotIndex) {
-    SlotState slot = group.slots[slotIndex];
-    if (log.isReachable(slotIndex) && !group.awaitsJoiner(slotIndex)) {
+  private void checkLiveness(ShardState shard, int slotIndex) {
+    SlotState slot = shard.slots[slotIndex];
+    if (log.isReachable(slotIndex) && !shard.awaitsJoiner(slotIndex)) {
       return;
     }
     for (Occupant occupant : slot.listOccupants()) {
@@ -183,7 +183,7 @@ final class RebuildScheduler {
       boolean progresses =
           (occupant.progress == Progress.ACTIVE
                   || nowMicros - occupant.stalledAtMicros < deadlineMicros / 2)
-              && group.getMemberState(slotIndex, occupant) == Member.State.JOINING;
+              && shard.getMemberState(slotIndex, occupant) == Member.State.JOINING;
       int shift =
           progresses
               ? MAX_JOIN_BACKOFF_SHIFT
@@ -191,37 +191,37 @@ final class RebuildScheduler {
       if (occupant.bootId != 0 && !log.isReachable(slotIndex)) {
         proposeCommand(
             new Command.Stop(
-                group.id, slotIndex, occupant.incarnation, StopCause.HOST_UNREACHABLE));
+                shard.id, slotIndex, occupant.incarnation, StopCause.HOST_UNREACHABLE));
       } else if (occupant.bootId != 0
-          && group.getMemberState(slotIndex, occupant) != Member.State.MEMBER
+          && shard.getMemberState(slotIndex, occupant) != Member.State.MEMBER
           && getJoinMicros(occupant) > deadlineMicros << shift) {
         StopCause cause =
             occupant.bootId == log.getLastBootId(slotIndex)
                 ? StopCause.JOIN_TIMEOUT
                 : StopCause.HOST_RESTARTED;
-        proposeCommand(new Command.Stop(group.id, slotIndex, occupant.incarnation, cause));
+        proposeCommand(new Command.Stop(shard.id, slotIndex, occupant.incarnation, cause));
       }
     }
-    if (group.awaitsJoiner(slotIndex)
+    if (shard.awaitsJoiner(slotIndex)
         && !slot.overdue
-        && !group.isRestartSuppressed(slotIndex)
+        && !shard.isRestartSuppressed(slotIndex)
         && nowMicros - slot.deadlineStartMicros > deadlineMicros) {
-      proposeCommand(new Command.MarkOverdue(group.id, slotIndex, slot.deadlineStartMicros));
+      proposeCommand(new Command.MarkOverdue(shard.id, slotIndex, slot.deadlineStartMicros));
     }
   }
 
-  /** The replicas of a dead host are silent too; they need a restart, not a wipe of every group. */
-  private void checkAccusations(GroupState group, int slotIndex) {
-    SlotState slot = group.slots[slotIndex];
-    SlotId id = new SlotId(group.id, slotIndex);
+  /** The replicas of a dead host are silent too; they need a restart, not a wipe of every shard. */
+  private void checkAccusations(ShardState shard, int slotIndex) {
+    SlotState slot = shard.slots[slotIndex];
+    SlotId id = new SlotId(shard.id, slotIndex);
     Optional<AccusationReason> reason =
-        getTally.apply(group).findAccusation(group, slotIndex, nowNanos);
+        getTally.apply(shard).findAccusation(shard, slotIndex, nowNanos);
     if (reason.isEmpty() || !slot.suspicion.isEmpty()) {
       accusedSinceNanos.remove(id);
     } else if (log.getHeardAtNanos(slotIndex)
         > accusedSinceNanos.computeIfAbsent(id, key -> nowNanos)) {
       proposeCommand(
-          new Command.MarkSuspect(group.id, slotIndex, slot.current.incarnation, reason.get()));
+          new Command.MarkSuspect(shard.id, slotIndex, slot.current.incarnation, reason.get()));
     }
   }
 
@@ -229,26 +229,26 @@ final class RebuildScheduler {
    * A turn goes to the oldest slot that is not being rebuilt. One that has missed its turn is due
    * by its age, so the slot of an unreachable host uses none.
    */
-  private void addPlannedCandidates(GroupState group, List<Candidate> candidates) {
-    long turnMicros = group.getNextTurnMicros(settings);
+  private void addPlannedCandidates(ShardState shard, List<Candidate> candidates) {
+    long turnMicros = shard.getNextTurnMicros(settings);
     int turnSlot =
         turnMicros == 0 || nowMicros < turnMicros
             ? -1
             : findOldestSlot(
-                group,
-                slot -> group.slots[slot].rebuildKind == RebuildKind.NONE && log.isReachable(slot));
+                shard,
+                slot -> shard.slots[slot].rebuildKind == RebuildKind.NONE && log.isReachable(slot));
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      long ageMicros = nowMicros - group.slots[slot].current.createdAtMicros;
-      boolean isAtBound = ageMicros >= killAgeMicros && group.hasQuorumExcept(slot);
+      long ageMicros = nowMicros - shard.slots[slot].current.createdAtMicros;
+      boolean isAtBound = ageMicros >= killAgeMicros && shard.hasQuorumExcept(slot);
       if (slot == turnSlot
           || isAtBound
-          || (ageMicros >= dueAgeMicros && group.slots[slot].rebuildKind == RebuildKind.NONE)) {
+          || (ageMicros >= dueAgeMicros && shard.slots[slot].rebuildKind == RebuildKind.NONE)) {
         long usedTurnMicros = slot == turnSlot ? nowMicros : 0;
         // A waiting order would replace a planned successor at the next scan.
         candidates.add(
-            !isAtBound && mayStartOrder(group, slot)
-                ? createOrderCandidate(group, slot, usedTurnMicros)
-                : new Candidate(group, slot, RebuildKind.PLANNED, isAtBound, usedTurnMicros));
+            !isAtBound && mayStartOrder(shard, slot)
+                ? createOrderCandidate(shard, slot, usedTurnMicros)
+                : new Candidate(shard, slot, RebuildKind.PLANNED, isAtBound, usedTurnMicros));
       }
     }
   }
@@ -257,33 +257,33 @@ final class RebuildScheduler {
    * Orders and suspects remove a member first, one at a time. Where that is unsafe, the member is
    * swapped like any other.
    */
-  private void addUnplannedCandidates(GroupState group, List<Candidate> candidates) {
+  private void addUnplannedCandidates(ShardState shard, List<Candidate> candidates) {
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
-      SlotState slot = group.slots[index];
+      SlotState slot = shard.slots[index];
       if ((!slot.ordered && slot.suspicion.isEmpty())
-          || hasOtherSlot(group, index, RebuildScheduler::delaysUnplannedRebuilds)) {
+          || hasOtherSlot(shard, index, RebuildScheduler::delaysUnplannedRebuilds)) {
         continue;
       }
       boolean mayExclude =
-          group.hasQuorumExcept(index) && !hasOtherSlot(group, index, SlotState::isVacated);
-      if (mayStartOrder(group, index)) {
-        candidates.add(createOrderCandidate(group, index, 0));
+          shard.hasQuorumExcept(index) && !hasOtherSlot(shard, index, SlotState::isVacated);
+      if (mayStartOrder(shard, index)) {
+        candidates.add(createOrderCandidate(shard, index, 0));
       } else if (!slot.suspicion.isEmpty()
-          && (slot.successor == null ? isReactiveRebuildAllowed(group) : mayExclude)) {
-        candidates.add(new Candidate(group, index, RebuildKind.REACTIVE, mayExclude, 0));
+          && (slot.successor == null ? isReactiveRebuildAllowed(shard) : mayExclude)) {
+        candidates.add(new Candidate(shard, index, RebuildKind.REACTIVE, mayExclude, 0));
       }
     }
   }
 
-  private boolean mayStartOrder(GroupState group, int slot) {
-    return group.slots[slot].ordered
-        && group.hasQuorumExcept(slot)
-        && !hasOtherSlot(group, slot, RebuildScheduler::delaysUnplannedRebuilds);
+  private boolean mayStartOrder(ShardState shard, int slot) {
+    return shard.slots[slot].ordered
+        && shard.hasQuorumExcept(slot)
+        && !hasOtherSlot(shard, slot, RebuildScheduler::delaysUnplannedRebuilds);
   }
 
-  private static Candidate createOrderCandidate(GroupState group, int slot, long turnMicros) {
-    boolean isComplete = group.countMembersExcept(-1) == Thresholds.SLOT_COUNT;
-    return new Candidate(group, slot, RebuildKind.ORDERED, isComplete, turnMicros);
+  private static Candidate createOrderCandidate(ShardState shard, int slot, long turnMicros) {
+    boolean isComplete = shard.countMembersExcept(-1) == Thresholds.SLOT_COUNT;
+    return new Candidate(shard, slot, RebuildKind.ORDERED, isComplete, turnMicros);
   }
 
   private static boolean delaysUnplannedRebuilds(SlotState slot) {
@@ -293,10 +293,10 @@ final class RebuildScheduler {
   }
 
   /** Returns whether a slot of another reachable host matches. */
-  private boolean hasOtherSlot(GroupState group, int excludedSlot, Predicate<SlotState> filter) {
+  private boolean hasOtherSlot(ShardState shard, int excludedSlot, Predicate<SlotState> filter) {
     return findOldestSlot(
-            group,
-            slot -> slot != excludedSlot && log.isReachable(slot) && filter.test(group.slots[slot]))
+            shard,
+            slot -> slot != excludedSlot && log.isReachable(slot) && filter.test(shard.slots[slot]))
         >= 0;
   }
 
@@ -305,36 +305,36 @@ final class RebuildScheduler {
     boolean isPlanned = candidate.kind == RebuildKind.PLANNED;
     // So close to the bound, waiting would only add the loss of a member to the transfer.
     if (nowMicros - candidate.getCreatedAtMicros() >= dueAgeMicros + deadlineMicros / 2
-        || (candidate.kind == RebuildKind.REACTIVE && candidate.group.slots[slot].successor != null)
+        || (candidate.kind == RebuildKind.REACTIVE && candidate.shard.slots[slot].successor != null)
         || !log.isReachable(slot)) {
       return true;
     }
     return (isPlanned || nowNanos >= nextUnplannedNanos)
-        && (admissions[slot].isTransferring(candidate.group, slot, nowMicros)
-            || admissions[slot].requestRoom(candidate.group.getStateBytes()));
+        && (admissions[slot].isTransferring(candidate.shard, slot, nowMicros)
+            || admissions[slot].requestRoom(candidate.shard.getStateBytes()));
   }
 
   /**
-   * A suspect follows the group's last rebuild after twice that one's duration. Back to back,
-   * attackers would keep the group in a transfer, beside the erasure of the last directory.
+   * A suspect follows the shard's last rebuild after twice that one's duration. Back to back,
+   * attackers would keep the shard in a transfer, beside the erasure of the last directory.
    */
-  private boolean isReactiveRebuildAllowed(GroupState group) {
-    long lastDurationMicros = group.rebuildFinishedAtMicros - group.rebuildStartedAtMicros;
-    return nowMicros - group.rebuildFinishedAtMicros
+  private boolean isReactiveRebuildAllowed(ShardState shard) {
+    long lastDurationMicros = shard.rebuildFinishedAtMicros - shard.rebuildStartedAtMicros;
+    return nowMicros - shard.rebuildFinishedAtMicros
             >= Math.min(deadlineMicros, 2 * lastDurationMicros)
-        && group.reactiveRefillMicros - nowMicros <= (GROUP_REACTIVE_BURST - 1) * groupTokenMicros
+        && shard.reactiveRefillMicros - nowMicros <= (SHARD_REACTIVE_BURST - 1) * shardTokenMicros
         && cellRefillMicros - nowMicros <= (CELL_REACTIVE_BURST - 1) * cellTokenMicros;
   }
 
   /** Returns the oldest slot that matches, or -1. Ties rotate, to spread the hosts. */
-  private int findOldestSlot(GroupState group, IntPredicate filter) {
+  private int findOldestSlot(ShardState shard, IntPredicate filter) {
     int oldest = -1;
     for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
-      int index = Math.floorMod(group.id - 1 - offset, Thresholds.SLOT_COUNT);
+      int index = Math.floorMod(shard.id - 1 - offset, Thresholds.SLOT_COUNT);
       if (filter.test(index)
           && (oldest < 0
-              || group.slots[index].current.createdAtMicros
-                  < group.slots[oldest].current.createdAtMicros)) {
+              || shard.slots[index].current.createdAtMicros
+                  < shard.slots[oldest].current.createdAtMicros)) {
         oldest = index;
       }
     }
@@ -342,26 +342,26 @@ final class RebuildScheduler {
   }
 
   private void proposeRebuild(Candidate candidate) {
-    GroupState group = candidate.group;
-    long groupRefillMicros = group.reactiveRefillMicros;
-    if (candidate.kind == RebuildKind.REACTIVE && group.slots[candidate.slot].successor == null) {
-      groupRefillMicros = Math.max(groupRefillMicros, nowMicros) + groupTokenMicros;
+    ShardState shard = candidate.shard;
+    long shardRefillMicros = shard.reactiveRefillMicros;
+    if (candidate.kind == RebuildKind.REACTIVE && shard.slots[candidate.slot].successor == null) {
+      shardRefillMicros = Math.max(shardRefillMicros, nowMicros) + shardTokenMicros;
       cellRefillMicros = Math.max(cellRefillMicros, nowMicros) + cellTokenMicros;
     }
     if (candidate.kind != RebuildKind.PLANNED) {
       nextUnplannedNanos =
           nowNanos + Math.min(MAX_UNPLANNED_GAP_MICROS, cellTokenMicros / 4) * 1000;
     }
-    admissions[candidate.slot].addJoiner(group.getStateBytes());
+    admissions[candidate.slot].addJoiner(shard.getStateBytes());
     proposeCommand(
         new Command.Rebuild(
-            group.id,
+            shard.id,
             candidate.slot,
-            group.view.number(),
+            shard.view.number(),
             candidate.kind,
             candidate.removesFirst,
             candidate.turnMicros,
-            groupRefillMicros,
+            shardRefillMicros,
             cellRefillMicros));
   }
 

@@ -93,11 +93,11 @@ final class ReplicaSession {
   /**
    * Returns false if no correct replica makes this call now. A call that is merely late is valid.
    */
-  boolean onCall(GroupState group, WormholeCall call, long nowNanos) {
+  boolean onCall(ShardState shard, WormholeCall call, long nowNanos) {
     if (call instanceof Vote vote) {
-      return heldVotes.tryHoldVote(vote) || onVote(group, vote);
+      return heldVotes.tryHoldVote(vote) || onVote(shard, vote);
     } else if (call instanceof WormholeCall.FlushRequest request) {
-      heldVotes.requestFlush(group.id, request.writeNumber());
+      heldVotes.requestFlush(shard.id, request.writeNumber());
     } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
       blocked = heartbeat.blocked();
       stateBytes = Math.min(heartbeat.stateBytes(), MAX_STATE_BYTES);
@@ -118,7 +118,7 @@ final class ReplicaSession {
     } else if (call instanceof CheckpointVote vote && vote.checkpoint().index() < nextIndex) {
       reporter.addCheckpoint(vote.checkpoint());
     } else if (call instanceof Accusation accusation && accusation.slot() != context.host()) {
-      if (admitted && group.slots[accusation.slot()].isRunning(accusation.incarnation())) {
+      if (admitted && shard.slots[accusation.slot()].isRunning(accusation.incarnation())) {
         reporter.addAccusation(accusation, nowNanos);
       }
     } else if (call instanceof CertificateRequest request && nextIndex > 0) {
@@ -135,17 +135,17 @@ final class ReplicaSession {
     reporter.resendReport();
   }
 
-  /** Only a change enters the log, so a working group adds nothing to the control channel. */
-  void reportProgress(GroupState group, Occupant occupant, long nowNanos) {
+  /** Only a change enters the log, so a working shard adds nothing to the control channel. */
+  void reportProgress(ShardState shard, Occupant occupant, long nowNanos) {
     Progress claimed = blocked ? Progress.BLOCKED : Progress.ACTIVE;
     Progress progress = nowNanos > heartbeatDueNanos ? Progress.SILENT : claimed;
-    long changeBytes = Math.abs(stateBytes - group.slots[context.host()].stateBytes);
+    long changeBytes = Math.abs(stateBytes - shard.slots[context.host()].stateBytes);
     if (progress != occupant.progress
         || (admitted && changeBytes > Math.max(MIN_SIZE_CHANGE_BYTES, stateBytes / 8))) {
       context
           .outbox()
           .trySend(
-              new Command.SetProgress(group.id, context.host(), incarnation, progress, stateBytes));
+              new Command.SetProgress(shard.id, context.host(), incarnation, progress, stateBytes));
     }
     // Until its own report, that of the last incarnation holds, unless this one has passed it.
     long reportedIndex = missingIndex < 0 ? occupant.missingIndex : missingIndex;
@@ -153,7 +153,7 @@ final class ReplicaSession {
     if (newIndex != occupant.missingIndex) {
       context
           .outbox()
-          .trySend(new Command.SetMissingIndex(group.id, context.host(), incarnation, newIndex));
+          .trySend(new Command.SetMissingIndex(shard.id, context.host(), incarnation, newIndex));
     }
   }
 
@@ -162,111 +162,111 @@ final class ReplicaSession {
   }
 
   /** Returns whether an entry that this incarnation still needs has been discarded. */
-  boolean hasFallenBehind(GroupState group, Occupant occupant) {
-    long neededIndex = nextIndex > 0 ? nextIndex : group.getFirstDeliveredIndex(occupant);
-    return group.getMemberState(context.host(), occupant) != Member.State.DOWN
-        && neededIndex < group.history.getFirstIndex();
+  boolean hasFallenBehind(ShardState shard, Occupant occupant) {
+    long neededIndex = nextIndex > 0 ? nextIndex : shard.getFirstDeliveredIndex(occupant);
+    return shard.getMemberState(context.host(), occupant) != Member.State.DOWN
+        && neededIndex < shard.history.getFirstIndex();
   }
 
   /**
    * Does all that is due for this incarnation, which must be running. Returns when to call again.
    */
-  long poll(GroupState group, Occupant occupant, long nowNanos) {
-    Member.State memberState = group.getMemberState(context.host(), occupant);
+  long poll(ShardState shard, Occupant occupant, long nowNanos) {
+    Member.State memberState = shard.getMemberState(context.host(), occupant);
     if (memberState == Member.State.DOWN) {
       return key == null
           ? Long.MAX_VALUE
           : joinCommand.sendIfDue(
               new Command.Join(
-                  group.id, context.host(), incarnation, key, settings, isWipeDeferred),
+                  shard.id, context.host(), incarnation, key, settings, isWipeDeferred),
               nowNanos);
     }
     for (Vote vote; (vote = heldVotes.takeFlushedVote()) != null; ) {
-      onVote(group, vote);
+      onVote(shard, vote);
     }
-    deliverNotices(group, occupant);
-    sendCertificates(group, occupant.endpoint);
+    deliverNotices(shard, occupant);
+    sendCertificates(shard, occupant.endpoint);
     long deadlineNanos = admitCertificateRequest(nowNanos);
     if (memberState == Member.State.JOINING) {
-      return Math.min(deadlineNanos, requestAdmission(group, occupant, nowNanos));
+      return Math.min(deadlineNanos, requestAdmission(shard, occupant, nowNanos));
     }
     if (!admitted) {
       admitted = true;
       blocked = false;
-      if (group.slots[context.host()].successor == null) {
-        context.ports().eraseDirectory(group.id, 1 - occupant.endpoint);
+      if (shard.slots[context.host()].successor == null) {
+        context.ports().eraseDirectory(shard.id, 1 - occupant.endpoint);
       }
     }
     return Math.min(
         deadlineNanos,
-        Math.min(votes.sendDueVotes(group, nowNanos), reporter.sendIfDue(group, nowNanos)));
+        Math.min(votes.sendDueVotes(shard, nowNanos), reporter.sendIfDue(shard, nowNanos)));
   }
 
-  private boolean onVote(GroupState group, Vote vote) {
-    long viewNumber = group.view.number();
-    long checkpointIndex = group.checkpoint.index();
+  private boolean onVote(ShardState shard, Vote vote) {
+    long viewNumber = shard.view.number();
+    long checkpointIndex = shard.checkpoint.index();
     if (vote.viewNumber() != viewNumber || vote.checkpointIndex() != checkpointIndex) {
       return vote.viewNumber() <= viewNumber && vote.checkpointIndex() <= checkpointIndex;
     }
-    Command.Batch batch = new Command.Batch(group.id, group.history.getVoidIndex(), vote.digest());
-    if (admitted && group.history.isOpen(batch)) {
+    Command.Batch batch = new Command.Batch(shard.id, shard.history.getVoidIndex(), vote.digest());
+    if (admitted && shard.history.isOpen(batch)) {
       votes.addVote(batch);
     }
     return admitted;
   }
 
   /** A successor's request waits until the clients have had time to connect to it. */
-  private long requestAdmission(GroupState group, Occupant occupant, long nowNanos) {
+  private long requestAdmission(ShardState shard, Occupant occupant, long nowNanos) {
     long swapAtNanos = helloAtNanos + context.swapDelayNanos();
     if (syncedIndex < occupant.requiredIndex) {
       return Long.MAX_VALUE;
-    } else if (occupant.equals(group.slots[context.host()].successor) && nowNanos < swapAtNanos) {
+    } else if (occupant.equals(shard.slots[context.host()].successor) && nowNanos < swapAtNanos) {
       return swapAtNanos;
     }
     return joinCommand.sendIfDue(
-        new Command.Admit(group.id, context.host(), incarnation, occupant.requiredIndex), nowNanos);
+        new Command.Admit(shard.id, context.host(), incarnation, occupant.requiredIndex), nowNanos);
   }
 
-  private void deliverNotices(GroupState group, Occupant occupant) {
+  private void deliverNotices(ShardState shard, Occupant occupant) {
     if (nextIndex == 0 && writable) {
 
-      View view = ((LogEntry.ViewCommitted) group.history.getEntry(occupant.joinIndex)).view();
+      View view = ((LogEntry.ViewCommitted) shard.history.getEntry(occupant.joinIndex)).view();
       writable =
           context
               .ports()
               .trySendNotice(
-                  group.id,
+                  shard.id,
                   occupant.endpoint,
                   new WormholeNotice.Welcome(
                       historyId,
                       view,
                       occupant.joinIndex,
                       occupant.joinCheckpoint,
-                      group.getApplicationAfter(occupant.joinCheckpoint.index())));
-      nextIndex = writable ? group.getFirstDeliveredIndex(occupant) : 0;
+                      shard.getApplicationAfter(occupant.joinCheckpoint.index())));
+      nextIndex = writable ? shard.getFirstDeliveredIndex(occupant) : 0;
     }
-    if (writable && nextIndex <= group.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
+    if (writable && nextIndex <= shard.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
       WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);
-      writable = context.ports().trySendNotice(group.id, occupant.endpoint, notice);
+      writable = context.ports().trySendNotice(shard.id, occupant.endpoint, notice);
       heldVotes.flushedWriteNumber = 0;
     }
-    deliverEntries(group, occupant);
+    deliverEntries(shard, occupant);
   }
 
   /** Delivers nothing before the welcome, or once the next entry has been discarded. */
-  void deliverEntries(GroupState group, Occupant occupant) {
+  void deliverEntries(ShardState shard, Occupant occupant) {
     while (writable
-        && nextIndex >= group.history.getFirstIndex()
-        && nextIndex <= group.history.getLastIndex()) {
-      LogEntry entry = group.history.getEntry(nextIndex);
+        && nextIndex >= shard.history.getFirstIndex()
+        && nextIndex <= shard.history.getLastIndex()) {
+      LogEntry entry = shard.history.getEntry(nextIndex);
       if (entry instanceof LogEntry.BatchCommitted batch) {
         votes.removeVote(batch.digest());
       } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
         entry =
             new LogEntry.ApplicationActivated(
-                nextIndex, entry.timestampMicros(), group.getApplicationAfter(nextIndex));
+                nextIndex, entry.timestampMicros(), shard.getApplicationAfter(nextIndex));
       }
-      writable = context.ports().trySendNotice(group.id, occupant.endpoint, entry);
+      writable = context.ports().trySendNotice(shard.id, occupant.endpoint, entry);
       nextIndex += writable ? 1 : 0;
     }
   }
@@ -285,7 +285,7 @@ final class ReplicaSession {
     return Long.MAX_VALUE;
   }
 
-  private void sendCertificates(GroupState group, int endpoint) {
+  private void sendCertificates(ShardState shard, int endpoint) {
     while (!certificates.isEmpty()
         && context.barriers().isCommitted(certificates.getFirst().barrierNumber())) {
       context
@@ -295,12 +295,12 @@ final class ReplicaSession {
               incarnation,
               new ViewCertificate(
                   historyId,
-                  group.id,
-                  group.view,
-                  group.history.getLastIndex(),
+                  shard.id,
+                  shard.view,
+                  shard.history.getLastIndex(),
                   context.state().nowMicros,
-                  context.state().getEpochMicros(group),
-                  group.forks,
+                  context.state().getEpochMicros(shard),
+                  shard.forks,
                   certificates.removeFirst().nonceRoot(),
                   context.host(),
                   new byte[Signer.SIGNATURE_BYTES]));

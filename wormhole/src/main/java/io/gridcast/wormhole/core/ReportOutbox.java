@@ -29,7 +29,7 @@ final class ReportOutbox {
   ReportOutbox(CoreSettings settings, CellLog log) {
     this.log = log;
     double bytesPerVoter =
-        settings.controlBytesPerSecond() * Share.VOTES.fraction / settings.groups().size();
+        settings.controlBytesPerSecond() * Share.VOTES.fraction / settings.shards().size();
     votesPerSecond = Math.min(Budgets.VOTES_PER_SECOND, bytesPerVoter / VOTE_BYTES);
     retransmitNanos = settings.electionTimeout().toNanos() * 3 / 4;
   }
@@ -64,12 +64,12 @@ final class ReportOutbox {
   }
 
   void countBytes(Command command, int byteCount) {
-    if (command instanceof Command.GroupCommand groupCommand) {
-      byteCounts.merge(groupCommand.group(), (long) byteCount, Long::sum);
+    if (command instanceof Command.ShardCommand shardCommand) {
+      byteCounts.merge(shardCommand.shard(), (long) byteCount, Long::sum);
     }
   }
 
-  long getByteCount(int group) {
-    return byteCounts.getOrDefault(group, 0L);
+  long getByteCount(int shard) {
+    return byteCounts.getOrDefault(shard, 0L);
   }
 }

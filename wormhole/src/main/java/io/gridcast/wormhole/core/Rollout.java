@@ -12,7 +12,7 @@ import java.util.Collection;
 
 /**
  * What the cell has agreed about images. It keeps one invariant: the pinned image and every running
- * incarnation have each application version that the group's retained entries need.
+ * incarnation have each application version that the shard's retained entries need.
  */
 final class Rollout implements Encodable {
   private static final int MAX_TEXT_BYTES = 512;
@@ -55,7 +55,7 @@ final class Rollout implements Encodable {
     return hasProposal() && (confirmedHostMask & 1 << host) == 0;
   }
 
-  void applyCommand(Command command, Collection<GroupState> groups) {
+  void applyCommand(Command command, Collection<ShardState> shards) {
     if (command instanceof Command.ProposePin pin && pin.pinCount() == pinCount) {
       if (pinCount++ == 0) {
         pinnedImage = pin.image();
@@ -74,36 +74,36 @@ final class Rollout implements Encodable {
     } else if (command instanceof Command.CommitPin commit
         && commit.pinCount() == pinCount
         && hasProposal()) {
-      endProposal(findIncompatibility(groups));
+      endProposal(findIncompatibility(shards));
     }
   }
 
   /**
    * Returns the image of the occupant's next incarnation. A restart after a crash keeps its image.
    */
-  Image selectImage(GroupState group, int slotIndex, Occupant occupant, boolean hostReturned) {
+  Image selectImage(ShardState shard, int slotIndex, Occupant occupant, boolean hostReturned) {
     boolean isRestart =
         !hostReturned
             && !occupant.wipePending
-            && occupant.image.equals(group.slots[slotIndex].provenImage);
+            && occupant.image.equals(shard.slots[slotIndex].provenImage);
     if (occupant.stopCause == Command.StopCause.REPLAY) {
       return pinnedImage;
     } else if (failure.isEmpty()) {
-      return isRestart && group.canRun(occupant.image) ? occupant.image : pinnedImage;
+      return isRestart && shard.canRun(occupant.image) ? occupant.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
     for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
       int index = (slotIndex + offset) % Thresholds.SLOT_COUNT;
       Image image =
-          group.view.isMember(index)
-              ? group.slots[index].current.image
-              : group.slots[index].provenImage;
-      if (group.canRun(image)) {
+          shard.view.isMember(index)
+              ? shard.slots[index].current.image
+              : shard.slots[index].provenImage;
+      if (shard.canRun(image)) {
         return image;
       }
     }
     boolean mayRunPrevious =
-        !group.hasHadMember()
+        !shard.hasHadMember()
             && !previousImage.equals(Image.NONE)
             && pinnedImage.hasApplication(previousImage.manifest().getTargetApplication());
     return mayRunPrevious ? previousImage : pinnedImage;
@@ -112,17 +112,17 @@ final class Rollout implements Encodable {
   /**
    * Stops the rollout if the slot has failed on a newly pinned image before it has worked on it.
    */
-  void recordFailure(GroupState group, int slotIndex, Occupant occupant) {
+  void recordFailure(ShardState shard, int slotIndex, Occupant occupant) {
     if (failure.isEmpty()
         && !ignoresFailures
         && occupant.image.equals(pinnedImage)
-        && !group.slots[slotIndex].provenImage.equals(pinnedImage)
+        && !shard.slots[slotIndex].provenImage.equals(pinnedImage)
         && pinCount > 1) {
       failure =
           "image="
               + pinnedImage.digest()
               + " failed in group="
-              + group.id
+              + shard.id
               + " slot="
               + slotIndex
               + " with cause="
@@ -130,24 +130,24 @@ final class Rollout implements Encodable {
     }
   }
 
-  /** A quorum of members shows that the image works before the group comes to depend on it. */
-  boolean canActivate(GroupState group) {
+  /** A quorum of members shows that the image works before the shard comes to depend on it. */
+  boolean canActivate(ShardState shard) {
     Digest version = pinnedImage.manifest().getTargetApplication();
     return failure.isEmpty()
-        && group.hasQuorumExcept(-1)
-        && !version.equals(group.getApplicationAfter(Long.MAX_VALUE))
-        && Arrays.stream(group.slots)
+        && shard.hasQuorumExcept(-1)
+        && !version.equals(shard.getApplicationAfter(Long.MAX_VALUE))
+        && Arrays.stream(shard.slots)
             .flatMap(slot -> slot.listOccupants().stream())
             .allMatch(occupant -> occupant.bootId == 0 || occupant.image.hasApplication(version));
   }
 
   /** Returns whether {@code replay} is current, and changes the version of any entry. */
-  boolean canReplay(GroupState group, Command.Replay replay) {
-    Long activationIndex = group.applications.floorKey(replay.checkpointIndex());
+  boolean canReplay(ShardState shard, Command.Replay replay) {
+    Long activationIndex = shard.applications.floorKey(replay.checkpointIndex());
     return activationIndex != null
-        && replay.checkpointIndex() == group.checkpoint.index()
+        && replay.checkpointIndex() == shard.checkpoint.index()
         && pinnedImage.hasApplication(replay.version())
-        && !group.applications.tailMap(activationIndex).values().stream()
+        && !shard.applications.tailMap(activationIndex).values().stream()
             .allMatch(replay.version()::equals);
   }
 
@@ -187,7 +187,7 @@ final class Rollout implements Encodable {
     proposedImage = Image.NONE;
   }
 
-  private String findIncompatibility(Collection<GroupState> groups) {
+  private String findIncompatibility(Collection<ShardState> shards) {
     int stateVersion = proposedImage.manifest().stateVersion();
     if (stateVersion != pinnedImage.manifest().stateVersion()) {
       return "the image has stateVersion="
@@ -196,11 +196,11 @@ final class Rollout implements Encodable {
           + pinnedImage.manifest().stateVersion()
           + "; that change needs a full stop and `gridcast upgrade`";
     }
-    for (GroupState group : groups) {
-      for (Digest version : group.applications.values()) {
+    for (ShardState shard : shards) {
+      for (Digest version : shard.applications.values()) {
         if (!proposedImage.hasApplication(version)) {
           return "the image lacks an application version that the log of group="
-              + group.id
+              + shard.id
               + " needs; build one with `gridcast image build --keep "
               + version
               + "`";

@@ -8,19 +8,19 @@ import java.util.function.IntConsumer;
 /** Flushes the replicas' device. One flush serves every request that preceded its start. */
 final class SharedFlush {
   private final WormholePorts ports;
-  private final IntConsumer onGroupFlushed;
-  private Set<Integer> waitingGroups = new LinkedHashSet<>();
+  private final IntConsumer onShardFlushed;
+  private Set<Integer> waitingShards = new LinkedHashSet<>();
   private long startedNumber;
   private long finishedNumber;
 
-  SharedFlush(WormholePorts ports, IntConsumer onGroupFlushed) {
+  SharedFlush(WormholePorts ports, IntConsumer onShardFlushed) {
     this.ports = ports;
-    this.onGroupFlushed = onGroupFlushed;
+    this.onShardFlushed = onShardFlushed;
   }
 
   /** Returns the number of a flush that has not started yet. */
-  long requestFlush(int group) {
-    waitingGroups.add(group);
+  long requestFlush(int shard) {
+    waitingShards.add(shard);
     return startedNumber + 1;
   }
 
@@ -29,16 +29,16 @@ final class SharedFlush {
   }
 
   void startIfRequested() {
-    if (waitingGroups.isEmpty() || finishedNumber < startedNumber) {
+    if (waitingShards.isEmpty() || finishedNumber < startedNumber) {
       return;
     }
-    Set<Integer> groups = waitingGroups;
-    waitingGroups = new LinkedHashSet<>();
+    Set<Integer> shards = waitingShards;
+    waitingShards = new LinkedHashSet<>();
     startedNumber++;
     ports.flushReplicaDevice(
         () -> {
           finishedNumber++;
-          groups.forEach(onGroupFlushed::accept);
+          shards.forEach(onShardFlushed::accept);
         });
   }
 }

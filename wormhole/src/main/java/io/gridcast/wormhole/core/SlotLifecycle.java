@@ -25,15 +25,15 @@ final class SlotLifecycle {
   private static final long CRASH_LOOP_REPORT_MICROS = TimeUnit.MINUTES.toMicros(5);
 
   private final CellState cell;
-  private final GroupState group;
+  private final ShardState shard;
   private final int index;
   private final SlotState slot;
 
-  SlotLifecycle(CellState cell, GroupState group, int index) {
+  SlotLifecycle(CellState cell, ShardState shard, int index) {
     this.cell = cell;
-    this.group = group;
+    this.shard = shard;
     this.index = index;
-    slot = group.slots[index];
+    slot = shard.slots[index];
   }
 
   void applyToIncarnation(Command.IncarnationCommand command) {
@@ -41,7 +41,7 @@ final class SlotLifecycle {
     if (!occupant.isRunning(command.incarnation())) {
       return;
     }
-    Member.State state = group.getMemberState(index, occupant);
+    Member.State state = shard.getMemberState(index, occupant);
     if (command instanceof Command.Join join && state == Member.State.DOWN) {
       addJoiner(occupant, join);
     } else if (command instanceof Command.Admit admit
@@ -81,11 +81,11 @@ final class SlotLifecycle {
         occupant.lastBootId != launch.bootId() || occupant.stopCause == StopCause.HOST_UNREACHABLE;
     if (hostReturned) {
       occupant.missingIndex = 0;
-      new DataRecovery(cell, group).cancelFallback();
+      new DataRecovery(cell, shard).cancelFallback();
     }
     if (slot.mayLaunch(launch.endpoint(), launch.bootId())) {
-      occupant.image = cell.rollout.selectImage(group, index, occupant, hostReturned);
-      if (!occupant.image.equals(cell.rollout.pinnedImage) && !group.canRun(occupant.image)) {
+      occupant.image = cell.rollout.selectImage(shard, index, occupant, hostReturned);
+      if (!occupant.image.equals(cell.rollout.pinnedImage) && !shard.canRun(occupant.image)) {
         discardFirstApplication();
       }
       occupant.incarnation = ++slot.lastIncarnation;
@@ -119,7 +119,7 @@ final class SlotLifecycle {
 
   void markOverdue(long deadlineStartMicros) {
     if (!slot.overdue
-        && group.awaitsJoiner(index)
+        && shard.awaitsJoiner(index)
         && slot.deadlineStartMicros == deadlineStartMicros) {
       slot.overdue = true;
       recordAudit(AuditEvent.Type.OVERDUE, slot.lastIncarnation, "DEADLINE");
@@ -148,36 +148,36 @@ final class SlotLifecycle {
     slot.rebuildCount++;
     slot.ordered &= kind != RebuildKind.ORDERED;
     slot.deadlineStartMicros = slot.overdue ? slot.deadlineStartMicros : cell.nowMicros;
-    slot.provenImage = group.view.isMember(index) ? slot.current.image : slot.provenImage;
+    slot.provenImage = shard.view.isMember(index) ? slot.current.image : slot.provenImage;
     String reason = kind == RebuildKind.REACTIVE ? slot.suspicion : "NONE";
     if (removesFirst
         || isVacated
-        || (!group.view.isMember(index) && group.hasQuorumExcept(index))) {
+        || (!shard.view.isMember(index) && shard.hasQuorumExcept(index))) {
       replaceOccupant(successor, cause);
     }
     recordAudit(AuditEvent.Type.REBUILD_STARTED, slot.lastIncarnation, reason);
   }
 
   private void addJoiner(Occupant occupant, Command.Join join) {
-    if (group.applications.isEmpty()) {
+    if (shard.applications.isEmpty()) {
       selectFirstApplication(occupant);
     }
     if (occupant.isRunning(join.incarnation())) {
       occupant.wipePending &= join.isWipeDeferred();
-      occupant.joinIndex = group.getNextIndex();
+      occupant.joinIndex = shard.getNextIndex();
       occupant.requiredIndex = occupant.joinIndex;
-      occupant.joinCheckpoint = group.getJoinCheckpoint();
+      occupant.joinCheckpoint = shard.getJoinCheckpoint();
       commitView(occupant, Member.State.JOINING, join.key(), join.settings(), "");
     }
   }
 
-  /** The group falls back before its first member, so the next joiner selects the version again. */
+  /** The shard falls back before its first member, so the next joiner selects the version again. */
   private void discardFirstApplication() {
-    group.applications.clear();
-    for (int otherIndex = 0; otherIndex < group.slots.length; otherIndex++) {
-      Occupant other = group.slots[otherIndex].current;
-      if (group.getMemberState(otherIndex, other) == Member.State.JOINING) {
-        new SlotLifecycle(cell, group, otherIndex).stopIncarnation(other, StopCause.REBUILD);
+    shard.applications.clear();
+    for (int otherIndex = 0; otherIndex < shard.slots.length; otherIndex++) {
+      Occupant other = shard.slots[otherIndex].current;
+      if (shard.getMemberState(otherIndex, other) == Member.State.JOINING) {
+        new SlotLifecycle(cell, shard, otherIndex).stopIncarnation(other, StopCause.REBUILD);
       }
     }
   }
@@ -192,11 +192,11 @@ final class SlotLifecycle {
       stopIncarnation(joiner, StopCause.REBUILD);
       return;
     }
-    group.applications.put(0L, version);
-    for (int otherIndex = 0; otherIndex < group.slots.length; otherIndex++) {
-      Occupant other = group.slots[otherIndex].current;
-      if (other.bootId != 0 && !group.canRun(other.image)) {
-        new SlotLifecycle(cell, group, otherIndex).stopIncarnation(other, StopCause.REBUILD);
+    shard.applications.put(0L, version);
+    for (int otherIndex = 0; otherIndex < shard.slots.length; otherIndex++) {
+      Occupant other = shard.slots[otherIndex].current;
+      if (other.bootId != 0 && !shard.canRun(other.image)) {
+        new SlotLifecycle(cell, shard, otherIndex).stopIncarnation(other, StopCause.REBUILD);
       }
     }
   }
@@ -212,24 +212,24 @@ final class SlotLifecycle {
   }
 
   private void admitJoiner() {
-    commitView(slot.current, Member.State.MEMBER, group.view.slots().get(index).key(), 0, "");
+    commitView(slot.current, Member.State.MEMBER, shard.view.slots().get(index).key(), 0, "");
     slot.current.joinTimeoutCount = 0;
     slot.overdue &= slot.successor != null;
-    if (group.hasQuorumExcept(-1)) {
-      group.olderCheckpoints.fallback = null; // The members have synced the last checkpoint.
+    if (shard.hasQuorumExcept(-1)) {
+      shard.olderCheckpoints.fallback = null; // The members have synced the last checkpoint.
     }
     if (slot.isVacated()) {
       recordAudit(AuditEvent.Type.REBUILD_FINISHED, slot.current.incarnation, "NONE");
       slot.rebuildKind = RebuildKind.NONE;
-      group.rebuildStartedAtMicros = slot.deadlineStartMicros;
-      group.rebuildFinishedAtMicros = cell.nowMicros;
+      shard.rebuildStartedAtMicros = slot.deadlineStartMicros;
+      shard.rebuildFinishedAtMicros = cell.nowMicros;
     }
   }
 
-  /** A predecessor is restarted only if the group lacks a quorum without it. */
+  /** A predecessor is restarted only if the shard lacks a quorum without it. */
   private void stopIncarnation(Occupant occupant, StopCause cause) {
     Occupant successor = occupant.equals(slot.current) ? slot.successor : null;
-    if (successor != null && group.hasQuorumExcept(index)) {
+    if (successor != null && shard.hasQuorumExcept(index)) {
       replaceOccupant(successor, cause);
       return;
     }
@@ -242,7 +242,7 @@ final class SlotLifecycle {
 
   /** Ends the current occupant for good. Its successor votes once it has synced through here. */
   private void replaceOccupant(Occupant successor, StopCause cause) {
-    boolean isInView = group.view.hasSuccessor(index);
+    boolean isInView = shard.view.hasSuccessor(index);
     recordEnd(slot.current, cause);
     if (!isInView) {
       commitRemoval(slot.current, cause);
@@ -250,11 +250,11 @@ final class SlotLifecycle {
     slot.current = successor;
     slot.successor = null;
     if (isInView) {
-      successor.requiredIndex = group.getNextIndex();
+      successor.requiredIndex = shard.getNextIndex();
       commitView(
           successor,
           Member.State.JOINING,
-          group.view.successors().get(index).key(),
+          shard.view.successors().get(index).key(),
           0,
           ":" + cause);
     }
@@ -262,7 +262,7 @@ final class SlotLifecycle {
       // It names the accused incarnation, which may have been restarted since.
       cell.recordAudit(
           AuditEvent.Type.EXCLUDED,
-          group,
+          shard,
           index,
           slot.suspectIncarnation,
           RebuildKind.REACTIVE,
@@ -278,21 +278,21 @@ final class SlotLifecycle {
     occupant.missingIndex = cause == StopCause.JOIN_TIMEOUT ? occupant.missingIndex : 0;
     occupant.wasBlockedAtTimeout =
         cause == StopCause.JOIN_TIMEOUT
-            && group.getMemberState(index, occupant) == Member.State.JOINING
+            && shard.getMemberState(index, occupant) == Member.State.JOINING
             && occupant.progress == Progress.BLOCKED;
     occupant.progress = Progress.ACTIVE;
-    if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
-      slot.stateBytes = group.getStateBytes(); // A false size must not outlast its sender.
+    if (shard.getMemberState(index, occupant) == Member.State.MEMBER) {
+      slot.stateBytes = shard.getStateBytes(); // A false size must not outlast its sender.
       slot.deadlineStartMicros = slot.successor == null ? nowMicros : slot.deadlineStartMicros;
       if ((cause != StopCause.CRASHED && cause != StopCause.MALFORMED_CALL)
-          || !group.canRun(slot.provenImage)
+          || !shard.canRun(slot.provenImage)
           || nowMicros - occupant.launchedAtMicros >= CRASH_WINDOW_MICROS) {
         slot.provenImage = occupant.image;
       }
     } else if (cause == StopCause.CRASHED
         || cause == StopCause.IMAGE_REFUSED
         || cause == StopCause.JOIN_TIMEOUT) {
-      cell.rollout.recordFailure(group, index, occupant);
+      cell.rollout.recordFailure(shard, index, occupant);
     }
     occupant.joinTimeoutCount += cause == StopCause.JOIN_TIMEOUT ? 1 : 0;
     if (cause == StopCause.CRASHED) {
@@ -313,7 +313,7 @@ final class SlotLifecycle {
   }
 
   private void recordFault(Occupant occupant, String reason) {
-    cell.rollout.recordFailure(group, index, occupant);
+    cell.rollout.recordFailure(shard, index, occupant);
     if (occupant.equals(slot.current)) {
       slot.suspicion = reason;
       slot.suspectIncarnation = occupant.incarnation;
@@ -324,7 +324,7 @@ final class SlotLifecycle {
   }
 
   private void commitRemoval(Occupant occupant, StopCause cause) {
-    if (group.getMemberState(index, occupant) != Member.State.DOWN) {
+    if (shard.getMemberState(index, occupant) != Member.State.DOWN) {
       commitView(occupant, Member.State.DOWN, VerificationKey.NONE, 0, ":" + cause);
     }
   }
@@ -338,10 +338,10 @@ final class SlotLifecycle {
     Member member = new Member(state, occupant.incarnation, key, occupant.endpoint);
     boolean isCurrent = occupant.equals(slot.current);
     cell.commitView(
-        group,
+        shard,
         isCurrent
-            ? group.view.replaceSlot(index, member)
-            : group.view.replaceSuccessor(index, state == Member.State.DOWN ? Member.NONE : member),
+            ? shard.view.replaceSlot(index, member)
+            : shard.view.replaceSuccessor(index, state == Member.State.DOWN ? Member.NONE : member),
         joinerSettings);
     recordAudit(
         isCurrent ? AuditEvent.Type.VIEW : AuditEvent.Type.SUCCESSOR,
@@ -350,6 +350,6 @@ final class SlotLifecycle {
   }
 
   private void recordAudit(AuditEvent.Type type, long incarnation, String reason) {
-    cell.recordAudit(type, group, index, incarnation, slot.rebuildKind, reason);
+    cell.recordAudit(type, shard, index, incarnation, slot.rebuildKind, reason);
   }
 }

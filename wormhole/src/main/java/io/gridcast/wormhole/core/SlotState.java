@@ -46,7 +46,7 @@ final class SlotState implements Encodable {
   /** The image of the last member that has ended, unless it crashed soon after its start. */
   Image provenImage = Image.NONE;
 
-  /** The size of the state that the slot's member reported, or the group's at that member's end. */
+  /** The size of the state that the slot's member reported, or the shard's at that member's end. */
   long stateBytes;
 
   SlotState(long createdAtMicros) {

@@ -3,10 +3,10 @@ package io.gridcast.wormhole.core;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Diagnostics;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class StatusBuilder {
 
     Rollout rollout = state.rollout;
 
-    List<GroupStatus> groups = replicas.stream().map(this::buildGroup).toList();
+    List<ShardStatus> shards = replicas.stream().map(this::buildShard).toList();
     return new CellStatus(
         log.getStatus(),
         settings.rebuildInterval().toMillis(),
@@ -58,7 +58,7 @@ final class StatusBuilder {
             rollout.hasProposal(),
             rollout.refusal),
         List.of(),
-        groups,
+        shards,
         buildDiagnostics(replicas));
   }
 
@@ -79,19 +79,19 @@ final class StatusBuilder {
         unreachableHosts,
         state.rollout.failure,
         Arrays.stream(state.transferRates).boxed().toList(),
-        replicas.stream().map(this::diagnoseGroup).toList());
+        replicas.stream().map(this::diagnoseShard).toList());
   }
 
-  private Diagnostics.Group diagnoseGroup(LocalReplica replica) {
-    GroupState group = getGroup(replica);
-    return new Diagnostics.Group(
-        group.getStateBytes(),
-        group.checkpoint.index() >= group.history.getViewIndex(),
-        hasRecentCommit(group),
+  private Diagnostics.Shard diagnoseShard(LocalReplica replica) {
+    ShardState shard = getShard(replica);
+    return new Diagnostics.Shard(
+        shard.getStateBytes(),
+        shard.checkpoint.index() >= shard.history.getViewIndex(),
+        hasRecentCommit(shard),
         replica.imageError,
-        group.divergence,
+        shard.divergence,
         replica.findRecentFailure(),
-        Arrays.stream(group.slots).map(this::diagnoseSlot).toList());
+        Arrays.stream(shard.slots).map(this::diagnoseSlot).toList());
   }
 
   private Diagnostics.Slot diagnoseSlot(SlotState slot) {
@@ -102,87 +102,87 @@ final class StatusBuilder {
         nowMicros < slot.crashLoopExpiryMicros);
   }
 
-  private GroupState getGroup(LocalReplica replica) {
-    GroupState group = state.groups.get(replica.groupId);
-    return group != null ? group : new GroupState(replica.groupId, nowMicros);
+  private ShardState getShard(LocalReplica replica) {
+    ShardState shard = state.shards.get(replica.shardId);
+    return shard != null ? shard : new ShardState(replica.shardId, nowMicros);
   }
 
-  private GroupStatus buildGroup(LocalReplica replica) {
-    GroupState group = getGroup(replica);
-    List<GroupStatus.Slot> slots = new ArrayList<>();
+  private ShardStatus buildShard(LocalReplica replica) {
+    ShardState shard = getShard(replica);
+    List<ShardStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      slots.add(buildSlot(group, slot));
+      slots.add(buildSlot(shard, slot));
     }
-    SlotState ownSlot = group.slots[settings.host()];
-    return new GroupStatus(
-        group.id,
-        group.view,
-        group.history.getLastIndex(),
-        group.checkpoint.index(),
-        group.isThrottled(),
-        isStalled(group),
-        List.copyOf(group.applications.values()),
+    SlotState ownSlot = shard.slots[settings.host()];
+    return new ShardStatus(
+        shard.id,
+        shard.view,
+        shard.history.getLastIndex(),
+        shard.checkpoint.index(),
+        shard.isThrottled(),
+        isStalled(shard),
+        List.copyOf(shard.applications.values()),
         slots.stream()
             .filter(slot -> slot.rebuildKind() != RebuildKind.NONE && !slot.overdue())
-            .mapToInt(GroupStatus.Slot::slot)
+            .mapToInt(ShardStatus.Slot::slot)
             .findFirst()
             .orElse(-1),
-        group.getNextTurnMicros(settings),
+        shard.getNextTurnMicros(settings),
         slots,
         replica.getStatus(ownSlot.current),
         Optional.ofNullable(ownSlot.successor).map(replica::getStatus));
   }
 
   /**
-   * A group needs a quorum of active members. A recent commit proves that a quorum votes, whatever
+   * A shard needs a quorum of active members. A recent commit proves that a quorum votes, whatever
    * its members report, and then it needs only enough active ones for a client to accept a reply.
    */
-  private boolean isStalled(GroupState group) {
+  private boolean isStalled(ShardState shard) {
     long activeCount =
         IntStream.range(0, Thresholds.SLOT_COUNT)
             .filter(
                 slot ->
-                    group.view.isMember(slot)
-                        && group.slots[slot].current.progress == Progress.ACTIVE)
+                    shard.view.isMember(slot)
+                        && shard.slots[slot].current.progress == Progress.ACTIVE)
             .count();
     return activeCount < Thresholds.QUORUM
-        && group.hasQuorumExcept(-1)
-        && (activeCount <= Thresholds.MAX_HOSTILE || !hasRecentCommit(group));
+        && shard.hasQuorumExcept(-1)
+        && (activeCount <= Thresholds.MAX_HOSTILE || !hasRecentCommit(shard));
   }
 
-  private boolean hasRecentCommit(GroupState group) {
-    return nowMicros - group.lastBatchMicros < RECENT_COMMIT_MICROS;
+  private boolean hasRecentCommit(ShardState shard) {
+    return nowMicros - shard.lastBatchMicros < RECENT_COMMIT_MICROS;
   }
 
-  private GroupStatus.Slot buildSlot(GroupState group, int index) {
-    SlotState slot = group.slots[index];
-    return new GroupStatus.Slot(
+  private ShardStatus.Slot buildSlot(ShardState shard, int index) {
+    SlotState slot = shard.slots[index];
+    return new ShardStatus.Slot(
         index,
-        group.view.slots().get(index).state(),
+        shard.view.slots().get(index).state(),
         slot.successor == null ? slot.lastIncarnation : slot.current.incarnation,
         getAgeMillis(slot.current),
         slot.rebuildCount,
         slot.rebuildKind,
         slot.suspicion,
-        slot.ordered || orders.isRebuildPending(group, index),
+        slot.ordered || orders.isRebuildPending(shard, index),
         slot.overdue,
         slot.current.image.digest(),
         slot.provenImage.digest(),
-        isRetryingJoin(group, index) ? Progress.BLOCKED : slot.current.progress,
+        isRetryingJoin(shard, index) ? Progress.BLOCKED : slot.current.progress,
         slot.current.endpoint,
         Optional.ofNullable(slot.successor).map(this::buildSuccessor));
   }
 
   /** A blocked joiner stays so through its restart after a timeout, so its alarm has no gap. */
-  private boolean isRetryingJoin(GroupState group, int index) {
-    Occupant joiner = group.slots[index].current;
+  private boolean isRetryingJoin(ShardState shard, int index) {
+    Occupant joiner = shard.slots[index].current;
     return joiner.wasBlockedAtTimeout
-        && !group.view.isMember(index)
+        && !shard.view.isMember(index)
         && (joiner.bootId == 0 || nowMicros - joiner.launchedAtMicros < STALL_REPORT_MICROS);
   }
 
-  private GroupStatus.Successor buildSuccessor(Occupant successor) {
-    return new GroupStatus.Successor(
+  private ShardStatus.Successor buildSuccessor(Occupant successor) {
+    return new ShardStatus.Successor(
         successor.incarnation,
         getAgeMillis(successor),
         successor.image.digest(),

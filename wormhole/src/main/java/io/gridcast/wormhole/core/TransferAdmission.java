@@ -6,7 +6,7 @@ import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.core.Command.StopCause;
 import org.jspecify.annotations.Nullable;
 
-/** Decides, for one scan of the groups, whether one host has room for another joiner. */
+/** Decides, for one scan of the shards, whether one host has room for another joiner. */
 final class TransferAdmission {
   /** The rate of a host that has not measured its own: about 1 Gbit/s. */
   private static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
@@ -54,25 +54,25 @@ final class TransferAdmission {
    * is the joiner's own claim, so it counts for a limited time, which its own exit does not renew.
    * A member that exits while a rebuild waits does not count, or members could block it in turn.
    */
-  boolean isTransferring(GroupState group, int slot, long nowMicros) {
-    Occupant joiner = group.slots[slot].getNewest();
+  boolean isTransferring(ShardState shard, int slot, long nowMicros) {
+    Occupant joiner = shard.slots[slot].getNewest();
     boolean isFirstAttempt =
         joiner.stopCause == StopCause.HOST_RESTARTED
             || joiner.stopCause == StopCause.HOST_UNREACHABLE
             || joiner.stopCause == StopCause.DISK_FULL;
     long startMicros =
         Math.max(
-            group.slots[slot].deadlineStartMicros,
+            shard.slots[slot].deadlineStartMicros,
             isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
     boolean isOvertaking =
         !isFirstAttempt
-            && group.slots[slot].rebuildKind == RebuildKind.NONE
+            && shard.slots[slot].rebuildKind == RebuildKind.NONE
             && startMicros > firstRefusalMicros;
-    return group.awaitsJoiner(slot)
+    return shard.awaitsJoiner(slot)
         && !isOvertaking
         && (joiner.bootId != 0 || joiner.incarnation == 0)
         && joiner.progress == Progress.ACTIVE
-        && nowMicros - startMicros < getMaxTransferMicros(group.getStateBytes());
+        && nowMicros - startMicros < getMaxTransferMicros(shard.getStateBytes());
   }
 
   /** Returns for how long a state of {@code stateBytes} explains that its joiner is not ready. */

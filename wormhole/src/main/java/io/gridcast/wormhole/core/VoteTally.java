@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Counts one group's open votes by digest. It keeps each voter's newest votes, so a hostile voter
+ * Counts one shard's open votes by digest. It keeps each voter's newest votes, so a hostile voter
  * displaces only its own.
  */
 final class VoteTally {

@@ -2,7 +2,7 @@ package io.gridcast.wormhole.core;
 
 /**
  * Decides whether one slot's pending wipe must wait. After a restore, the log can be newer than the
- * directories, so the one that it assigns to a rebuild may hold the group's only copy.
+ * directories, so the one that it assigns to a rebuild may hold the shard's only copy.
  */
 final class WipeDeferral {
   private final HostContext context;
@@ -18,22 +18,22 @@ final class WipeDeferral {
   }
 
   /** Also true on a full disk. A launched successor has passed {@link #defersSuccessor}. */
-  boolean defersErasure(GroupState group, Occupant occupant) {
-    return occupant.equals(group.slots[context.host()].current)
-        && mayHoldOnlyCopy(group, occupant.endpoint);
+  boolean defersErasure(ShardState shard, Occupant occupant) {
+    return occupant.equals(shard.slots[context.host()].current)
+        && mayHoldOnlyCopy(shard, occupant.endpoint);
   }
 
   /** A successor serves no peer, so its predecessor first reads its directory and is admitted. */
-  boolean defersSuccessor(GroupState group, Occupant occupant) {
-    return occupant.equals(group.slots[context.host()].successor)
+  boolean defersSuccessor(ShardState shard, Occupant occupant) {
+    return occupant.equals(shard.slots[context.host()].successor)
         && occupant.lastBootId != context.bootId()
-        && !group.view.isMember(context.host())
-        && mayHoldOnlyCopy(group, occupant.endpoint);
+        && !shard.view.isMember(context.host())
+        && mayHoldOnlyCopy(shard, occupant.endpoint);
   }
 
   /** Returns whether the launch of {@code occupant} wipes its directory, and records the answer. */
-  boolean decideWipe(GroupState group, Occupant occupant) {
-    if (occupant.wipePending && defersErasure(group, occupant)) {
+  boolean decideWipe(ShardState shard, Occupant occupant) {
+    if (occupant.wipePending && defersErasure(shard, occupant)) {
       deferredEndpoint = occupant.endpoint;
       return false;
     }
@@ -41,14 +41,14 @@ final class WipeDeferral {
     return occupant.wipePending;
   }
 
-  boolean hasRunningQuorum(GroupState group) {
-    return group.hasRunningQuorum(context.getLastBootId());
+  boolean hasRunningQuorum(ShardState shard) {
+    return shard.hasRunningQuorum(context.getLastBootId());
   }
 
-  private boolean mayHoldOnlyCopy(GroupState group, int endpoint) {
+  private boolean mayHoldOnlyCopy(ShardState shard, int endpoint) {
     return !hasWiped
         && (deferredEndpoint < 0 || deferredEndpoint == endpoint)
-        && !hasRunningQuorum(group)
-        && context.ports().hasDirectory(group.id, endpoint);
+        && !hasRunningQuorum(shard)
+        && context.ports().hasDirectory(shard.id, endpoint);
   }
 }

@@ -8,8 +8,8 @@ import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -50,7 +50,7 @@ public final class WormholeCore {
   private final OperatorOrders orders;
   private final Map<Integer, LocalReplica> replicas = new LinkedHashMap<>();
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
-  private @Nullable GroupCoordinator coordinator;
+  private @Nullable ShardCoordinator coordinator;
   private long ordersRefusedAtNanos = Long.MIN_VALUE;
   private long diskFullUntilNanos = Long.MIN_VALUE;
   private long progressCheckAtNanos = Long.MIN_VALUE;
@@ -66,7 +66,7 @@ public final class WormholeCore {
     log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
     barriers = new Barriers(outbox, log.getBootId());
-    sharedFlush = new SharedFlush(ports, group -> requestPoll(getReplica(group)));
+    sharedFlush = new SharedFlush(ports, shard -> requestPoll(getReplica(shard)));
     HostContext context =
         new HostContext(
             settings.host(),
@@ -81,7 +81,7 @@ public final class WormholeCore {
             sharedFlush,
             new LaunchAdmission(settings, log, state, ports));
     orders = new OperatorOrders(context, settings);
-    settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
+    settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
   }
 
   /** See {@link CellLog#refuseDisk}. */
@@ -105,40 +105,40 @@ public final class WormholeCore {
   }
 
   /** Takes a call from the socket of that incarnation. Any content is safe. */
-  public void onReplicaCall(int group, long incarnation, WormholeCall call) {
-    LocalReplica replica = getReplica(group);
+  public void onReplicaCall(int shard, long incarnation, WormholeCall call) {
+    LocalReplica replica = getReplica(shard);
     replica.onCall(incarnation, call, ports.getNanos());
     requestPoll(replica);
   }
 
   /** Resumes notices after {@link WormholePorts#trySendNotice} refused one. */
-  public void onReplicaWritable(int group) {
-    LocalReplica replica = getReplica(group);
+  public void onReplicaWritable(int shard) {
+    LocalReplica replica = getReplica(shard);
     replica.listSessions().forEach(session -> session.writable = true);
     requestPoll(replica);
   }
 
-  public void onMalformedCall(int group, long incarnation) {
-    getReplica(group).onFailure(incarnation, StopCause.MALFORMED_CALL, ports.getNanos());
-    requestPoll(getReplica(group));
+  public void onMalformedCall(int shard, long incarnation) {
+    getReplica(shard).onFailure(incarnation, StopCause.MALFORMED_CALL, ports.getNanos());
+    requestPoll(getReplica(shard));
   }
 
   /** Reports that the process ended or closed its socket. */
-  public void onReplicaExited(int group, long incarnation) {
+  public void onReplicaExited(int shard, long incarnation) {
     if (ports.isDiskFull()) {
       diskFullUntilNanos = ports.getNanos() + DISK_FULL_WINDOW_NANOS;
     }
     StopCause cause =
         ports.getNanos() < diskFullUntilNanos ? StopCause.DISK_FULL : StopCause.CRASHED;
-    getReplica(group).onFailure(incarnation, cause, ports.getNanos());
-    requestPoll(getReplica(group));
+    getReplica(shard).onFailure(incarnation, cause, ports.getNanos());
+    requestPoll(getReplica(shard));
   }
 
   /** Reports that the process was not started, because its image does not match the pin. */
-  public void onImageRefused(int group, long incarnation, String message) {
-    getReplica(group).imageError = message;
-    getReplica(group).onFailure(incarnation, StopCause.IMAGE_REFUSED, ports.getNanos());
-    requestPoll(getReplica(group));
+  public void onImageRefused(int shard, long incarnation, String message) {
+    getReplica(shard).imageError = message;
+    getReplica(shard).onFailure(incarnation, StopCause.IMAGE_REFUSED, ports.getNanos());
+    requestPoll(getReplica(shard));
   }
 
   /**
@@ -171,21 +171,21 @@ public final class WormholeCore {
   }
 
   /** See {@code AdminClient#orderRebuild}. */
-  public long orderRebuild(int group, int slot, boolean queueIfUnsafe) {
+  public long orderRebuild(int shard, int slot, boolean queueIfUnsafe) {
     requireCoordinator();
-    return orders.orderRebuild(state.getGroup(getReplica(group).groupId), slot, queueIfUnsafe);
+    return orders.orderRebuild(state.getShard(getReplica(shard).shardId), slot, queueIfUnsafe);
   }
 
   /** See {@code AdminClient#replaceDirectory}. */
-  public void replaceDirectory(int group, int endpoint) {
+  public void replaceDirectory(int shard, int endpoint) {
     requireCoordinator();
-    orders.replaceDirectory(state.getGroup(getReplica(group).groupId), endpoint);
+    orders.replaceDirectory(state.getShard(getReplica(shard).shardId), endpoint);
   }
 
   /** See {@code AdminClient#orderReplay}. */
-  public void orderReplay(int group) {
+  public void orderReplay(int shard) {
     requireCoordinator();
-    orders.orderReplay(state.getGroup(getReplica(group).groupId));
+    orders.orderReplay(state.getShard(getReplica(shard).shardId));
   }
 
   /** See {@code AdminClient#pinImage}. */
@@ -199,16 +199,16 @@ public final class WormholeCore {
     log.forceColdStart();
   }
 
-  /** See {@code AdminClient#recoverGroup}. */
-  public GroupRecovery recoverGroup(int groupId, boolean acceptsDataLoss) {
-    GroupState group = state.getGroup(getReplica(groupId).groupId);
+  /** See {@code AdminClient#recoverShard}. */
+  public ShardRecovery recoverShard(int shardId, boolean acceptsDataLoss) {
+    ShardState shard = state.getShard(getReplica(shardId).shardId);
     if (!log.isCurrent()) {
       throw new RefusedException("host=" + settings.host() + " hears no coordinator");
     }
-    GroupRecovery recovery =
-        new DataRecovery(state, group).planStep(log::isReachable, log::getLastBootId);
+    ShardRecovery recovery =
+        new DataRecovery(state, shard).planStep(log::isReachable, log::getLastBootId);
     if (acceptsDataLoss) {
-      orders.orderRecovery(group, recovery);
+      orders.orderRecovery(shard, recovery);
     }
     return recovery;
   }
@@ -222,14 +222,14 @@ public final class WormholeCore {
     return new StatusBuilder(settings, log, state, orders).buildStatus(replicas.values());
   }
 
-  /** Returns the index of the group's last entry that this host knows to be committed. */
-  public long getLastIndex(int group) {
-    return state.getGroup(group).history.getLastIndex();
+  /** Returns the index of the shard's last entry that this host knows to be committed. */
+  public long getLastIndex(int shard) {
+    return state.getShard(shard).history.getLastIndex();
   }
 
   /** Returns a committed entry, if it is retained. */
-  public Optional<LogEntry> getEntry(int group, long index) {
-    EntryHistory history = state.getGroup(group).history;
+  public Optional<LogEntry> getEntry(int shard, long index) {
+    EntryHistory history = state.getShard(shard).history;
     return index >= history.getFirstIndex() && index <= history.getLastIndex()
         ? Optional.of(history.getEntry(index))
         : Optional.empty();
@@ -266,10 +266,10 @@ public final class WormholeCore {
     }
   }
 
-  private LocalReplica getReplica(int group) {
-    LocalReplica replica = replicas.get(group);
+  private LocalReplica getReplica(int shard) {
+    LocalReplica replica = replicas.get(shard);
     if (replica == null) {
-      throw new RefusedException("group=" + group + " is not in this cell");
+      throw new RefusedException("group=" + shard + " is not in this cell");
     }
     return replica;
   }
@@ -288,13 +288,13 @@ public final class WormholeCore {
       state.beginRecord(record);
       for (Command command : Command.decodeAll(record.payload())) {
         if (command instanceof Command.CommitCheckpoint commit
-            && replicas.containsKey(commit.group())) {
+            && replicas.containsKey(commit.shard())) {
           // It discards entries, and a host that catches up applies several before its next poll.
-          getReplica(commit.group()).deliverEntries();
+          getReplica(commit.shard()).deliverEntries();
         }
         state.applyCommand(command);
-        if (command instanceof Command.GroupCommand groupCommand) {
-          requestPoll(replicas.get(groupCommand.group()));
+        if (command instanceof Command.ShardCommand shardCommand) {
+          requestPoll(replicas.get(shardCommand.shard()));
         } else if (command instanceof Command.Barrier barrier && barriers.onCommitted(barrier)) {
           replicas.values().stream()
               .filter(LocalReplica::hasWaitingCertificate)
@@ -330,7 +330,7 @@ public final class WormholeCore {
       ordersRefusedAtNanos = ports.getNanos() + settings.hostTimeout().toNanos();
       coordinator =
           log.isReceivingReports()
-              ? new GroupCoordinator(
+              ? new ShardCoordinator(
                   settings, log, state, new CommandQueue(log.getBudget(), outbox::countBytes))
               : null;
       for (LocalReplica replica : replicas.values()) {
@@ -356,8 +356,8 @@ public final class WormholeCore {
 
     @Override
     public byte[] encodeEpoch(long epochMicros) {
-      // Each planned turn appends a record, and the groups' turns are spread evenly.
-      long maxIdleMicros = settings.rebuildInterval().toMillis() * 1000 / settings.groups().size();
+      // Each planned turn appends a record, and the shards' turns are spread evenly.
+      long maxIdleMicros = settings.rebuildInterval().toMillis() * 1000 / settings.shards().size();
       return new Encoder(32)
           .put(new Command.BeginEpoch(epochMicros))
           .put(new Command.ResumeSchedule(maxIdleMicros))

@@ -16,7 +16,7 @@ final class Coordinator {
   /** A round costs 7 syncs and 18 frames whatever it holds, so a busy log collects commands. */
   private static final int ROUNDS_PER_SECOND = 500;
 
-  /** About 4 commands. Such a round counts twice: the hosts are busy, and many groups share it. */
+  /** About 4 commands. Such a round counts twice: the hosts are busy, and many shards share it. */
   private static final int SHARED_ROUND_BYTES = 180;
 
   private static final int ROUND_BURST = 4;

@@ -48,7 +48,7 @@ final class HostImages {
     } catch (RefusedException e) {
       return String.valueOf(e.getMessage());
     }
-    // Preparing an image writes this file once a trial group has run on it.
+    // Preparing an image writes this file once a trial shard has run on it.
     return Files.exists(Path.of(config.getImageDirectory(digest) + ".cache", "stamp"))
         ? ""
         : "the image has not started there; run `gridcast image prepare` on that host";

@@ -145,10 +145,10 @@ final class ReplicaSocket {
     if (readyKey.isWritable()) {
       setInterest(SelectionKey.OP_WRITE, false);
       flushNotices();
-      core.onReplicaWritable(endpoint.group());
+      core.onReplicaWritable(endpoint.shard());
     }
     if (readyKey.isReadable() && !readCalls((SocketChannel) readyKey.channel())) {
-      core.onReplicaExited(endpoint.group(), incarnation);
+      core.onReplicaExited(endpoint.shard(), incarnation);
       close();
     }
   }
@@ -170,15 +170,15 @@ final class ReplicaSocket {
       byte[] frame = new byte[WormholeCall.FRAME_BYTES];
       while (input.remaining() >= frame.length) {
         input.get(frame);
-        core.onReplicaCall(endpoint.group(), incarnation, decodeCall(frame));
+        core.onReplicaCall(endpoint.shard(), incarnation, decodeCall(frame));
       }
       input.compact();
     } catch (IOException e) {
       return false;
     } catch (MalformedDataException e) {
-      String caller = "group=" + endpoint.group() + " incarnation=" + incarnation;
+      String caller = "group=" + endpoint.shard() + " incarnation=" + incarnation;
       SystemPorts.enqueueLogLine("malformed call from " + caller + ": " + e.getMessage());
-      core.onMalformedCall(endpoint.group(), incarnation);
+      core.onMalformedCall(endpoint.shard(), incarnation);
       return false;
     }
     if (callBudget.getWaitNanos(0, nowNanos) > 0) {

@@ -60,7 +60,7 @@ final class ReplicaSupervisor {
       Runnable onExit,
       Consumer<String> onImageRefused) {
     BoundedFile output =
-        new BoundedFile(config.getReplicaOutputFile(launch.group()), MAX_OUTPUT_FILE_BYTES);
+        new BoundedFile(config.getReplicaOutputFile(launch.shard()), MAX_OUTPUT_FILE_BYTES);
     long orderedAtNanos = BootClock.getNanos();
     Runnable reportExit = () -> loop.execute(onExit);
     getWorker(socket.endpoint)
@@ -89,7 +89,7 @@ final class ReplicaSupervisor {
                       process.captureOutput(output);
                       reportExit.run();
                     };
-                EventLoop.createThread("output-" + launch.group(), capture).start();
+                EventLoop.createThread("output-" + launch.shard(), capture).start();
               } catch (IOException | UncheckedIOException e) {
                 output.appendLine(
                     "wormhole: cannot start incarnation=" + launch.incarnation() + ": " + e);
@@ -218,7 +218,7 @@ final class ReplicaSupervisor {
   private List<String> buildCommand(
       ReplicaLaunch launch, Path imageDirectory, ReplicaEndpoint endpoint) {
     Map<String, Object> options = new LinkedHashMap<>();
-    options.put("group", launch.group());
+    options.put("group", launch.shard());
     options.put("slot", config.core().host());
     options.put("endpoint", launch.endpoint());
     options.put("incarnation", launch.incarnation());

@@ -87,8 +87,8 @@ final class SystemPorts implements WormholePorts {
     return pausedSockets.isEmpty() ? Long.MAX_VALUE : pausedSockets.element().resumeAtNanos;
   }
 
-  long getBackpressureCount(int group) {
-    return backpressureCounts.getOrDefault(group, 0L);
+  long getBackpressureCount(int shard) {
+    return backpressureCounts.getOrDefault(shard, 0L);
   }
 
   @Override
@@ -128,9 +128,9 @@ final class SystemPorts implements WormholePorts {
   }
 
   @Override
-  public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
+  public boolean trySendNotice(int shard, int endpoint, WormholeNotice notice) {
     ReplicaSocket socket =
-        Objects.requireNonNull(sockets.get(new ReplicaEndpoint(group, endpoint)));
+        Objects.requireNonNull(sockets.get(new ReplicaEndpoint(shard, endpoint)));
     if (unflushedSockets.isEmpty() || unflushedSockets.get(unflushedSockets.size() - 1) != socket) {
       unflushedSockets.add(socket);
     }
@@ -167,32 +167,32 @@ final class SystemPorts implements WormholePorts {
   @Override
   public void startReplica(ReplicaLaunch launch) {
     WormholeCore startedCore = Objects.requireNonNull(core);
-    ReplicaEndpoint endpoint = new ReplicaEndpoint(launch.group(), launch.endpoint());
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(launch.shard(), launch.endpoint());
     ReplicaSocket socket =
         new ReplicaSocket(endpoint, launch.incarnation(), startedCore, this::onBackpressure);
     sockets.put(endpoint, socket);
     supervisor.startReplica(
         launch,
         socket,
-        () -> startedCore.onReplicaExited(launch.group(), launch.incarnation()),
-        reason -> startedCore.onImageRefused(launch.group(), launch.incarnation(), reason));
+        () -> startedCore.onReplicaExited(launch.shard(), launch.incarnation()),
+        reason -> startedCore.onImageRefused(launch.shard(), launch.incarnation(), reason));
   }
 
   @Override
-  public void killReplica(int group, int endpoint) {
-    ReplicaEndpoint key = new ReplicaEndpoint(group, endpoint);
+  public void killReplica(int shard, int endpoint) {
+    ReplicaEndpoint key = new ReplicaEndpoint(shard, endpoint);
     Optional.ofNullable(sockets.remove(key)).ifPresent(ReplicaSocket::close);
     supervisor.killReplica(key);
   }
 
   @Override
-  public void eraseDirectory(int group, int endpoint) {
-    supervisor.eraseDirectory(new ReplicaEndpoint(group, endpoint));
+  public void eraseDirectory(int shard, int endpoint) {
+    supervisor.eraseDirectory(new ReplicaEndpoint(shard, endpoint));
   }
 
   @Override
-  public boolean hasDirectory(int group, int endpoint) {
-    return supervisor.directories.hasDirectory(new ReplicaEndpoint(group, endpoint));
+  public boolean hasDirectory(int shard, int endpoint) {
+    return supervisor.directories.hasDirectory(new ReplicaEndpoint(shard, endpoint));
   }
 
   @Override
@@ -211,15 +211,15 @@ final class SystemPorts implements WormholePorts {
   }
 
   private void deliverCertificate(int endpoint, long incarnation, ViewCertificate certificate) {
-    ReplicaSocket socket = sockets.get(new ReplicaEndpoint(certificate.group(), endpoint));
+    ReplicaSocket socket = sockets.get(new ReplicaEndpoint(certificate.shard(), endpoint));
     if (socket != null && socket.incarnation == incarnation) {
-      trySendNotice(certificate.group(), endpoint, new WormholeNotice.Certificate(certificate));
+      trySendNotice(certificate.shard(), endpoint, new WormholeNotice.Certificate(certificate));
     }
   }
 
   private void onBackpressure(ReplicaSocket socket) {
     pausedSockets.add(socket);
-    backpressureCounts.merge(socket.endpoint.group(), 1L, Long::sum);
+    backpressureCounts.merge(socket.endpoint.shard(), 1L, Long::sum);
   }
 
   @Override

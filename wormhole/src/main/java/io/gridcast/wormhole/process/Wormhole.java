@@ -3,8 +3,8 @@ package io.gridcast.wormhole.process;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
 import io.gridcast.wormhole.api.CellId;
@@ -131,17 +131,17 @@ public final class Wormhole {
     return switch (request.operation()) {
       case GET_STATUS -> callOnLoop(this::getStatus);
       case ORDER_REBUILD ->
-          callOnLoop(() -> core.orderRebuild(request.group(), request.slot(), request.force()));
+          callOnLoop(() -> core.orderRebuild(request.shard(), request.slot(), request.force()));
       case PIN_IMAGE -> {
         ReplicaSupervisor.verifyImage(config, request.image());
         Image image = images.readImage(request.image());
         yield callOnLoop(() -> core.pinImage(image, request.force()));
       }
-      case ORDER_REPLAY -> runOnLoop(() -> core.orderReplay(request.group()));
+      case ORDER_REPLAY -> runOnLoop(() -> core.orderReplay(request.shard()));
       case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
       case REPLACE_DIRECTORY ->
-          runOnLoop(() -> core.replaceDirectory(request.group(), request.slot()));
-      case RECOVER_GROUP -> callOnLoop(() -> core.recoverGroup(request.group(), request.force()));
+          runOnLoop(() -> core.replaceDirectory(request.shard(), request.slot()));
+      case RECOVER_SHARD -> callOnLoop(() -> core.recoverShard(request.shard(), request.force()));
       case FORCE_COLD_START -> runOnLoop(core::forceColdStart);
     };
   }
@@ -158,11 +158,11 @@ public final class Wormhole {
       cell = cell.withAlarm(CellStatus.Alarm.createForFiles(fileState, -1, config.core().host()));
     }
     List<ReplicaProcess> replicas = new ArrayList<>();
-    for (GroupStatus group : cell.groups()) {
+    for (ShardStatus shard : cell.shards()) {
       ReplicaEndpoint endpoint =
-          new ReplicaEndpoint(group.group(), group.slots().get(config.core().host()).endpoint());
-      replicas.add(describeProcess(endpoint, group.local()));
-      group
+          new ReplicaEndpoint(shard.shard(), shard.slots().get(config.core().host()).endpoint());
+      replicas.add(describeProcess(endpoint, shard.local()));
+      shard
           .localSuccessor()
           .ifPresent(local -> replicas.add(describeProcess(endpoint.getOther(), local)));
     }
@@ -177,14 +177,14 @@ public final class Wormhole {
         transferBytesPerSecond);
   }
 
-  private ReplicaProcess describeProcess(ReplicaEndpoint endpoint, GroupStatus.Local local) {
+  private ReplicaProcess describeProcess(ReplicaEndpoint endpoint, ShardStatus.Local local) {
     return new ReplicaProcess(
-        endpoint.group(),
+        endpoint.shard(),
         endpoint.index(),
         local.incarnation(),
         supervisor.getReplicaPid(endpoint, local.incarnation()),
         config.getReplicaDirectory(endpoint).toString(),
-        ports.getBackpressureCount(endpoint.group()));
+        ports.getBackpressureCount(endpoint.shard()));
   }
 
   private long runOnLoop(Runnable task) {

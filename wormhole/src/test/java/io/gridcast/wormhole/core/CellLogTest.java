@@ -96,7 +96,7 @@ class CellLogTest {
     for (int round = 1; round <= 100; round++) {
       wide.voteForNextBatch(0);
       wide.runFor(41);
-      long lastIndex = wide.getGroup(0).lastIndex();
+      long lastIndex = wide.getShard(0).lastIndex();
       assertThat(wide.countBatches(0)).isEqualTo(round);
       assertThat(wide.hosts).allMatch(host -> host.replicas.get(0).lastIndex == lastIndex);
     }
@@ -251,7 +251,7 @@ class CellLogTest {
     int isolated = cell.getFollower(1).index;
     cell.linkFilter = (sender, receiver) -> sender != isolated && receiver != isolated;
     cell.runTraffic(0, 1000);
-    long lastIndex = cell.getGroup(0).lastIndex();
+    long lastIndex = cell.getShard(0).lastIndex();
     cell.linkFilter = (sender, receiver) -> true;
     cell.waitUntil(100, () -> cell.hosts.get(isolated).core.getLastIndex(0) >= lastIndex);
     assertThat(cell.getCoordinator().getLogStatus().term()).isEqualTo(term);
@@ -299,14 +299,14 @@ class CellLogTest {
   void coldStartKeepsEntriesDespiteTwoEmptyDisksAndOneStale() {
     MemoryStorage stale = cell.hosts.get(2).storage.copySynced();
     cell.runTraffic(0, 2000);
-    long lastIndex = cell.getGroup(0).lastIndex();
+    long lastIndex = cell.getShard(0).lastIndex();
     cell.hosts.forEach(SimulatedHost::crash);
     cell.hosts.get(0).storage = new MemoryStorage();
     cell.hosts.get(1).storage = new MemoryStorage();
     cell.hosts.get(2).storage = stale;
     cell.startAllHosts();
     assertThat(cell.countEvents(Event.COLD_START_WITH_EMPTY_DISKS)).isEqualTo(1);
-    assertThat(cell.getGroup(0).lastIndex()).isEqualTo(lastIndex + 3 * 7);
+    assertThat(cell.getShard(0).lastIndex()).isEqualTo(lastIndex + 3 * 7);
   }
 
   @Test

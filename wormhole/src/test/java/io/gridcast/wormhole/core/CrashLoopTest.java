@@ -36,8 +36,8 @@ class CrashLoopTest {
     host.core.onReplicaExited(2, 1);
     fullCell.runFor(100);
 
-    assertThat(host.core.getStatus().diagnostics().groups())
-        .extracting(group -> group.slots().get(SLOT).lastStop())
+    assertThat(host.core.getStatus().diagnostics().shards())
+        .extracting(shard -> shard.slots().get(SLOT).lastStop())
         .containsExactly("DISK_FULL", "DISK_FULL", "CRASHED");
   }
 
@@ -45,7 +45,7 @@ class CrashLoopTest {
     return host.core
         .getStatus()
         .diagnostics()
-        .groups()
+        .shards()
         .get(0)
         .slots()
         .get(SLOT)

@@ -94,7 +94,7 @@ class HistoryTest {
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void formattedDisksCountAsLost(int hostCount) {
     cell.runTraffic(0, 500);
-    long lastIndex = cell.getGroup(0).lastIndex();
+    long lastIndex = cell.getShard(0).lastIndex();
     formatDisks(hostCount);
     cell.restartOnly(0, 7);
     cell.runFor(35_000);
@@ -103,7 +103,7 @@ class HistoryTest {
       forceColdStart(0, 7);
     }
     assertThat(cell.getRunningHosts()).hasSize(7);
-    assertThat(cell.getGroup(0).lastIndex()).isGreaterThanOrEqualTo(lastIndex + 3 * 7);
+    assertThat(cell.getShard(0).lastIndex()).isGreaterThanOrEqualTo(lastIndex + 3 * 7);
   }
 
   @Test

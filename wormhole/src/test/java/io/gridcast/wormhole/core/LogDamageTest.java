@@ -22,7 +22,7 @@ class LogDamageTest {
   void keepsCommittedEntriesWhenPowerFailureTearsWholeBlocks() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.runTraffic(0, 500);
-    long committedIndex = cell.getGroup(0).lastIndex();
+    long committedIndex = cell.getShard(0).lastIndex();
     cell.hosts.forEach(host -> host.syncNanos = 2_000_000);
     cell.voteForNextBatch(0);
     cell.runFor(1);
@@ -34,7 +34,7 @@ class LogDamageTest {
     assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().diskEmpty());
     cell.startAllHosts();
     assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().halted());
-    assertThat(cell.getGroup(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+    assertThat(cell.getShard(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
   }
 
   @Test
@@ -46,12 +46,12 @@ class LogDamageTest {
     cell.hosts.forEach(host -> host.storage.failActiveSync());
     cell.restartOnly(0, 7);
     cell.startAllHosts().runTraffic(0, 100);
-    long committedIndex = cell.getGroup(0).lastIndex();
+    long committedIndex = cell.getShard(0).lastIndex();
 
     cell.hosts.forEach(host -> host.storage.dropPageCache());
     cell.restartOnly(0, 7);
     cell.startAllHosts();
-    assertThat(cell.getGroup(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+    assertThat(cell.getShard(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
   }
 
   @Test
@@ -59,7 +59,7 @@ class LogDamageTest {
     SimulatedCell cell = startCellWithLargeSegments();
     cell.hosts.subList(4, 7).forEach(SimulatedHost::crash);
     cell.runTraffic(0, 1000);
-    long committedIndex = cell.getGroup(0).lastIndex();
+    long committedIndex = cell.getShard(0).lastIndex();
     for (SimulatedHost host : cell.hosts.subList(1, 4)) {
       host.crash();
       host.storage.setContent("segment-0", zeroBlock(host.storage.read("segment-0"), BLOCK_BYTES));
@@ -73,7 +73,7 @@ class LogDamageTest {
     cell.hosts.get(6).core.forceColdStart();
     cell.waitUntil(3000, cell::isComplete);
     assertThat(cell.getRunningHosts()).hasSize(7);
-    assertThat(cell.getGroup(0).lastIndex()).isGreaterThan(committedIndex);
+    assertThat(cell.getShard(0).lastIndex()).isGreaterThan(committedIndex);
   }
 
   @ParameterizedTest
@@ -116,7 +116,7 @@ class LogDamageTest {
     List<MemoryStorage> copies =
         cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
     cell.runTraffic(0, 5);
-    long committedIndex = cell.getGroup(0).lastIndex();
+    long committedIndex = cell.getShard(0).lastIndex();
     for (SimulatedHost host : cell.hosts.subList(0, restoredCount)) {
       copies.get(host.index).storedPosition = host.storage.storedPosition;
       host.storage = copies.get(host.index);
@@ -126,7 +126,7 @@ class LogDamageTest {
 
     assertThat(cell.findCoordinator().isPresent()).isEqualTo(expectedToStart);
     if (expectedToStart) {
-      assertThat(cell.getGroup(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+      assertThat(cell.getShard(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
     } else {
       assertThat(describeColdStart(cell, 0)).contains("newerReplicaHosts=[0, 1, 2, 3, 4, 5, 6]");
       cell.entries.clear();

@@ -27,7 +27,7 @@ class OutageTest {
     cell.startAllHosts().runFor(5000);
 
     assertThat(cell.getEvents(REBUILD_STARTED)).hasSizeLessThanOrEqualTo(2);
-    assertThat(cell.getGroup(0).slots()).allMatch(slot -> slot.ageMillis() < 60_000);
+    assertThat(cell.getShard(0).slots()).allMatch(slot -> slot.ageMillis() < 60_000);
   }
 
   @Test
@@ -39,7 +39,7 @@ class OutageTest {
     cell.waitUntil(5000, () -> cell.findCoordinator().isPresent());
     cell.runFor(100);
 
-    assertThat(cell.getGroup(0).slots().get(0).ageMillis()).isGreaterThan(60_000);
+    assertThat(cell.getShard(0).slots().get(0).ageMillis()).isGreaterThan(60_000);
 
     cell.runFor(700);
     assertThat(cell.getEvents(REBUILD_STARTED)).filteredOn(event -> event.slot() == 0).hasSize(4);
@@ -74,7 +74,7 @@ class OutageTest {
     host.crash();
     cell.runFor(4000);
     IntStream.range(0, 10)
-        .forEach(group -> cell.getCoordinator().core.orderRebuild(group, host.index, false));
+        .forEach(shard -> cell.getCoordinator().core.orderRebuild(shard, host.index, false));
     cell.runFor(4000);
     host.launches.clear();
     host.freeBytes = freeStateCount * STATE_BYTES;
@@ -91,7 +91,7 @@ class OutageTest {
     SimulatedCell cell = startCellWithStates(3);
     SimulatedHost host = cell.getFollower(1);
     host.onReplicaStarted = replica -> replica.reportsSyncs = false;
-    IntStream.range(0, 3).forEach(group -> host.core.orderRebuild(group, host.index, false));
+    IntStream.range(0, 3).forEach(shard -> host.core.orderRebuild(shard, host.index, false));
     cell.runFor(2000);
     host.erasedCount = 0;
     host.launches.clear();
@@ -118,10 +118,10 @@ class OutageTest {
   }
 
   @Test
-  void throttledGroupRejoinsWithinSecondsAfterFullDisks() {
+  void throttledShardRejoinsWithinSecondsAfterFullDisks() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
-    while (!cell.getGroup(0).throttled()) {
+    while (!cell.getShard(0).throttled()) {
       for (int count = 0; count < 100; count++) {
         cell.voteForNextBatch(0);
       }
@@ -154,12 +154,12 @@ class OutageTest {
           return host.launches.size() == 3;
         });
 
-    assertThat(cell.getGroup(0).slots().get(3).progress()).isEqualTo(Progress.BLOCKED);
+    assertThat(cell.getShard(0).slots().get(3).progress()).isEqualTo(Progress.BLOCKED);
   }
 
-  private static SimulatedCell startCellWithStates(int groupCount) {
-    SimulatedCell cell = SimulatedCell.startCell(1, groupCount, 0);
-    cell.getStateBytes = (group, slot) -> STATE_BYTES;
+  private static SimulatedCell startCellWithStates(int shardCount) {
+    SimulatedCell cell = SimulatedCell.startCell(1, shardCount, 0);
+    cell.getStateBytes = (shard, slot) -> STATE_BYTES;
     cell.runFor(2000);
     return cell;
   }
@@ -169,6 +169,6 @@ class OutageTest {
     List.copyOf(host.replicas.values())
         .forEach(
             replica ->
-                host.core.onReplicaExited(replica.launch.group(), replica.launch.incarnation()));
+                host.core.onReplicaExited(replica.launch.shard(), replica.launch.incarnation()));
   }
 }

@@ -11,9 +11,9 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Diagnostics;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -37,8 +37,8 @@ class RebuildTest {
         .last()
         .isEqualTo(
             new ReplicaLaunch(0, 2, 0, false, true, SimulatedHost.CONFIGURED_IMAGE.digest()));
-    assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
-    assertThat(cell.getGroup(0).slots().get(3).ageMillis()).isGreaterThan(6000);
+    assertThat(cell.getShard(0).view().isMember(3)).isTrue();
+    assertThat(cell.getShard(0).slots().get(3).ageMillis()).isGreaterThan(6000);
   }
 
   @Test
@@ -61,7 +61,7 @@ class RebuildTest {
     sendMalformedCallsBeyondBudget(cell, host);
     cell.runFor(70_000);
     assertThat(host.replicas).isEmpty();
-    assertThat(cell.getGroup(0).slots().get(3).suspicion()).isEqualTo("MALFORMED_CALL");
+    assertThat(cell.getShard(0).slots().get(3).suspicion()).isEqualTo("MALFORMED_CALL");
 
     cell.runFor(20_000);
 
@@ -76,12 +76,12 @@ class RebuildTest {
   void memberThatSentAMalformedCallIsRestartedForAQuorum() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     sendMalformedCallsBeyondBudget(cell, cell.hosts.get(3));
-    assertThat(cell.getGroup(0).view().isMember(3)).isFalse();
+    assertThat(cell.getShard(0).view().isMember(3)).isFalse();
 
     cell.hosts.subList(4, 7).forEach(SimulatedHost::crash);
     cell.runFor(5000);
 
-    assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
+    assertThat(cell.getShard(0).view().isMember(3)).isTrue();
     assertThat(cell.getReplica(0, 3).launch.wipesDirectory()).isFalse();
   }
 
@@ -105,7 +105,7 @@ class RebuildTest {
     SimulatedCell cell = SimulatedCell.startCell(1, 3, 6);
     cell.runFor(6000);
     assertThat(cell.getEvents(REBUILD_STARTED))
-        .extracting(AuditEvent::group)
+        .extracting(AuditEvent::shard)
         .containsExactly(0, 1, 2);
     assertAgesStayBounded(cell, 90, 6, -1);
   }
@@ -130,7 +130,7 @@ class RebuildTest {
     assertAgesStayBounded(cell, 90, 6, dead.index);
     assertThat(cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts())
         .containsOnlyKeys(dead.index);
-    assertThat(cell.getGroup(0).slots().get(dead.index).overdue()).isTrue();
+    assertThat(cell.getShard(0).slots().get(dead.index).overdue()).isTrue();
     dead.launches.clear();
     cell.startAllHosts();
     assertThat(dead.launches).hasSize(2).allMatch(ReplicaLaunch::wipesDirectory);
@@ -164,7 +164,7 @@ class RebuildTest {
     cell.runFor(1000);
     sendAccusations(cell, 0, paused.index, 0, 1, 2, 3, 4, 5, 6);
     cell.runFor(3000);
-    assertThat(cell.getGroup(1).view().isMember(paused.index)).isFalse();
+    assertThat(cell.getShard(1).view().isMember(paused.index)).isFalse();
     cell.runFor(2000);
     assertThat(cell.isComplete()).isTrue();
     assertThat(paused.launches)
@@ -181,25 +181,25 @@ class RebuildTest {
     cell.runFor(30_000);
     long startMicros = SimulatedCell.EPOCH_MICROS + cell.nowNanos / 1000;
     for (int second = 0; second < 120; second++) {
-      for (int group = 0; group < 30; group++) {
+      for (int shard = 0; shard < 30; shard++) {
         if (second >= 10) {
-          sendAccusations(cell, group, 0, 2, 3, 4, 5, 6);
-          sendAccusations(cell, group, 1, 2, 3, 4, 5, 6);
+          sendAccusations(cell, shard, 0, 2, 3, 4, 5, 6);
+          sendAccusations(cell, shard, 1, 2, 3, 4, 5, 6);
         }
         if (second == 80) {
-          cell.hosts.get(1).core.orderRebuild(group, 6, true);
+          cell.hosts.get(1).core.orderRebuild(shard, 6, true);
         }
       }
       cell.runFor(1000);
-      List<GroupStatus> groups = cell.getCoordinator().core.getStatus().groups();
-      assertThat(groups)
+      List<ShardStatus> shards = cell.getCoordinator().core.getStatus().shards();
+      assertThat(shards)
           .allMatch(
-              group ->
-                  group.view().slots().stream()
+              shard ->
+                  shard.view().slots().stream()
                           .filter(member -> member.state() != Member.State.MEMBER)
                           .count()
                       <= 1);
-      assertThat(groups.stream().filter(group -> group.rebuildingSlot() == 6))
+      assertThat(shards.stream().filter(shard -> shard.rebuildingSlot() == 6))
           .hasSizeLessThanOrEqualTo(6);
     }
     List<RebuildKind> kinds =
@@ -213,11 +213,11 @@ class RebuildTest {
   }
 
   @Test
-  void finishesOrderForOneSlotOfSixtyGroupsWithinThirtySeconds() {
+  void finishesOrderForOneSlotOfSixtyShardsWithinThirtySeconds() {
     SimulatedCell cell = SimulatedCell.startCell(1, 60, 180);
     cell.replicaStartNanos = 2_000_000_000;
-    for (int group = 0; group < 60; group++) {
-      cell.hosts.get(1).core.orderRebuild(group, 3, false);
+    for (int shard = 0; shard < 60; shard++) {
+      cell.hosts.get(1).core.orderRebuild(shard, 3, false);
     }
 
     cell.runFor(30_000);
@@ -233,22 +233,22 @@ class RebuildTest {
   @CsvSource({"200000000, 1", "650000000, 3"})
   void admitsLargeTransfersByMeasuredRateAndSmallOnesBesideThem(
       long bytesPerSecond, int expectedCount) {
-    SimulatedCell cell = startCellWithLargeGroups(bytesPerSecond);
+    SimulatedCell cell = startCellWithLargeShards(bytesPerSecond);
 
-    for (int group = 0; group < 5; group++) {
-      cell.hosts.get(1).core.orderRebuild(group, 3, false);
+    for (int shard = 0; shard < 5; shard++) {
+      cell.hosts.get(1).core.orderRebuild(shard, 3, false);
     }
     cell.runFor(5000);
 
     assertThat(cell.getEvents(REBUILD_STARTED))
-        .extracting(AuditEvent::group)
+        .extracting(AuditEvent::shard)
         .hasSize(expectedCount + 1)
         .contains(4);
   }
 
   @Test
   void overdueRestartHoldsItsShareUntilItStalls() {
-    SimulatedCell cell = startCellWithLargeGroups(200_000_000);
+    SimulatedCell cell = startCellWithLargeShards(200_000_000);
     cell.hosts.get(3).core.onReplicaExited(0, 1);
     cell.runFor(100);
     cell.hosts.get(1).core.orderRebuild(1, 3, false);
@@ -271,53 +271,53 @@ class RebuildTest {
   void joinersThatClaimProgressDelayAnOrderForAtMostOneDeadline(boolean joinersExit) {
     SimulatedCell cell = SimulatedCell.startCell(1, 7, 0);
     SimulatedHost host = cell.hosts.get(3);
-    host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.group() == 6;
-    IntStream.range(0, 6).forEach(group -> host.core.onReplicaExited(group, 1));
+    host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.shard() == 6;
+    IntStream.range(0, 6).forEach(shard -> host.core.onReplicaExited(shard, 1));
     cell.runFor(1000);
     cell.hosts.get(1).core.orderRebuild(6, 3, false);
 
     cell.runFor(50_000);
     assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
     if (joinersExit) {
-      IntStream.range(0, 6).forEach(group -> host.core.onReplicaExited(group, 2));
+      IntStream.range(0, 6).forEach(shard -> host.core.onReplicaExited(shard, 2));
     }
     cell.runFor(10_000);
 
-    assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::group).containsExactly(6);
+    assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::shard).containsExactly(6);
   }
 
   @Test
   void membersThatKeepExitingDelayAnOrderForAtMostOneDeadline() {
     SimulatedCell cell = SimulatedCell.startCell(1, 7, 0);
     SimulatedHost host = cell.hosts.get(3);
-    host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.group() == 6;
-    IntStream.range(0, 6).forEach(group -> host.core.onReplicaExited(group, 1));
+    host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.shard() == 6;
+    IntStream.range(0, 6).forEach(shard -> host.core.onReplicaExited(shard, 1));
     cell.runFor(1000);
     cell.hosts.get(1).core.orderRebuild(6, 3, false);
 
     // In turn, so that each is a joiner nearly all the time, and none is in a crash loop.
     cell.runFor(40_000);
-    for (int group = 0; group < 6; group++) {
-      ScriptedReplica joiner = cell.getReplica(group, 3);
+    for (int shard = 0; shard < 6; shard++) {
+      ScriptedReplica joiner = cell.getReplica(shard, 3);
       joiner.sendCall(new WormholeCall.Synced(joiner.lastIndex));
       while (!joiner.view.isMember(3)) {
         cell.runFor(1);
       }
-      host.core.onReplicaExited(group, 2);
+      host.core.onReplicaExited(shard, 2);
       cell.runFor(500);
     }
     cell.runFor(20_000);
 
-    assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::group).containsExactly(6);
+    assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::shard).containsExactly(6);
   }
 
   @Test
   void waitingOrderUsesThePlannedTurnOfItsSlot() {
     SimulatedCell cell = SimulatedCell.startCell(1, 7, 180);
-    SimulatedHost host = cell.hosts.get(6); // Group 0's first turn is this slot's, at 13 s.
+    SimulatedHost host = cell.hosts.get(6); // Shard 0's first turn is this slot's, at 13 s.
     cell.replicaStartNanos = 2_000_000_000;
     cell.runFor(12_000 - cell.nowNanos / 1_000_000);
-    IntStream.range(1, 7).forEach(group -> host.core.onReplicaExited(group, 1));
+    IntStream.range(1, 7).forEach(shard -> host.core.onReplicaExited(shard, 1));
     cell.runFor(100);
     cell.hosts.get(1).core.orderRebuild(0, 6, false);
 
@@ -348,19 +348,19 @@ class RebuildTest {
 
   @Test
   void reportsTransferRatesAndStateSizesToEveryHost() {
-    SimulatedCell cell = startCellWithLargeGroups(60_000_000);
+    SimulatedCell cell = startCellWithLargeShards(60_000_000);
 
     Diagnostics facts = cell.hosts.get(0).core.getStatus().diagnostics();
     assertThat(facts.transferRates().get(3)).isEqualTo(60_000_000);
-    assertThat(facts.groups().get(0).stateBytes()).isEqualTo(4_000_000_000L);
+    assertThat(facts.shards().get(0).stateBytes()).isEqualTo(4_000_000_000L);
   }
 
   @Test
   void electionsAndRestartsDoNotRefillReactiveBudget() {
     SimulatedCell cell = SimulatedCell.startCell(1, 10, 0);
     for (int second = 0; second < 30; second++) {
-      for (int group = 0; group < 10; group++) {
-        sendAccusations(cell, group, group % 7, 0, 1, 2, 3, 4, 5, 6);
+      for (int shard = 0; shard < 10; shard++) {
+        sendAccusations(cell, shard, shard % 7, 0, 1, 2, 3, 4, 5, 6);
       }
       cell.runFor(1000);
       cell.getCoordinator().crash();
@@ -370,9 +370,9 @@ class RebuildTest {
     // A burst of 7, and then 10 in 180 s.
     long expectedCount = 7 + cell.nowNanos / 18_000_000_000L;
     long rebuildCount =
-        cell.getCoordinator().core.getStatus().groups().stream()
-            .flatMap(group -> group.slots().stream())
-            .mapToLong(GroupStatus.Slot::rebuildCount)
+        cell.getCoordinator().core.getStatus().shards().stream()
+            .flatMap(shard -> shard.slots().stream())
+            .mapToLong(ShardStatus.Slot::rebuildCount)
             .sum();
     assertThat(rebuildCount).isBetween(expectedCount - 1, expectedCount);
   }
@@ -449,9 +449,9 @@ class RebuildTest {
       cell.runFor(1000);
     }
 
-    assertThat(host.core.getStatus().diagnostics().groups().get(0).slots().get(6).lastStop())
+    assertThat(host.core.getStatus().diagnostics().shards().get(0).slots().get(6).lastStop())
         .isEqualTo("JOIN_TIMEOUT");
-    assertThat(cell.getGroup(0).slots().get(6).progress() == Progress.BLOCKED).isEqualTo(isBlocked);
+    assertThat(cell.getShard(0).slots().get(6).progress() == Progress.BLOCKED).isEqualTo(isBlocked);
   }
 
   /** A joiner that hangs in the application sends no heartbeat, and lacks no data. */
@@ -466,9 +466,9 @@ class RebuildTest {
 
     cell.runFor(11_000);
 
-    assertThat(host.core.getStatus().diagnostics().groups().get(0).slots().get(6).lastStop())
+    assertThat(host.core.getStatus().diagnostics().shards().get(0).slots().get(6).lastStop())
         .isEqualTo("JOIN_TIMEOUT");
-    assertThat(cell.getGroup(0).slots().get(6).progress()).isNotEqualTo(Progress.BLOCKED);
+    assertThat(cell.getShard(0).slots().get(6).progress()).isNotEqualTo(Progress.BLOCKED);
   }
 
   @Test
@@ -485,10 +485,10 @@ class RebuildTest {
     assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::slot).containsExactly(6);
   }
 
-  /** Groups 0 to 3 hold 4 GB, as 2 members of group 4 claim to. Host 3's joiners never finish. */
-  private static SimulatedCell startCellWithLargeGroups(long bytesPerSecond) {
+  /** Shards 0 to 3 hold 4 GB, as 2 members of shard 4 claim to. Host 3's joiners never finish. */
+  private static SimulatedCell startCellWithLargeShards(long bytesPerSecond) {
     SimulatedCell cell = SimulatedCell.startCell(1, 5, 0);
-    cell.getStateBytes = (group, slot) -> group < 4 || slot < 2 ? 4_000_000_000L : 0;
+    cell.getStateBytes = (shard, slot) -> shard < 4 || slot < 2 ? 4_000_000_000L : 0;
     cell.hosts.get(3).core.setTransferRate(bytesPerSecond);
     cell.hosts.get(3).onReplicaStarted = replica -> replica.reportsSyncs = false;
     cell.runFor(2000);
@@ -499,8 +499,8 @@ class RebuildTest {
       SimulatedCell cell, int seconds, int intervalSeconds, int exemptSlot) {
     for (int second = 0; second < seconds; second++) {
       cell.runFor(1000);
-      for (GroupStatus group : cell.getCoordinator().core.getStatus().groups()) {
-        assertThat(group.slots())
+      for (ShardStatus shard : cell.getCoordinator().core.getStatus().shards()) {
+        assertThat(shard.slots())
             .filteredOn(slot -> slot.slot() != exemptSlot)
             .allMatch(
                 slot ->
@@ -511,8 +511,8 @@ class RebuildTest {
     }
   }
 
-  private static long getSuccessorAgeMillis(GroupStatus.Slot slot) {
-    return slot.successor().map(GroupStatus.Successor::ageMillis).orElse(0L);
+  private static long getSuccessorAgeMillis(ShardStatus.Slot slot) {
+    return slot.successor().map(ShardStatus.Successor::ageMillis).orElse(0L);
   }
 
   private static void sendMalformedCallsBeyondBudget(SimulatedCell cell, SimulatedHost host) {
@@ -523,9 +523,9 @@ class RebuildTest {
   }
 
   private static void sendAccusations(
-      SimulatedCell cell, int group, int accusedSlot, int... accuserSlots) {
+      SimulatedCell cell, int shard, int accusedSlot, int... accuserSlots) {
     for (int slot : accuserSlots) {
-      ScriptedReplica accuser = cell.getReplica(group, slot);
+      ScriptedReplica accuser = cell.getReplica(shard, slot);
       if (accuser != null && slot != accusedSlot) {
         accuser.sendCall(
             new WormholeCall.Accusation(

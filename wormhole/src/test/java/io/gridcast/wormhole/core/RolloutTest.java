@@ -95,7 +95,7 @@ class RolloutTest {
                     .anyMatch(launch -> launch.image().equals(NEW_IMAGE.digest())))
         .hasSize(1);
     assertThat(countSlots(FIRST_IMAGE)).isEqualTo(7);
-    assertThat(cell.getGroup(0).slots()).allMatch(slot -> slot.rebuildCount() > 0);
+    assertThat(cell.getShard(0).slots()).allMatch(slot -> slot.rebuildCount() > 0);
     assertThat(cell.getCoordinator().core.getStatus().diagnostics().rolloutFailure()).isNotEmpty();
 
     cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
@@ -138,7 +138,7 @@ class RolloutTest {
     failNewImage(cell.hosts.get(6), 100_000_000);
     cell.getCoordinator().core.pinImage(NEW_IMAGE, true);
     cell.waitUntil(30_000, () -> getVersions().contains(NEW_VERSION));
-    assertThat(cell.getGroup(0).view().isMember(6)).isFalse();
+    assertThat(cell.getShard(0).view().isMember(6)).isFalse();
   }
 
   @ParameterizedTest
@@ -153,9 +153,9 @@ class RolloutTest {
     newCell.getCoordinator().core.pinImage(image, false);
     newCell.waitUntil(5000, newCell::isComplete);
     Image expectedImage = keepsOldVersion ? FIRST_IMAGE : image;
-    assertThat(newCell.getGroup(0).applications())
+    assertThat(newCell.getShard(0).applications())
         .isEqualTo(expectedImage.manifest().applications());
-    assertThat(newCell.getGroup(0).slots())
+    assertThat(newCell.getShard(0).slots())
         .allMatch(slot -> slot.image().equals(expectedImage.digest()));
   }
 
@@ -169,7 +169,7 @@ class RolloutTest {
             .findFirst()
             .orElseThrow()
             .index();
-    assertThat(cell.getGroup(0).checkpointIndex()).isLessThan(activationIndex);
+    assertThat(cell.getShard(0).checkpointIndex()).isLessThan(activationIndex);
     Digest correctedVersion = new Digest(3, 0, 0, 0);
     Image image = createImage(1, correctedVersion, NEW_VERSION, OLD_VERSION);
     assertThat(pinImage(image)).isEmpty();
@@ -191,17 +191,17 @@ class RolloutTest {
     Digest correctedVersion = new Digest(3, 0, 0, 0);
     CellState state = new CellState(event -> {});
     state.rollout.pinnedImage = createImage(1, correctedVersion, NEW_VERSION, OLD_VERSION);
-    GroupState group = state.getGroup(0);
-    state.groups.put(0, group);
-    group.applications.putAll(Map.of(0L, OLD_VERSION, 1L, NEW_VERSION));
-    group.history.appendEntry(new LogEntry.ApplicationActivated(1, 0, NEW_VERSION));
+    ShardState shard = state.getShard(0);
+    state.shards.put(0, shard);
+    shard.applications.putAll(Map.of(0L, OLD_VERSION, 1L, NEW_VERSION));
+    shard.history.appendEntry(new LogEntry.ApplicationActivated(1, 0, NEW_VERSION));
     state.applyCommand(new Command.CommitCheckpoint(0, 0, new Checkpoint(1, Digest.ZERO)));
 
     if (isReplayed) {
       state.applyCommand(new Command.Replay(0, 1, correctedVersion));
     }
 
-    assertThat(group.canReplayFrom(Checkpoint.INITIAL)).isEqualTo(!isReplayed);
+    assertThat(shard.canReplayFrom(Checkpoint.INITIAL)).isEqualTo(!isReplayed);
   }
 
   @ParameterizedTest
@@ -248,7 +248,7 @@ class RolloutTest {
     newCell.restartOnly(0, 7);
     newCell.startAllHosts();
 
-    assertThat(newCell.getGroup(0).applications()).containsExactly(OLD_VERSION);
+    assertThat(newCell.getShard(0).applications()).containsExactly(OLD_VERSION);
     assertThat(newCell.getCoordinator().core.getStatus().rollout().halted()).isTrue();
   }
 
@@ -296,23 +296,23 @@ class RolloutTest {
   }
 
   private void commitCheckpoint() {
-    long lastIndex = cell.getGroup(0).lastIndex();
+    long lastIndex = cell.getShard(0).lastIndex();
     cell.waitUntil(
         5000,
         () -> {
           cell.voteForNextBatch(0);
-          return cell.getGroup(0).checkpointIndex() > lastIndex;
+          return cell.getShard(0).checkpointIndex() > lastIndex;
         });
   }
 
   private long countSlots(Image image) {
-    return cell.getGroup(0).slots().stream()
+    return cell.getShard(0).slots().stream()
         .filter(slot -> slot.image().equals(image.digest()))
         .count();
   }
 
   private List<Digest> getVersions() {
-    return cell.getGroup(0).applications();
+    return cell.getShard(0).applications();
   }
 
   private RolloutStatus getRollout() {

@@ -17,7 +17,7 @@ class SharedFlushTest {
   }
 
   @Test
-  void voteWaitsForAFlushThatStartsLaterAndServesAllGroups() {
+  void voteWaitsForAFlushThatStartsLaterAndServesAllShards() {
     sendQuorum(0, 1);
     cell.runFor(50);
     sendQuorum(0, 2);
@@ -48,14 +48,14 @@ class SharedFlushTest {
     assertThat(cell.countBatches(1)).isOne();
   }
 
-  private void sendQuorum(int group, long number) {
-    cell.getReplica(group, 3).sendCall(new FlushRequest(number));
+  private void sendQuorum(int shard, long number) {
+    cell.getReplica(shard, 3).sendCall(new FlushRequest(number));
     for (int slot = 0; slot <= 3; slot++) {
-      cell.getReplica(group, slot).sendCall(createVote(group, number));
+      cell.getReplica(shard, slot).sendCall(createVote(shard, number));
     }
   }
 
-  private Vote createVote(int group, long number) {
-    return new Vote(cell.getGroup(group).view().number(), 0, new Digest(number, 0, 0, 0));
+  private Vote createVote(int shard, long number) {
+    return new Vote(cell.getShard(shard).view().number(), 0, new Digest(number, 0, 0, 0));
   }
 }

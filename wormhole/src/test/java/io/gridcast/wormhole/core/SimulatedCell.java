@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
@@ -49,7 +49,7 @@ final class SimulatedCell {
   boolean allowsHaltedHosts;
   IntBinaryOperator getDelayNanos = (sender, receiver) -> 200_000;
   long replicaStartNanos = 200_000_000;
-  ToLongBiFunction<Integer, Integer> getStateBytes = (group, slot) -> 0;
+  ToLongBiFunction<Integer, Integer> getStateBytes = (shard, slot) -> 0;
   double lossFraction;
   BiPredicate<Integer, Integer> linkFilter = (sender, receiver) -> true;
 
@@ -68,15 +68,15 @@ final class SimulatedCell {
 
   /** Returns the default settings, with small segments so that snapshots are frequent. */
   static CoreSettings createSettings(
-      int host, int groupCount, int intervalSeconds, long bytesPerSecond, int timeoutMillis) {
+      int host, int shardCount, int intervalSeconds, long bytesPerSecond, int timeoutMillis) {
     CoreSettings base =
         CoreSettings.createDefault(
             host,
-            IntStream.range(0, groupCount).boxed().toList(),
+            IntStream.range(0, shardCount).boxed().toList(),
             Duration.ofSeconds(intervalSeconds));
     return new CoreSettings(
         host,
-        base.groups(),
+        base.shards(),
         base.rebuildInterval(),
         Duration.ofMillis(timeoutMillis),
         base.hostTimeout(),
@@ -87,9 +87,9 @@ final class SimulatedCell {
         8192);
   }
 
-  static SimulatedCell startCell(long seed, int groupCount, int intervalSeconds) {
+  static SimulatedCell startCell(long seed, int shardCount, int intervalSeconds) {
     return new SimulatedCell(
-            seed, host -> createSettings(host, groupCount, intervalSeconds, 50_000_000, 50))
+            seed, host -> createSettings(host, shardCount, intervalSeconds, 50_000_000, 50))
         .startAllHosts();
   }
 
@@ -105,8 +105,8 @@ final class SimulatedCell {
         .allMatch(
             host ->
                 host.getLogStatus().voter()
-                    && host.core.getStatus().groups().stream()
-                        .allMatch(group -> isServing(host, group)));
+                    && host.core.getStatus().shards().stream()
+                        .allMatch(shard -> isServing(host, shard)));
   }
 
   /** Crashes all hosts, and starts those from {@code fromIndex} to before {@code toIndex}. */
@@ -137,12 +137,12 @@ final class SimulatedCell {
     return hosts.get((getCoordinator().index + offset) % hosts.size());
   }
 
-  GroupStatus getGroup(int group) {
-    return getCoordinator().core.getStatus().groups().get(group);
+  ShardStatus getShard(int shard) {
+    return getCoordinator().core.getStatus().shards().get(shard);
   }
 
-  ScriptedReplica getReplica(int group, int slot) {
-    return hosts.get(slot).replicas.get(group);
+  ScriptedReplica getReplica(int shard, int slot) {
+    return hosts.get(slot).replicas.get(shard);
   }
 
   List<AuditEvent> getEvents(AuditEvent.Type type) {
@@ -155,27 +155,27 @@ final class SimulatedCell {
         .sum();
   }
 
-  long countBatches(int group) {
-    return entries.get(group).values().stream()
+  long countBatches(int shard) {
+    return entries.get(shard).values().stream()
         .filter(LogEntry.BatchCommitted.class::isInstance)
         .count();
   }
 
-  /** Makes every replica of the group vote for a new digest. */
-  void voteForNextBatch(int group) {
+  /** Makes every replica of the shard vote for a new digest. */
+  void voteForNextBatch(int shard) {
     Digest digest = new Digest(votedDigests.size(), 7, 7, 7);
     votedDigests.add(digest);
     for (SimulatedHost host : getRunningHosts()) {
-      ScriptedReplica replica = host.replicas.get(group);
+      ScriptedReplica replica = host.replicas.get(shard);
       if (replica != null && replica.view.isMember(host.index)) {
         replica.sendVote(digest);
       }
     }
   }
 
-  void runTraffic(int group, long millis) {
+  void runTraffic(int shard, long millis) {
     for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 5) {
-      voteForNextBatch(group);
+      voteForNextBatch(shard);
       runFor(5);
     }
   }
@@ -226,19 +226,19 @@ final class SimulatedCell {
     }
   }
 
-  void checkAgreement(int group, WormholeNotice notice) {
+  void checkAgreement(int shard, WormholeNotice notice) {
     if (notice instanceof LogEntry entry) {
-      NavigableMap<Long, LogEntry> log = entries.computeIfAbsent(group, key -> new TreeMap<>());
+      NavigableMap<Long, LogEntry> log = entries.computeIfAbsent(shard, key -> new TreeMap<>());
       assertThat(log.computeIfAbsent(entry.index(), index -> entry)).isEqualTo(entry);
       LogEntry previous = log.getOrDefault(entry.index() - 1, entry);
       assertThat(entry.timestampMicros()).isGreaterThanOrEqualTo(previous.timestampMicros());
     }
   }
 
-  private static boolean isServing(SimulatedHost host, GroupStatus group) {
-    ScriptedReplica replica = host.replicas.get(group.group());
+  private static boolean isServing(SimulatedHost host, ShardStatus shard) {
+    ScriptedReplica replica = host.replicas.get(shard.shard());
     return replica != null
-        && group.view().isMember(host.index)
-        && replica.view.equals(group.view());
+        && shard.view().isMember(host.index)
+        && replica.view.equals(shard.view());
   }
 }

@@ -167,10 +167,10 @@ final class SimulatedHost implements WormholePorts {
   }
 
   @Override
-  public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
-    ScriptedReplica replica = findReplica(group, endpoint);
+  public boolean trySendNotice(int shard, int endpoint, WormholeNotice notice) {
+    ScriptedReplica replica = findReplica(shard, endpoint);
     if (replica.reading) {
-      cell.checkAgreement(group, notice);
+      cell.checkAgreement(shard, notice);
       replica.onNotice(notice);
     }
     return replica.reading;
@@ -178,7 +178,7 @@ final class SimulatedHost implements WormholePorts {
 
   @Override
   public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
-    findReplica(unsigned.group(), endpoint).certificates.add(unsigned);
+    findReplica(unsigned.shard(), endpoint).certificates.add(unsigned);
   }
 
   @Override
@@ -204,11 +204,11 @@ final class SimulatedHost implements WormholePorts {
             launch,
             call ->
                 scheduleEvent(
-                    50_000, () -> core.onReplicaCall(launch.group(), launch.incarnation(), call)));
-    assertThat(findReplica(launch.group(), launch.endpoint())).isNull();
-    (replicas.containsKey(launch.group()) ? successors : replicas).put(launch.group(), replica);
+                    50_000, () -> core.onReplicaCall(launch.shard(), launch.incarnation(), call)));
+    assertThat(findReplica(launch.shard(), launch.endpoint())).isNull();
+    (replicas.containsKey(launch.shard()) ? successors : replicas).put(launch.shard(), replica);
     launches.add(launch);
-    directories.add(new ReplicaEndpoint(launch.group(), launch.endpoint()));
+    directories.add(new ReplicaEndpoint(launch.shard(), launch.endpoint()));
     onReplicaStarted.accept(replica);
     VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
     scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key, 0)));
@@ -219,39 +219,39 @@ final class SimulatedHost implements WormholePorts {
     scheduleEvent(
         1_000_000_000,
         () -> {
-          if (replica.equals(findReplica(replica.launch.group(), replica.launch.endpoint()))) {
+          if (replica.equals(findReplica(replica.launch.shard(), replica.launch.endpoint()))) {
             replica.sendCall(
                 new WormholeCall.Heartbeat(
-                    false, cell.getStateBytes.applyAsLong(replica.launch.group(), index)));
+                    false, cell.getStateBytes.applyAsLong(replica.launch.shard(), index)));
             scheduleHeartbeat(replica);
           }
         });
   }
 
   @Override
-  public void killReplica(int group, int endpoint) {
-    ScriptedReplica successor = successors.remove(group);
+  public void killReplica(int shard, int endpoint) {
+    ScriptedReplica successor = successors.remove(shard);
     if (successor == null || successor.launch.endpoint() != endpoint) {
-      replicas.compute(group, (key, killed) -> successor);
+      replicas.compute(shard, (key, killed) -> successor);
     }
   }
 
-  private ScriptedReplica findReplica(int group, int endpoint) {
-    return Stream.of(replicas.get(group), successors.get(group))
+  private ScriptedReplica findReplica(int shard, int endpoint) {
+    return Stream.of(replicas.get(shard), successors.get(shard))
         .filter(replica -> replica != null && replica.launch.endpoint() == endpoint)
         .findAny()
         .orElse(null);
   }
 
   @Override
-  public void eraseDirectory(int group, int endpoint) {
+  public void eraseDirectory(int shard, int endpoint) {
     erasedCount++;
-    directories.remove(new ReplicaEndpoint(group, endpoint));
+    directories.remove(new ReplicaEndpoint(shard, endpoint));
   }
 
   @Override
-  public boolean hasDirectory(int group, int endpoint) {
-    return directories.contains(new ReplicaEndpoint(group, endpoint));
+  public boolean hasDirectory(int shard, int endpoint) {
+    return directories.contains(new ReplicaEndpoint(shard, endpoint));
   }
 
   @Override

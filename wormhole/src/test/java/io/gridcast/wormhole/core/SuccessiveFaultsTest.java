@@ -16,13 +16,13 @@ class SuccessiveFaultsTest {
 
   @Test
   void falseSizeOfARemovedMemberDoesNotCount() {
-    cell.getStateBytes = (group, slot) -> slot == 4 ? 1L << 62 : STATE_BYTES;
+    cell.getStateBytes = (shard, slot) -> slot == 4 ? 1L << 62 : STATE_BYTES;
     cell.runFor(3000);
     cell.hosts.get(4).onReplicaStarted = replica -> replica.reportsSyncs = false;
     cell.hosts.get(4).core.onReplicaExited(0, 1);
     cell.runFor(11_000);
 
-    cell.getStateBytes = (group, slot) -> slot >= 4 ? 1L << 62 : STATE_BYTES;
+    cell.getStateBytes = (shard, slot) -> slot >= 4 ? 1L << 62 : STATE_BYTES;
     cell.runFor(3000);
 
     assertThat(getFacts().stateBytes()).isEqualTo(STATE_BYTES);
@@ -30,7 +30,7 @@ class SuccessiveFaultsTest {
 
   @Test
   void sizeCannotOverflowTheLimitsThatDeriveFromIt() {
-    cell.getStateBytes = (group, slot) -> Long.MAX_VALUE;
+    cell.getStateBytes = (shard, slot) -> Long.MAX_VALUE;
     cell.runFor(3000);
 
     assertThat(getFacts().stateBytes()).isBetween(1L << 38, 1L << 40);
@@ -62,7 +62,7 @@ class SuccessiveFaultsTest {
     assertThat(getFacts().divergence()).endsWith("contradicting_slots=[4,5,6]");
   }
 
-  private Diagnostics.Group getFacts() {
-    return cell.getCoordinator().core.getStatus().diagnostics().groups().get(0);
+  private Diagnostics.Shard getFacts() {
+    return cell.getCoordinator().core.getStatus().diagnostics().shards().get(0);
   }
 }

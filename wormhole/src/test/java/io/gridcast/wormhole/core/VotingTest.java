@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
@@ -34,7 +34,7 @@ class VotingTest {
   @Test
   void viewVoidsOpenVotes() {
     sendVotes(0, DIGEST_A, 0, 1, 2);
-    Vote oldVote = new Vote(cell.getGroup(0).view().number(), 0, DIGEST_A);
+    Vote oldVote = new Vote(cell.getShard(0).view().number(), 0, DIGEST_A);
     cell.hosts.get(6).core.onReplicaExited(0, 1);
     cell.runFor(1000);
     cell.getReplica(0, 3).sendCall(oldVote);
@@ -47,7 +47,7 @@ class VotingTest {
     ScriptedReplica old = cell.getReplica(0, 6);
     cell.hosts.get(6).core.onReplicaExited(0, 1);
     cell.runFor(1000);
-    old.sendCall(new Vote(cell.getGroup(0).view().number(), 0, DIGEST_A));
+    old.sendCall(new Vote(cell.getShard(0).view().number(), 0, DIGEST_A));
     sendVotes(0, DIGEST_A, 0, 1, 2);
     assertThat(cell.countBatches(0)).isZero();
   }
@@ -150,9 +150,9 @@ class VotingTest {
 
   @Test
   void sendsOnlyUncommittedVotesToNewCoordinator() {
-    GroupStatus group = cell.getGroup(0);
+    ShardStatus shard = cell.getShard(0);
     for (Digest digest : List.of(DIGEST_A, DIGEST_B)) {
-      Vote vote = new Vote(group.view().number(), group.checkpointIndex(), digest);
+      Vote vote = new Vote(shard.view().number(), shard.checkpointIndex(), digest);
       cell.getRunningHosts().forEach(host -> host.replicas.get(0).sendCall(vote));
       cell.runFor(100);
       cell.getCoordinator().crash();
@@ -192,50 +192,50 @@ class VotingTest {
     assertThat(coordinator.sentBytes - sentBytes).isBetween(100_000L, 400_000L);
     narrow.getFollower(1).core.onReplicaExited(3, 1);
     narrow.getFollower(1).scheduleEvent(0, () -> {});
-    narrow.waitUntil(5, () -> !narrow.getGroup(3).view().isMember(narrow.getFollower(1).index));
+    narrow.waitUntil(5, () -> !narrow.getShard(3).view().isMember(narrow.getFollower(1).index));
   }
 
   @Test
-  void changesViewsOf300GroupsAtOnce() {
+  void changesViewsOf300ShardsAtOnce() {
     SimulatedCell large = SimulatedCell.startCell(1, 300, 0);
-    for (int group = 0; group < 300; group++) {
-      int crashedGroup = group;
-      SimulatedHost host = large.hosts.get(group % 7);
-      host.scheduleEvent(0, () -> host.core.onReplicaExited(crashedGroup, 1));
+    for (int shard = 0; shard < 300; shard++) {
+      int crashedShard = shard;
+      SimulatedHost host = large.hosts.get(shard % 7);
+      host.scheduleEvent(0, () -> host.core.onReplicaExited(crashedShard, 1));
     }
     large.runFor(5);
-    assertThat(large.getCoordinator().core.getStatus().groups())
-        .noneMatch(group -> group.view().isMember(group.group() % 7));
+    assertThat(large.getCoordinator().core.getStatus().shards())
+        .noneMatch(shard -> shard.view().isMember(shard.shard() % 7));
   }
 
   @Test
   void retainsEntriesBackToOlderOfTwoCheckpoints() {
     cell.runTraffic(0, 2000);
-    long olderIndex = cell.getGroup(0).checkpointIndex() - ScriptedReplica.CHECKPOINT_INTERVAL;
+    long olderIndex = cell.getShard(0).checkpointIndex() - ScriptedReplica.CHECKPOINT_INTERVAL;
     assertThat(cell.getCoordinator().core.getEntry(0, olderIndex)).isEmpty();
     assertThat(cell.getCoordinator().core.getEntry(0, olderIndex + 1))
         .contains(cell.entries.get(0).get(olderIndex + 1));
   }
 
   @Test
-  void throttlesOnlyGroupThatStopsCheckpointing() {
+  void throttlesOnlyShardThatStopsCheckpointing() {
     runUntilThrottled();
     cell.runTraffic(0, 100);
-    long lastIndex = cell.getGroup(0).lastIndex();
+    long lastIndex = cell.getShard(0).lastIndex();
     cell.runTraffic(0, 100);
     cell.runTraffic(1, 100);
-    assertThat(cell.getGroup(0).lastIndex()).isEqualTo(lastIndex);
+    assertThat(cell.getShard(0).lastIndex()).isEqualTo(lastIndex);
     assertThat(cell.countBatches(1)).isEqualTo(20);
     cell.hosts.forEach(
         host ->
             host.replicas
                 .get(0)
                 .sendCall(new WormholeCall.CheckpointVote(new Checkpoint(lastIndex, DIGEST_A))));
-    cell.waitUntil(50, () -> cell.getGroup(0).lastIndex() > lastIndex + 1);
+    cell.waitUntil(50, () -> cell.getShard(0).lastIndex() > lastIndex + 1);
   }
 
   @Test
-  void crashLoopOfThrottledGroupAddsEverFewerViews() {
+  void crashLoopOfThrottledShardAddsEverFewerViews() {
     runUntilThrottled();
     cell.hosts.forEach(host -> host.onReplicaStarted = replica -> replica.checkpointing = false);
 
@@ -243,7 +243,7 @@ class VotingTest {
     assertThat(countEntriesInCrashLoop(400)).isLessThan(200);
 
     cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
-    cell.waitUntil(300_000, () -> !cell.getGroup(0).throttled() && cell.isComplete());
+    cell.waitUntil(300_000, () -> !cell.getShard(0).throttled() && cell.isComplete());
   }
 
   @Test
@@ -252,7 +252,7 @@ class VotingTest {
     cell.runTraffic(0, 2000);
     assertThat(cell.getEvents(AuditEvent.Type.VIEW))
         .anyMatch(event -> event.slot() == 5 && event.reason().equals("DOWN:FELL_BEHIND"));
-    assertThat(cell.getGroup(0).view().isMember(5)).isTrue();
+    assertThat(cell.getShard(0).view().isMember(5)).isTrue();
   }
 
   @Test
@@ -278,7 +278,7 @@ class VotingTest {
     cell.linkFilter = (sender, receiver) -> true;
     cell.waitUntil(100, () -> !replica.certificates.isEmpty());
     assertThat(replica.certificates.get(0).nonceRoot()).isEqualTo(DIGEST_A);
-    assertThat(replica.certificates.get(0).view()).isEqualTo(cell.getGroup(0).view());
+    assertThat(replica.certificates.get(0).view()).isEqualTo(cell.getShard(0).view());
   }
 
   @Test
@@ -301,7 +301,7 @@ class VotingTest {
 
   private void runUntilThrottled() {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
-    while (!cell.getGroup(0).throttled()) {
+    while (!cell.getShard(0).throttled()) {
       for (int count = 0; count < 200; count++) {
         cell.voteForNextBatch(0);
       }
@@ -310,7 +310,7 @@ class VotingTest {
   }
 
   private long countEntriesInCrashLoop(int seconds) {
-    long lastIndex = cell.getGroup(0).lastIndex();
+    long lastIndex = cell.getShard(0).lastIndex();
     for (int second = 0; second < seconds; second++) {
       for (SimulatedHost host : cell.hosts) {
         ScriptedReplica replica = host.replicas.get(0);
@@ -320,7 +320,7 @@ class VotingTest {
       }
       cell.runFor(1000);
     }
-    return cell.getGroup(0).lastIndex() - lastIndex;
+    return cell.getShard(0).lastIndex() - lastIndex;
   }
 
   private void sendVotes(long checkpointIndex, Digest digest, int... slots) {
@@ -331,7 +331,7 @@ class VotingTest {
   }
 
   private Vote createVote(long checkpointIndex, Digest digest) {
-    return new Vote(cell.getGroup(0).view().number(), checkpointIndex, digest);
+    return new Vote(cell.getShard(0).view().number(), checkpointIndex, digest);
   }
 
   private List<Digest> getCommittedDigests() {

@@ -23,7 +23,7 @@ class WipeDeferralTest {
   }
 
   @Test
-  void wipesAtOnceIfTheGroupHasAQuorum() {
+  void wipesAtOnceIfTheShardHasAQuorum() {
     cell.startAllHosts();
 
     assertThat(host.launches).singleElement().matches(ReplicaLaunch::wipesDirectory);
@@ -47,7 +47,7 @@ class WipeDeferralTest {
 
     cell.runFor(3000);
 
-    assertThat(cell.getGroup(0).view().isMember(6)).isTrue();
+    assertThat(cell.getShard(0).view().isMember(6)).isTrue();
     assertThat(host.launches)
         .extracting(ReplicaLaunch::endpoint, ReplicaLaunch::wipesDirectory)
         .containsExactly(tuple(1, false), tuple(0, true));
@@ -58,7 +58,7 @@ class WipeDeferralTest {
     host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.wipesDirectory();
     restartCellWithStalledHosts(6);
     cell.runFor(2000);
-    assertThat(cell.getGroup(0).view().listJoiners()).hasSize(7);
+    assertThat(cell.getShard(0).view().listJoiners()).hasSize(7);
     cell.hosts.forEach(SimulatedHost::crash);
     otherHosts.forEach(other -> other.onReplicaStarted = replica -> {});
 
@@ -85,7 +85,7 @@ class WipeDeferralTest {
   }
 
   @Test
-  void fullDiskErasesNeitherDirectoryUntilTheGroupHasAQuorum() {
+  void fullDiskErasesNeitherDirectoryUntilTheShardHasAQuorum() {
     host.onReplicaStarted = replica -> replica.reportsSyncs = false;
     restartCellWithStalledHosts(6);
     cell.runFor(2000);

@@ -9,16 +9,16 @@ import java.util.Map;
  * Turns the hosts' reports into commands. It holds only soft state, from a host's candidacy to the
  * end of its term.
  */
-final class GroupCoordinator {
+final class ShardCoordinator {
   final CommandQueue queue;
 
   private final CellLog log;
   private final CellState state;
-  private final Map<Integer, GroupTally> tallies = new HashMap<>();
+  private final Map<Integer, ShardTally> tallies = new HashMap<>();
   private final Map<Integer, VoteTally> voteTallies = new HashMap<>();
   private final RebuildScheduler scheduler;
 
-  GroupCoordinator(CoreSettings settings, CellLog log, CellState state, CommandQueue queue) {
+  ShardCoordinator(CoreSettings settings, CellLog log, CellState state, CommandQueue queue) {
     this.log = log;
     this.state = state;
     this.queue = queue;
@@ -27,18 +27,18 @@ final class GroupCoordinator {
 
   void onReport(int host, Command command, long nowNanos) {
     if (command instanceof Command.Batch batch) {
-      GroupState group = state.getGroup(batch.group());
+      ShardState shard = state.getShard(batch.shard());
       // A host sends only a member's votes. It may have applied a void that a candidate has not.
-      if (batch.voidIndex() > group.history.getVoidIndex()
-          || (group.history.isOpen(batch) && !group.isThrottled())) {
-        getVoteTally(group.id).addVote(host, batch, queue);
+      if (batch.voidIndex() > shard.history.getVoidIndex()
+          || (shard.history.isOpen(batch) && !shard.isThrottled())) {
+        getVoteTally(shard.id).addVote(host, batch, queue);
       }
     } else if (command instanceof Command.MemberReport report) {
-      GroupState group = state.getGroup(report.group());
-      getTally(group).onReport(group, host, report, nowNanos);
+      ShardState shard = state.getShard(report.shard());
+      getTally(shard).onReport(shard, host, report, nowNanos);
     } else if (command instanceof Command.Contradiction report) {
-      GroupState group = state.getGroup(report.group());
-      getTally(group).onContradiction(group, host, report.location(), nowNanos);
+      ShardState shard = state.getShard(report.shard());
+      getTally(shard).onContradiction(shard, host, report.location(), nowNanos);
     } else {
       queue.addCommand(command);
     }
@@ -46,10 +46,10 @@ final class GroupCoordinator {
 
   void onApplied(Command command) {
     if (command instanceof Command.Batch batch) {
-      getVoteTally(batch.group()).onApplied(batch);
-    } else if (command instanceof Command.GroupCommand changed) {
-      GroupState group = state.getGroup(changed.group());
-      getTally(group).onGroupChanged(group);
+      getVoteTally(batch.shard()).onApplied(batch);
+    } else if (command instanceof Command.ShardCommand changed) {
+      ShardState shard = state.getShard(changed.shard());
+      getTally(shard).onShardChanged(shard);
       scheduler.onApplied(command);
     }
   }
@@ -60,11 +60,11 @@ final class GroupCoordinator {
     }
   }
 
-  private VoteTally getVoteTally(int group) {
-    return voteTallies.computeIfAbsent(group, id -> new VoteTally());
+  private VoteTally getVoteTally(int shard) {
+    return voteTallies.computeIfAbsent(shard, id -> new VoteTally());
   }
 
-  private GroupTally getTally(GroupState group) {
-    return tallies.computeIfAbsent(group.id, id -> new GroupTally(group, queue));
+  private ShardTally getTally(ShardState shard) {
+    return tallies.computeIfAbsent(shard.id, id -> new ShardTally(shard, queue));
   }
 }

@@ -7,18 +7,18 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One group, as committed in the cell log. Times are microseconds since the Unix epoch.
+ * One shard, as committed in the cell log. Times are microseconds since the Unix epoch.
  *
- * @param throttled whether batches are held back because the group stopped checkpointing
- * @param stalled whether the group has a quorum of members, and yet cannot serve its clients
+ * @param throttled whether batches are held back because the shard stopped checkpointing
+ * @param stalled whether the shard has a quorum of members, and yet cannot serve its clients
  * @param applications the application versions that its retained entries need; the last is active
  * @param rebuildingSlot a slot whose rebuild is under way and not overdue, or -1
  * @param nextTurnMicros when the next planned rebuild is due, or 0 without a schedule
  * @param local what this host alone knows about its replica
  * @param localSuccessor the same for the successor in its slot, while that runs
  */
-public record GroupStatus(
-    int group,
+public record ShardStatus(
+    int shard,
     View view,
     long lastIndex,
     long checkpointIndex,
@@ -74,7 +74,7 @@ public record GroupStatus(
    *
    * @param incarnation the running incarnation, or 0
    * @param counters the values of {@code CounterReport}, indexed by counter
-   * @param controlBytes the group's votes, reports and commands that this host has sent, in bytes
+   * @param controlBytes the shard's votes, reports and commands that this host has sent, in bytes
    * @param droppedCallCount calls that were outside a window or repeated
    */
   public record Local(

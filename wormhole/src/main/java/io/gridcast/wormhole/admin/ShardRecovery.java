@@ -3,7 +3,7 @@ package io.gridcast.wormhole.admin;
 import java.util.Map;
 
 /**
- * What an operator's order can do for a group whose committed data no running replica supplies.
+ * What an operator's order can do for a shard whose committed data no running replica supplies.
  *
  * @param missingIndexes for each slot of a reachable host, the first entry that its replicas cannot
  *     obtain, or 0 if they report none. A missing checkpoint has its own index.
@@ -11,7 +11,7 @@ import java.util.Map;
  *     checkpoint that joiners restore
  * @param lostSinceMicros for {@code TRUNCATE_LOG}, an agreed time before which no entry is lost
  */
-public record GroupRecovery(
+public record ShardRecovery(
     Step step,
     Map<Integer, Long> missingIndexes,
     long keptIndex,
@@ -19,7 +19,7 @@ public record GroupRecovery(
     long lostSinceMicros) {
   /** The next step. */
   public enum Step {
-    /** The group has a quorum of running members that lack nothing. */
+    /** The shard has a quorum of running members that lack nothing. */
     NONE,
     /** The replicas are still joining, or do not all lack the same entry. */
     WAIT,

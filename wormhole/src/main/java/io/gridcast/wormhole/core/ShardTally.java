@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinator's soft state for one group: the reports of its members. */
-final class GroupTally {
+/** The coordinator's soft state for one shard: the reports of its members. */
+final class ShardTally {
   /** Hosts repeat a report while it has accusations, so an older one no longer counts. */
   private static final long REPORT_LIFETIME_NANOS = 5 * MemberReporter.REPEAT_NANOS;
 
@@ -35,44 +35,44 @@ final class GroupTally {
   private boolean isDiverged;
   private boolean isDisputed;
 
-  GroupTally(GroupState group, CommandQueue queue) {
+  ShardTally(ShardState shard, CommandQueue queue) {
     this.queue = queue;
 
-    viewNumber = group.view.number();
+    viewNumber = shard.view.number();
   }
 
-  void onReport(GroupState group, int sender, MemberReport report, long nowNanos) {
+  void onReport(ShardState shard, int sender, MemberReport report, long nowNanos) {
     reports[sender] = report;
     reportedAtNanos[sender] = nowNanos;
-    decideCheckpoint(group);
+    decideCheckpoint(shard);
   }
 
-  void onContradiction(GroupState group, int sender, String location, long nowNanos) {
+  void onContradiction(ShardState shard, int sender, String location, long nowNanos) {
     contradictions
         .addReport(sender, location, nowNanos)
-        .map(evidence -> new Command.MarkDiverged(group.id, group.checkpoint.index(), evidence))
+        .map(evidence -> new Command.MarkDiverged(shard.id, shard.checkpoint.index(), evidence))
         .ifPresent(queue::addCommand);
   }
 
   /** A new view voids a checkpoint that was queued before it. */
-  void onGroupChanged(GroupState group) {
-    if (viewNumber != group.view.number()) {
-      viewNumber = group.view.number();
+  void onShardChanged(ShardState shard) {
+    if (viewNumber != shard.view.number()) {
+      viewNumber = shard.view.number();
 
       queuedCheckpointIndex = 0;
     }
-    decideCheckpoint(group);
+    decideCheckpoint(shard);
   }
 
   /** Returns the most frequent reason if a quorum accuses the slot's running incarnation. */
-  Optional<AccusationReason> findAccusation(GroupState group, int accusedSlot, long nowNanos) {
+  Optional<AccusationReason> findAccusation(ShardState shard, int accusedSlot, long nowNanos) {
     List<AccusationReason> reasons = new ArrayList<>();
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      MemberReport report = getMemberReport(group, slot);
+      MemberReport report = getMemberReport(shard, slot);
       if (report != null && nowNanos - reportedAtNanos[slot] < REPORT_LIFETIME_NANOS) {
         for (Accusation accusation : report.accusations()) {
           if (accusation.slot() == accusedSlot
-              && group.slots[accusedSlot].isRunning(accusation.incarnation())) {
+              && shard.slots[accusedSlot].isRunning(accusation.incarnation())) {
             reasons.add(accusation.reason());
           }
         }
@@ -89,7 +89,7 @@ final class GroupTally {
    * as undecided if the hostile members alone can explain that. It waits for late votes, so that it
    * names them too.
    */
-  Optional<String> findDivergence(GroupState group, long nowNanos) {
+  Optional<String> findDivergence(ShardState shard, long nowNanos) {
     if (nowNanos < divergenceCheckAtNanos) {
       return Optional.empty();
     }
@@ -100,10 +100,10 @@ final class GroupTally {
     int pendingVoteCount = 0;
     long lastIndex = 0;
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      MemberReport report = getMemberReport(group, slot);
+      MemberReport report = getMemberReport(shard, slot);
       int previousVoterCount = voterCount;
       for (Checkpoint vote : report == null ? List.<Checkpoint>of() : report.checkpoints()) {
-        if (vote.index() > group.checkpoint.index()) {
+        if (vote.index() > shard.checkpoint.index()) {
           List<Integer> voters = votersByCheckpoint.computeIfAbsent(vote, key -> new ArrayList<>());
           voters.add(slot);
           voterCount++;
@@ -113,8 +113,8 @@ final class GroupTally {
         }
       }
       if (voterCount == previousVoterCount
-          && group.view.isMember(slot)
-          && group.slots[slot].current.progress == Progress.ACTIVE) {
+          && shard.view.isMember(slot)
+          && shard.slots[slot].current.progress == Progress.ACTIVE) {
         pendingVoteCount++;
       }
     }
@@ -130,34 +130,34 @@ final class GroupTally {
         "%sindexes=%s..%s,agreeing_slots=%s"
             .formatted(
                 isDiverged ? "" : Diagnostics.UNDECIDED_PREFIX,
-                group.checkpoint.index() + 1,
+                shard.checkpoint.index() + 1,
                 lastIndex,
                 votersByCheckpoint.values())
             .replace(" ", ""));
   }
 
-  private void decideCheckpoint(GroupState group) {
+  private void decideCheckpoint(ShardState shard) {
     List<Checkpoint> checkpointVotes = new ArrayList<>();
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      MemberReport report = getMemberReport(group, slot);
+      MemberReport report = getMemberReport(shard, slot);
       checkpointVotes.addAll(report == null ? List.of() : report.checkpoints());
     }
     checkpointVotes.sort(Comparator.comparingLong(Checkpoint::index).reversed());
     for (Checkpoint candidate : checkpointVotes) {
-      if (candidate.index() > Math.max(queuedCheckpointIndex, group.checkpoint.index())
+      if (candidate.index() > Math.max(queuedCheckpointIndex, shard.checkpoint.index())
           && Collections.frequency(checkpointVotes, candidate) >= Thresholds.QUORUM
-          && queue.addCommand(new Command.CommitCheckpoint(group.id, viewNumber, candidate))) {
+          && queue.addCommand(new Command.CommitCheckpoint(shard.id, viewNumber, candidate))) {
         queuedCheckpointIndex = candidate.index();
       }
     }
   }
 
   /** Returns the slot's report only if it is from the incarnation that is a member now. */
-  private @Nullable MemberReport getMemberReport(GroupState group, int slot) {
+  private @Nullable MemberReport getMemberReport(ShardState shard, int slot) {
     MemberReport report = reports[slot];
     return report != null
-            && group.view.isMember(slot)
-            && group.slots[slot].isRunning(report.incarnation())
+            && shard.view.isMember(slot)
+            && shard.slots[slot].isRunning(report.incarnation())
         ? report
         : null;
   }

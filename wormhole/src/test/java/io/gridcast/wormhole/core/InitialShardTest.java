@@ -9,11 +9,11 @@ import io.gridcast.wormhole.api.ImageManifest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class InitialGroupTest {
+class InitialShardTest {
   @Test
   void noHostsOwnImageReplacesTheConvertedOne() {
     CellState state = new CellState(event -> {});
-    state.restoreSnapshot(new Decoder(InitialGroup.encodeCell(1, List.of(), createImage(1), "")));
+    state.restoreSnapshot(new Decoder(InitialShard.encodeCell(1, List.of(), createImage(1), "")));
 
     state.applyCommand(new Command.ProposePin(0, createImage(2), false));
 

@@ -24,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
-/** What the cell has agreed about one group. */
-final class GroupState implements Encodable {
+/** What the cell has agreed about one shard. */
+final class ShardState implements Encodable {
   /** Entries past the last checkpoint at which batches are held back, bounding the history. */
   static final int MAX_UNCHECKPOINTED_ENTRIES = 8 * Budgets.CHECKPOINT_INTERVAL_ENTRIES;
 
@@ -50,7 +50,7 @@ final class GroupState implements Encodable {
   /** How the votes for the next checkpoint differ, or empty. */
   String divergence = "";
 
-  /** When the log was last truncated, or 0. That begins an epoch for this group alone. */
+  /** When the log was last truncated, or 0. That begins an epoch for this shard alone. */
   long truncatedAtMicros;
 
   /** The index of the checkpoint at which the last replay began, or -1. */
@@ -69,7 +69,7 @@ final class GroupState implements Encodable {
   /** When the budget for reactive rebuilds is full again. */
   long reactiveRefillMicros;
 
-  GroupState(int id, long createdAtMicros) {
+  ShardState(int id, long createdAtMicros) {
     this.id = id;
     this.createdAtMicros = createdAtMicros;
     lastTurnMicros = createdAtMicros;
@@ -118,7 +118,7 @@ final class GroupState implements Encodable {
         new OlderCheckpoints.Entry(checkpoint, timestampMicros, getApplicationAfter(index)));
   }
 
-  /** Returns the version for the entry after {@code index}. The group must have had a joiner. */
+  /** Returns the version for the entry after {@code index}. The shard must have had a joiner. */
   Digest getApplicationAfter(long index) {
     return Objects.requireNonNull(applications.floorEntry(index)).getValue();
   }
@@ -128,7 +128,7 @@ final class GroupState implements Encodable {
         && applications.values().stream().allMatch(image::hasApplication);
   }
 
-  /** Until a group has had a member, no replica has voted or answered with any version. */
+  /** Until a shard has had a member, no replica has voted or answered with any version. */
   boolean hasHadMember() {
     return countMembersExcept(-1) > 0
         || Arrays.stream(slots).anyMatch(slot -> !slot.provenImage.equals(Image.NONE));
@@ -147,7 +147,7 @@ final class GroupState implements Encodable {
 
   /**
    * Returns the least time between two starts in a slot, which each add entries. It doubles as a
-   * throttled group's history grows, so that stays bounded, and yet the group can still recover.
+   * throttled shard's history grows, so that stays bounded, and yet the shard can still recover.
    */
   long getRetryDelayMicros() {
     long excessCount = history.getLastIndex() - checkpoint.index() - MAX_UNCHECKPOINTED_ENTRIES;
@@ -223,15 +223,15 @@ final class GroupState implements Encodable {
     return memberCount;
   }
 
-  /** Returns the next planned turn, or 0. The cell's groups are spread evenly over an interval. */
+  /** Returns the next planned turn, or 0. The cell's shards are spread evenly over an interval. */
   long getNextTurnMicros(CoreSettings settings) {
     long intervalMicros = settings.rebuildInterval().toMillis() * 1000;
     if (intervalMicros == 0) {
       return 0;
     }
-    List<Integer> groups = settings.groups();
+    List<Integer> shards = settings.shards();
     long firstTurnMicros =
-        createdAtMicros + intervalMicros * (2L * groups.indexOf(id) + 1) / (2L * groups.size());
+        createdAtMicros + intervalMicros * (2L * shards.indexOf(id) + 1) / (2L * shards.size());
     return firstTurnMicros
         + (Math.floorDiv(lastTurnMicros - firstTurnMicros, intervalMicros) + 1) * intervalMicros;
   }
@@ -264,24 +264,24 @@ final class GroupState implements Encodable {
     }
   }
 
-  static GroupState readFrom(Decoder decoder) {
-    GroupState group = new GroupState(decoder.getInt(), decoder.getLong());
-    Arrays.setAll(group.slots, slot -> SlotState.readFrom(decoder));
+  static ShardState readFrom(Decoder decoder) {
+    ShardState shard = new ShardState(decoder.getInt(), decoder.getLong());
+    Arrays.setAll(shard.slots, slot -> SlotState.readFrom(decoder));
 
     for (int count = decoder.getInt(); count > 0; count--) {
-      group.applications.put(decoder.getLong(), Digest.readFrom(decoder));
+      shard.applications.put(decoder.getLong(), Digest.readFrom(decoder));
     }
-    group.divergence = Rollout.getText(decoder);
-    group.view = View.readFrom(decoder);
-    group.checkpoint = Checkpoint.readFrom(decoder);
+    shard.divergence = Rollout.getText(decoder);
+    shard.view = View.readFrom(decoder);
+    shard.checkpoint = Checkpoint.readFrom(decoder);
 
-    group.lastBatchMicros = decoder.getLong();
-    group.lastTurnMicros = decoder.getLong();
-    group.rebuildStartedAtMicros = decoder.getLong();
-    group.rebuildFinishedAtMicros = decoder.getLong();
-    group.reactiveRefillMicros = decoder.getLong();
+    shard.lastBatchMicros = decoder.getLong();
+    shard.lastTurnMicros = decoder.getLong();
+    shard.rebuildStartedAtMicros = decoder.getLong();
+    shard.rebuildFinishedAtMicros = decoder.getLong();
+    shard.reactiveRefillMicros = decoder.getLong();
 
-    return group;
+    return shard;
   }
 
   @Override

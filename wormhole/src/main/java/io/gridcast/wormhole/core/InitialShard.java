@@ -9,35 +9,35 @@ import io.gridcast.wormhole.api.View;
 import java.util.List;
 
 /**
- * A group that continues from {@code checkpoint} with {@code application}, after the numbers of
+ * A shard that continues from {@code checkpoint} with {@code application}, after the numbers of
  * {@code lastView}.
  */
-public record InitialGroup(
+public record InitialShard(
     int id, View lastView, Checkpoint checkpoint, Digest application, List<Fork> forks) {
   /**
    * Returns the state for a {@link io.gridcast.wormhole.log.Genesis}, with every slot down.
    *
    * @param image becomes the first pin, so that no host's own image does
-   * @param rolloutFailure unless empty, no group activates another application before the next pin
+   * @param rolloutFailure unless empty, no shard activates another application before the next pin
    */
   public static byte[] encodeCell(
-      long cellMicros, List<InitialGroup> groups, Image image, String rolloutFailure) {
+      long cellMicros, List<InitialShard> shards, Image image, String rolloutFailure) {
     CellState state = new CellState(event -> {});
     state.nowMicros = cellMicros;
     state.rollout.pinnedImage = image;
     state.rollout.pinCount = 1;
     state.rollout.failure = rolloutFailure;
-    for (InitialGroup initial : groups) {
-      GroupState group = new GroupState(initial.id, cellMicros);
-      group.view = new View(initial.lastView.number(), View.INITIAL.slots());
-      group.checkpoint = initial.checkpoint;
-      group.forks = List.copyOf(initial.forks);
-      group.applications.put(0L, initial.application);
-      group.history = new EntryHistory(initial.checkpoint.index() + 1);
-      for (int slot = 0; slot < group.slots.length; slot++) {
-        group.slots[slot].lastIncarnation = initial.lastView.slots().get(slot).incarnation();
+    for (InitialShard initial : shards) {
+      ShardState shard = new ShardState(initial.id, cellMicros);
+      shard.view = new View(initial.lastView.number(), View.INITIAL.slots());
+      shard.checkpoint = initial.checkpoint;
+      shard.forks = List.copyOf(initial.forks);
+      shard.applications.put(0L, initial.application);
+      shard.history = new EntryHistory(initial.checkpoint.index() + 1);
+      for (int slot = 0; slot < shard.slots.length; slot++) {
+        shard.slots[slot].lastIncarnation = initial.lastView.slots().get(slot).incarnation();
       }
-      state.groups.put(initial.id, group);
+      state.shards.put(initial.id, shard);
     }
     Encoder encoder = new Encoder(state.estimateSnapshotBytes());
     encoder.put(state.captureSnapshot());
