@@ -1,0 +1,150 @@
+package io.gridcast.protocol;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.Verifier;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The authority's statement of which shard holds each group of one cell, and where it listens.
+ *
+ * @param version a higher one supersedes a lower one
+ * @param hosts for each slot, the host's unresolved address with its base port
+ */
+public record Placement(
+    long version, List<InetSocketAddress> hosts, List<Shard> shards, byte[] signature)
+    implements Encodable {
+  public static final int MAX_GROUPS = 500;
+
+  private static final int MAX_HOST_BYTES = 255;
+  private static final int MAX_PORT = 65_535;
+  private static final byte[] CONTEXT = "gridcast placement 1".getBytes(StandardCharsets.US_ASCII);
+
+  /**
+   * The groups that share 7 replica processes and one log.
+   *
+   * @param groups in ascending order
+   * @param portOffsets from a host's base port. The first is the shard's own port. On the others it
+   *     accepts the clients whose bundles name them.
+   */
+  public record Shard(int id, List<Integer> groups, List<Integer> portOffsets)
+      implements Encodable {
+    public Shard {
+      groups = List.copyOf(groups);
+      portOffsets = List.copyOf(portOffsets);
+    }
+
+    private static Shard readFrom(Decoder decoder, int maxPortOffset) {
+      Shard shard =
+          new Shard(
+              Varint.readInt(decoder, "shard", Integer.MAX_VALUE),
+              readNumbers(decoder, "group", Integer.MAX_VALUE),
+              readNumbers(decoder, "portOffset", maxPortOffset));
+      if (shard.portOffsets.isEmpty()) {
+        throw new MalformedDataException("shard=" + shard.id + " has portCount=0");
+      }
+      return shard;
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder, id);
+      for (List<Integer> numbers : List.of(groups, portOffsets)) {
+        Varint.write(encoder, numbers.size());
+        numbers.forEach(number -> Varint.write(encoder, number));
+      }
+    }
+
+    private static List<Integer> readNumbers(Decoder decoder, String name, int max) {
+      return Varint.readList(decoder, MAX_GROUPS, input -> Varint.readInt(input, name, max));
+    }
+  }
+
+  public Placement {
+    hosts = List.copyOf(hosts);
+    shards = List.copyOf(shards);
+  }
+
+  public static Placement issue(
+      Signer authority, long version, List<InetSocketAddress> hosts, List<Shard> shards) {
+    byte[] signedBytes = new Placement(version, hosts, shards, new byte[0]).getSignedBytes();
+    return new Placement(version, hosts, shards, authority.sign(signedBytes));
+  }
+
+  public boolean isIssuedBy(VerificationKey authorityKey, Verifier verifier) {
+    return verifier.verify(authorityKey, getSignedBytes(), signature);
+  }
+
+  /** Returns the shard that holds {@code group}, or null if the group is in another cell. */
+  public @Nullable Shard findShardOfGroup(int group) {
+    return shards.stream().filter(shard -> shard.groups.contains(group)).findFirst().orElse(null);
+  }
+
+  /** Returns, in slot order, the unresolved addresses of endpoint 0 at the shard's own port. */
+  public List<InetSocketAddress> listAddresses(Shard shard) {
+    int portOffset = shard.portOffsets.get(0);
+    return hosts.stream()
+        .map(
+            host ->
+                InetSocketAddress.createUnresolved(
+                    host.getHostString(), host.getPort() + portOffset))
+        .toList();
+  }
+
+  public static Placement readFrom(Decoder decoder) {
+    long version = Varint.readCounter(decoder);
+    List<InetSocketAddress> hosts = new ArrayList<>();
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      hosts.add(
+          InetSocketAddress.createUnresolved(
+              new String(decoder.getBytes(MAX_HOST_BYTES), StandardCharsets.ISO_8859_1),
+              Varint.readInt(decoder, "basePort", MAX_PORT)));
+    }
+    int maxPortOffset =
+        MAX_PORT - hosts.stream().mapToInt(InetSocketAddress::getPort).max().orElseThrow();
+    return new Placement(
+        version,
+        hosts,
+        Varint.readList(decoder, MAX_GROUPS, input -> Shard.readFrom(input, maxPortOffset)),
+        decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    writeFields(encoder).putFixedBytes(signature);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Placement that && Arrays.equals(encode(), that.encode());
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(signature);
+  }
+
+  private byte[] getSignedBytes() {
+    return writeFields(new Encoder(384).putFixedBytes(CONTEXT)).toBytes();
+  }
+
+  private Encoder writeFields(Encoder encoder) {
+    Varint.write(encoder, version);
+    for (InetSocketAddress host : hosts) {
+      encoder.putBytes(host.getHostString().getBytes(StandardCharsets.ISO_8859_1));
+      Varint.write(encoder, host.getPort());
+    }
+    Varint.writeList(encoder, shards);
+    return encoder;
+  }
+}
