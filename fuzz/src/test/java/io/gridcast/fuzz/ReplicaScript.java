@@ -16,6 +16,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -113,6 +114,7 @@ final class ReplicaScript implements Network {
     core =
         new ReplicaCore(
             new ReplicaSettings(
+                Samples.createSample(Placement.class),
                 1,
                 OWN_SLOT,
                 Samples.KEY,

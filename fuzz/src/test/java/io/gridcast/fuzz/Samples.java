@@ -8,6 +8,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Signer;
@@ -32,6 +33,9 @@ public final class Samples {
   public static final Digest DIGEST = new Digest(1, 2, 3, 4);
   public static final VerificationKey KEY = new VerificationKey(DIGEST);
 
+  private static final List<InetSocketAddress> ADDRESSES =
+      Collections.nCopies(
+          Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("127.0.0.1", 7401));
   private static final Map<Class<?>, Object> FIXED_VALUES =
       Map.ofEntries(
           Map.entry(int.class, 1),
@@ -55,13 +59,16 @@ public final class Samples {
                           .withSourceTime(1)
                           .withAlarm(true)))),
           Map.entry(
+              Placement.class,
+              new Placement(
+                  1,
+                  ADDRESSES,
+                  List.of(new Placement.Shard(1, List.of(1), List.of(0))),
+                  new byte[Signer.SIGNATURE_BYTES])),
+          Map.entry(
               GroupDescriptor.class,
               new GroupDescriptor(
-                  1,
-                  Collections.nCopies(
-                      Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("127.0.0.1", 7401)),
-                  Collections.nCopies(Thresholds.SLOT_COUNT, KEY),
-                  KEY)));
+                  1, ADDRESSES, Collections.nCopies(Thresholds.SLOT_COUNT, KEY), KEY)));
 
   private Samples() {}
 

@@ -1,5 +1,7 @@
 package io.gridcast.host;
 
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
@@ -67,6 +69,10 @@ final class HostConfigurator {
     for (int group : bundle.getGroups()) {
       new ReplicaConfig(
               bundle.getGroupDescriptor(group),
+              Placement.issueForOneShard(
+                  Identity.generate(),
+                  bundle.getGroupDescriptor(group).addresses(),
+                  List.of(group)),
               bundle.inventory().getHedgeDelayNanos(),
               ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
               bundle.inventory().recovery().getGroupLimits())

@@ -38,7 +38,8 @@ final class CompetingRecords {
   }
 
   private void injectVote(RecordHeader.Kind kind, byte[] body) {
-    MemberRecord record = MemberRecord.create(attacker.settings.group(), kind, attackedIndex, body);
+    MemberRecord record =
+        MemberRecord.create(attacker.settings.listGroups().get(0), kind, attackedIndex, body);
     attacker.injectCall(
         AttackKind.EQUIVOCATE, attacker.createVote(Digest.compute(record.header().encode())));
   }

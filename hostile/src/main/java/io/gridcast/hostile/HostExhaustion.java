@@ -153,10 +153,11 @@ final class HostExhaustion {
     String glob = ReplicaConfig.getFileName(0).replace("0", "*");
     try (DirectoryStream<Path> files = Files.newDirectoryStream(launch.config(), glob)) {
       for (Path file : files) {
-        GroupDescriptor descriptor = ReplicaConfig.read(file).descriptor();
+        ReplicaConfig config = ReplicaConfig.read(file);
+        GroupDescriptor descriptor = config.descriptor();
         InetSocketAddress first = descriptor.addresses().get(launch.slot());
         for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
-          if (descriptor.group() != launch.group() || endpoint != launch.endpoint()) {
+          if (config.getShard().id() != launch.shard() || endpoint != launch.endpoint()) {
             int port = GroupDescriptor.getEndpointPort(first.getPort(), endpoint);
             addresses.add(new InetSocketAddress(first.getHostString(), port));
             addresses.add(new InetSocketAddress(first.getHostString(), port + 1));

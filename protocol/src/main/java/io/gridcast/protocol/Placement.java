@@ -81,6 +81,12 @@ public record Placement(
     return new Placement(version, hosts, shards, authority.sign(signedBytes));
   }
 
+  /** Returns the first version of a cell whose only shard listens at {@code hosts}. */
+  public static Placement issueForOneShard(
+      Signer authority, List<InetSocketAddress> hosts, List<Integer> groups) {
+    return issue(authority, 1, hosts, List.of(new Shard(groups.get(0), groups, List.of(0))));
+  }
+
   public boolean isIssuedBy(VerificationKey authorityKey, Verifier verifier) {
     return verifier.verify(authorityKey, getSignedBytes(), signature);
   }

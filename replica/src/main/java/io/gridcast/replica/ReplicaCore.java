@@ -73,7 +73,10 @@ public final class ReplicaCore implements ReplicaHandler {
     loadMeter = new LoadMeter(ports.coreWait());
     executor =
         new Executor(
-            ports.stateStore(), null, settings.group(), settings.checkpointIntervalMicros());
+            ports.stateStore(),
+            null,
+            settings.listGroups().get(0),
+            settings.checkpointIntervalMicros());
     authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     fetcher = new BatchFetcher(context, peers);

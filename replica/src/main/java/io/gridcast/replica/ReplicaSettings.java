@@ -1,7 +1,9 @@
 package io.gridcast.replica;
 
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.api.VerificationKey;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,13 +11,14 @@ import java.util.concurrent.TimeUnit;
  *
  * @param hedgeDelayNanos how long each rank waits for the one before it; above the network's
  *     one-way delay and its jitter
- * @param checkpointIntervalMicros the agreed time between checkpoints; all replicas of a group must
+ * @param checkpointIntervalMicros the agreed time between checkpoints; all replicas of a shard must
  *     use the same value
- * @param maxDirectRequestsPerSecond above this load the group uses proposals for all but commands
+ * @param maxDirectRequestsPerSecond above this load the shard uses proposals for all but commands
  * @param declaredLimits this host's; they apply once a quorum of slots has declared them
  */
 public record ReplicaSettings(
-    int group,
+    Placement placement,
+    int shard,
     int slot,
     VerificationKey authorityKey,
     long hedgeDelayNanos,
@@ -25,4 +28,13 @@ public record ReplicaSettings(
   public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = 2000;
   public static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   public static final long DEFAULT_CHECKPOINT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
+
+  /** Returns the groups of the shard, in ascending order. */
+  public List<Integer> listGroups() {
+    return placement.shards().stream()
+        .filter(candidate -> candidate.id() == shard)
+        .findFirst()
+        .orElseThrow()
+        .groups();
+  }
 }

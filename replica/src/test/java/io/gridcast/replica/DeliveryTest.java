@@ -12,8 +12,10 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
@@ -30,15 +32,18 @@ import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -116,6 +121,12 @@ class DeliveryTest {
     core =
         new ReplicaCore(
             new ReplicaSettings(
+                Placement.issueForOneShard(
+                    Identity.generate(),
+                    Collections.nCopies(
+                        Thresholds.SLOT_COUNT,
+                        InetSocketAddress.createUnresolved("test.invalid", 1)),
+                    List.of(0)),
                 0,
                 0,
                 key,

@@ -4,6 +4,7 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Fingerprint;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
@@ -41,6 +42,11 @@ final class ClientLink {
     this.link = link;
     this.credential = credential;
     this.account = account;
+  }
+
+  /** Returns the origin of the client's group. Only a member's is valid. */
+  GroupOrigin getOrigin() {
+    return GroupOrigin.INITIAL;
   }
 
   void openSession(ClientFrame.OpenSession open) {

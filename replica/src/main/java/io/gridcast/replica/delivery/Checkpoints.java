@@ -103,7 +103,7 @@ public final class Checkpoints {
         String location = "indexes=%s..%s".formatted(verifiedIndex + 1, expected.getKey());
         context.getPorts().wormhole().send(new WormholeCall.FailureReport(true, location));
         throw new DivergedStateException(
-            context.getSettings().group(), location, root, expected.getValue());
+            context.getSettings().shard(), location, root, expected.getValue());
       }
       verifiedIndex = expected.getKey();
     }

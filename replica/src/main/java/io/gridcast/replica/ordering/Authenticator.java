@@ -33,7 +33,7 @@ public final class Authenticator {
     if (validCredentials.contains(credential)) {
       return true;
     }
-    if (credential.group() != settings.group()
+    if (credential.group() != settings.listGroups().get(0)
         || !credential.isIssuedBy(settings.authorityKey(), verifier)) {
       return false;
     }

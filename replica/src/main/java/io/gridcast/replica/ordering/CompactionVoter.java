@@ -23,7 +23,7 @@ final class CompactionVoter {
       if (recordDigest != null) {
         recordVoter.closeRecord(recordDigest);
       }
-      int group = context.getSettings().group();
+      int group = context.getSettings().listGroups().get(0);
       MemberRecord record = MemberRecord.create(group, RecordHeader.Kind.COMPACTION, 0, body);
       recordDigest = recordVoter.addRecord(record, nowNanos);
     }

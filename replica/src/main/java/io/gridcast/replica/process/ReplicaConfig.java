@@ -1,7 +1,9 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -13,27 +15,39 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * The configuration file of one group's replicas, in the format of {@link Properties}. It holds no
+ * The configuration file of one shard's replicas, in the format of {@link Properties}. It holds no
  * secret.
+ *
+ * @param descriptor that of the shard's first group
  */
 public record ReplicaConfig(
     GroupDescriptor descriptor,
+    Placement placement,
     long hedgeDelayNanos,
     long checkpointIntervalMicros,
     GroupLimits limits) {
   private static final int VERSION = 1;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** Returns the name of a group's file in a configuration directory. */
-  public static String getFileName(int group) {
-    return "group-" + group + ".properties";
+  public ReplicaConfig {
+    if (placement.findShardOfGroup(descriptor.group()) == null) {
+      throw new IllegalArgumentException(
+          "the placement has no shard for group=" + descriptor.group());
+    }
+  }
+
+  /** Returns the name of a shard's file in a configuration directory. */
+  public static String getFileName(int shard) {
+    return "shard-" + shard + ".properties";
   }
 
   /**
@@ -68,6 +82,7 @@ public record ReplicaConfig(
     Properties properties = new Properties();
     properties.setProperty("version", Integer.toString(VERSION));
     properties.setProperty("group", Integer.toString(descriptor.group()));
+    properties.setProperty("placement", HexFormat.of().formatHex(placement.encode()));
     properties.setProperty("authority_key", descriptor.authorityKey().toString());
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       InetSocketAddress address = descriptor.addresses().get(slot);
@@ -93,9 +108,23 @@ public record ReplicaConfig(
             .collect(Collectors.joining("\n", "", "\n")));
   }
 
+  public Placement.Shard getShard() {
+    return Objects.requireNonNull(placement.findShardOfGroup(descriptor.group()));
+  }
+
+  /** Returns where the replica of {@code slot} accepts links: at each port of the shard. */
+  public List<InetSocketAddress> listListenAddresses(int slot, int endpoint) {
+    InetSocketAddress host = placement.hosts().get(slot);
+    return getShard().portOffsets().stream()
+        .map(offset -> GroupDescriptor.getEndpointPort(host.getPort() + offset, endpoint))
+        .map(port -> InetSocketAddress.createUnresolved(host.getHostString(), port))
+        .toList();
+  }
+
   public ReplicaSettings createSettings(int slot) {
     return new ReplicaSettings(
-        descriptor.group(),
+        placement,
+        getShard().id(),
         slot,
         descriptor.authorityKey(),
         hedgeDelayNanos,
@@ -123,6 +152,9 @@ public record ReplicaConfig(
                 addresses,
                 wormholeKeys,
                 values.take("authority_key", VerificationKey::parseHex)),
+            values.take(
+                "placement",
+                hex -> Decoder.decode(HexFormat.of().parseHex(hex), Placement::readFrom)),
             values.takeNumber("hedge_delay_ns", 1, TimeUnit.MINUTES.toNanos(1)),
             values.takeNumber("checkpoint_interval_us", 1, TimeUnit.DAYS.toMicros(1)),
             new GroupLimits(

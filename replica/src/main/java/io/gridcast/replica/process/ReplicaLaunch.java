@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The command line of a replica process.
  *
- * @param config a {@link ReplicaConfig} file, or a directory with one for each group
+ * @param config a {@link ReplicaConfig} file, or a directory with one for each shard
  * @param endpoint selects the ports on which the replica listens
  * @param socket the Unix socket of the wormhole
  * @param flushedDevice the number of the device on which the shared flush is valid
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaLaunch(
     Path config,
-    int group,
+    int shard,
     int slot,
     int endpoint,
     long incarnation,
@@ -64,14 +64,14 @@ public record ReplicaLaunch(
     return launch;
   }
 
-  /** Reads the configuration of this launch's group. */
+  /** Reads the configuration of this launch's shard. */
   public ReplicaConfig readConfig() throws IOException {
     Path file =
-        Files.isDirectory(config) ? config.resolve(ReplicaConfig.getFileName(group)) : config;
+        Files.isDirectory(config) ? config.resolve(ReplicaConfig.getFileName(shard)) : config;
     ReplicaConfig result = ReplicaConfig.read(file);
-    if (result.descriptor().group() != group) {
+    if (result.getShard().id() != shard) {
       throw new IllegalArgumentException(
-          file + ": group=" + result.descriptor().group() + ", expected " + group);
+          file + ": shard=" + result.getShard().id() + ", expected " + shard);
     }
     return result;
   }

@@ -112,13 +112,16 @@ public final class ReplicaProcess {
             BootClock::getNanos,
             CoreWaitMeter.openForThisThread(),
             random::nextLong,
-            new RosterImporter(launch.config().resolve(RosterFile.getFileName(launch.group()))),
+            new RosterImporter(
+                launch.config().resolve(RosterFile.getFileName(config.descriptor().group()))),
             new RosterExporter(launch.directory()));
     ReplicaHandler core =
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);
     handler = core;
-    network.listen(addresses.get(addressIndex), core);
+    for (InetSocketAddress address : config.listListenAddresses(launch.slot(), launch.endpoint())) {
+      network.listen(address, core);
+    }
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
     RoundPacer pacer =
         new RoundPacer(

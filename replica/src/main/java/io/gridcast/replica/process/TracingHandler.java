@@ -43,7 +43,7 @@ record TracingHandler(ReplicaHandler core, CommitTracer tracer) implements Repli
     }
     CommitTracer tracer =
         new CommitTracer(
-            settings.group(),
+            settings.shard(),
             thresholdMicros * 1000,
             CoreWaitMeter.openForThisThread(),
             lines -> ports.spareThread().execute(() -> System.err.print(lines)));

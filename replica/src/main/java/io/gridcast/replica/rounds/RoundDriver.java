@@ -286,7 +286,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
 
   private void castVote(RecordHeader.Kind kind, byte[] body, long nowNanos) {
     MemberRecord record =
-        MemberRecord.create(context.getSettings().group(), kind, roundIndex, body);
+        MemberRecord.create(context.getSettings().listGroups().get(0), kind, roundIndex, body);
     votes.put(kind, ordering.getRecordVoter().addRecord(record, nowNanos));
   }
 

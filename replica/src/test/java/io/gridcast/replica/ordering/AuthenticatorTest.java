@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.Thresholds;
+import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +31,20 @@ class AuthenticatorTest {
             identity);
     Authenticator authenticator =
         new Authenticator(
-            new ReplicaSettings(0, 0, identity.getKey(), 1, 1, 1, GroupLimits.DEFAULT),
+            new ReplicaSettings(
+                Placement.issueForOneShard(
+                    identity,
+                    Collections.nCopies(
+                        Thresholds.SLOT_COUNT,
+                        InetSocketAddress.createUnresolved("test.invalid", 1)),
+                    List.of(0)),
+                0,
+                0,
+                identity.getKey(),
+                1,
+                1,
+                1,
+                GroupLimits.DEFAULT),
             new Ed25519Verifier());
 
     authenticator.setHistoryId(new HistoryId(1));

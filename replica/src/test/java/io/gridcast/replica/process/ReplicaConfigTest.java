@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Placement;
+import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -31,6 +33,11 @@ class ReplicaConfigTest {
     }
     return new ReplicaConfig(
         new GroupDescriptor(3, addresses, Collections.nCopies(Thresholds.SLOT_COUNT, key), key),
+        new Placement(
+            1,
+            addresses,
+            List.of(new Placement.Shard(3, List.of(3, 4), List.of(0, 14))),
+            new byte[Signer.SIGNATURE_BYTES]),
         5,
         6,
         GroupLimits.DEFAULT);
@@ -61,14 +68,24 @@ class ReplicaConfigTest {
   }
 
   @Test
-  void findsTheGroupsFileAndRejectsThatOfAnotherGroup() throws IOException {
+  void findsTheShardsFileAndRejectsThatOfAnotherShard() throws IOException {
     ReplicaConfig config = createConfig();
     config.write(directory.resolve(ReplicaConfig.getFileName(3)));
     config.write(directory.resolve(ReplicaConfig.getFileName(4)));
 
     assertThat(parseLaunch("--group 3 --slot 6").readConfig()).isEqualTo(config);
     assertThatThrownBy(parseLaunch("--group 4 --slot 6")::readConfig)
-        .hasMessageEndingWith("group=3, expected 4");
+        .hasMessageEndingWith("shard=3, expected 4");
+  }
+
+  @Test
+  void listensOnEveryPortOfItsShardOnBothEndpoints() {
+    assertThat(createConfig().listListenAddresses(1, 0))
+        .map(InetSocketAddress::getPort)
+        .containsExactly(7002, 7016);
+    assertThat(createConfig().listListenAddresses(1, 1))
+        .map(InetSocketAddress::getPort)
+        .containsExactly(15002, 15016);
   }
 
   @Test

@@ -7,6 +7,8 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.process.training.LoopbackAddresses;
 import io.gridcast.replica.process.training.TrainingRun;
 import io.gridcast.wormhole.api.ImageManifest;
@@ -94,7 +96,12 @@ class ReplicaMainTest {
             LoopbackAddresses.findFreePairs(Thresholds.SLOT_COUNT),
             Collections.nCopies(Thresholds.SLOT_COUNT, VerificationKey.NONE),
             VerificationKey.NONE);
-    new ReplicaConfig(descriptor, 1, 1, GroupLimits.DEFAULT)
+    new ReplicaConfig(
+            descriptor,
+            Placement.issueForOneShard(Identity.generate(), descriptor.addresses(), List.of(0)),
+            1,
+            1,
+            GroupLimits.DEFAULT)
         .write(directory.resolve(ReplicaConfig.getFileName(0)));
     String path = directory.toString();
     return startJava(

@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.Invariant;
@@ -48,6 +49,7 @@ public final class SimulatedGroup {
   private final int id;
   private final Signer authority;
   private final GroupDescriptor descriptor;
+  private final Placement placement;
   private HistoryId historyId = HistoryId.UPGRADED;
   private final LogChecker log = new LogChecker(this::handleCommit);
   private final HistoryChecker history;
@@ -94,6 +96,7 @@ public final class SimulatedGroup {
                 Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("simulated.invalid", 0)),
             wormholeKeys,
             authority.getKey());
+    placement = Placement.issueForOneShard(authority, descriptor.addresses(), List.of(id));
   }
 
   public int getId() {
@@ -234,6 +237,7 @@ public final class SimulatedGroup {
 
   ReplicaSettings createReplicaSettings(int slot) {
     return new ReplicaSettings(
+        placement,
         id,
         slot,
         authority.getKey(),

@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
@@ -76,6 +77,7 @@ public final class TrainingRun {
             authority.getKey());
     new ReplicaConfig(
             descriptor,
+            Placement.issueForOneShard(authority, descriptor.addresses(), List.of(0)),
             ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
             CHECKPOINT_INTERVAL_MICROS,
             GroupLimits.DEFAULT)
