@@ -1,4 +1,4 @@
-# A forced start from 3 disks can lack a compaction record (open)
+# A forced start from 3 disks can lack a compaction record (fixed)
 
 **Found by.** A scenario failed at [the switch to the LSM store](lsm-switch.md). It was first given one more message, which hid the failure. A reviewer (a model) restored it.
 
@@ -8,6 +8,7 @@ The group then needs `cold-start --accept-data-loss`, which truncates the log at
 **Cause.** A member that fetches a committed record appends it without a sync, like any fetched batch. Its next vote syncs it, and an idle group has none.
 By the source, the truncation also discards any later message, even one for which those hosts voted before they fetched the record.
 
-**Not fixed.** A sync after each fetched record would shorten the interval, but not remove it. It was not tried.
+**Fix.** A member syncs fetched batches at the end of the round in which they arrive. A round with votes does that anyway. What remains is the time of
+one sync, as for any batch for which those 3 hosts did not vote.
 
-**Test.** `MissingBatchScenarioTest.missingCheckpointIsComputedAgainWithoutLoss` is expected to fail.
+**Test.** `MissingBatchScenarioTest.missingCheckpointIsComputedAgainWithoutLoss`, unchanged.

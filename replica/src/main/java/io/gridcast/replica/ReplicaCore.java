@@ -184,6 +184,7 @@ public final class ReplicaCore implements ReplicaHandler {
       clients.serveClients(nowNanos);
       if (context.isMember()) {
         ordering.poll(delivery.getBacklogStartNanos(), nowNanos);
+        fetcher.syncFetchedBatches();
       }
 
       peers.maintainLinks(nowNanos);

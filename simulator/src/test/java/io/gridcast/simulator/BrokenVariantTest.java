@@ -138,7 +138,7 @@ class BrokenVariantTest {
     assertSeedsCatch(
         "DURABILITY",
         "io.gridcast.wormhole.core.SlotLifecycle",
-        "successor.requiredIndex = group.getNextIndex();",
+        "successor.requiredIndex = shard.getNextIndex();",
         "");
   }
 
@@ -148,7 +148,7 @@ class BrokenVariantTest {
         new BrokenVariant(
             outputDirectory,
             "io.gridcast.wormhole.core.RebuildScheduler",
-            "killAgeMicros && group.hasQuorumExcept(slot)",
+            "killAgeMicros && shard.hasQuorumExcept(slot)",
             "killAgeMicros");
     assertThatThrownBy(
             () ->
@@ -290,7 +290,7 @@ class BrokenVariantTest {
     BrokenVariant variant =
         new BrokenVariant(
             outputDirectory,
-            "io.gridcast.wormhole.core.GroupState",
+            "io.gridcast.wormhole.core.ShardState",
             "applications.floorEntry(index)",
             "applications.lastEntry()");
     assertThatThrownBy(

@@ -11,7 +11,6 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.api.LogEntry;
@@ -238,7 +237,6 @@ class MissingBatchScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("forced-start-lacks-compaction-record")
   void missingCheckpointIsComputedAgainWithoutLoss() {
     commitCheckpointWithoutIntactHosts();
 

@@ -10,6 +10,7 @@ import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,7 @@ public final class BatchFetcher {
   private final int[] unansweredCounts = new int[Thresholds.SLOT_COUNT];
 
   private int firstSourceSlot;
+  private boolean hasUnsyncedBatch;
 
   // The passes over the replaced directory. Each serves all searches.
   private long scanCount;
@@ -91,6 +93,21 @@ public final class BatchFetcher {
   public void storeIfMissing(Digest digest, byte[] batch) {
     if (searches.remove(digest) != null) {
       batchLog.append(digest, batch);
+      hasUnsyncedBatch = true;
+    }
+  }
+
+  /**
+   * Syncs the fetched batches that this round's votes have not. Otherwise an idle member's disk
+   * could lack one indefinitely, and a forced start from that disk would truncate the log there.
+   */
+  public void syncFetchedBatches() {
+    if (hasUnsyncedBatch) {
+      hasUnsyncedBatch = false;
+      WormholeCall.FlushRequest request = batchLog.writeBeforeVotes();
+      if (request != null) {
+        context.getPorts().wormhole().send(request);
+      }
     }
   }
 
