@@ -1,9 +1,11 @@
 package io.gridcast.protocol;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
@@ -16,17 +18,61 @@ import java.util.Arrays;
  * any host.
  *
  * @param generation a revocation refuses all of the client's generations below a number
+ * @param isReadOnly whether the replicas refuse its updates and multicasts; only for a console
  */
 public record Credential(
-    int group, ClientId client, long generation, VerificationKey key, byte[] signature)
+    int group,
+    ClientId client,
+    long generation,
+    VerificationKey key,
+    byte[] signature,
+    boolean isReadOnly)
     implements Encodable {
   private static final byte[] CONTEXT = "gridcast credential 1".getBytes(StandardCharsets.US_ASCII);
 
+  /** Set in the byte of the role, so that the signature covers it. */
+  private static final int READ_ONLY_FLAG = 0x80;
+
+  private static final Role[] ROLES = Role.values();
+
+  public Credential {
+    if (isReadOnly && client.role() != Role.CONSOLE) {
+      throw new IllegalArgumentException(
+          "client=" + client + " is not a console, so it cannot be read-only");
+    }
+  }
+
+  /** Creates a credential that is not read-only. */
+  public Credential(
+      int group, ClientId client, long generation, VerificationKey key, byte[] signature) {
+    this(group, client, generation, key, signature, false);
+  }
+
   public static Credential issue(
       Signer authority, int group, ClientId client, long generation, VerificationKey key) {
+    return issue(authority, group, client, generation, key, false);
+  }
+
+  public static Credential issue(
+      Signer authority,
+      int group,
+      ClientId client,
+      long generation,
+      VerificationKey key,
+      boolean isReadOnly) {
     byte[] signedBytes =
-        new Credential(group, client, generation, key, new byte[0]).getSignedBytes();
-    return new Credential(group, client, generation, key, authority.sign(signedBytes));
+        new Credential(group, client, generation, key, new byte[0], isReadOnly).getSignedBytes();
+    return new Credential(group, client, generation, key, authority.sign(signedBytes), isReadOnly);
+  }
+
+  /** A read-only console may acknowledge its own outbox, which is a part of reading it. */
+  public boolean permitsOperation(Operation.Kind kind) {
+    return !isReadOnly
+        || switch (kind) {
+          case QUERY, LOCATE_STREAM, READ_ROSTER, READ_CHECKSUMS, READ_SEQUENCES, ACKNOWLEDGE ->
+              true;
+          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER -> false;
+        };
   }
 
   public boolean isIssuedBy(VerificationKey authorityKey, Verifier verifier) {
@@ -34,12 +80,21 @@ public record Credential(
   }
 
   public static Credential readFrom(Decoder decoder) {
+    int group = decoder.getInt();
+    int roleCode = decoder.getByte();
+    boolean isReadOnly = roleCode == (Role.CONSOLE.ordinal() | READ_ONLY_FLAG);
+    if (!isReadOnly && roleCode >= ROLES.length) {
+      throw new MalformedDataException("roleCode=" + roleCode + " is undefined");
+    }
     return new Credential(
-        decoder.getInt(),
-        ClientIds.read(decoder),
+        group,
+        new ClientId(
+            isReadOnly ? Role.CONSOLE : ROLES[roleCode],
+            decoder.getBoundedInt("clientIndex", Integer.MAX_VALUE)),
         decoder.getCounter(),
         VerificationKey.readFrom(decoder),
-        decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
+        decoder.getFixedBytes(Signer.SIGNATURE_BYTES),
+        isReadOnly);
   }
 
   @Override
@@ -56,6 +111,7 @@ public record Credential(
         && group == that.group
         && client.equals(that.client)
         && generation == that.generation
+        && isReadOnly == that.isReadOnly
         && key.equals(that.key)
         && Arrays.equals(signature, that.signature);
   }
@@ -70,6 +126,7 @@ public record Credential(
   }
 
   private Encoder writeFields(Encoder encoder) {
-    return ClientIds.write(encoder.putInt(group), client).putLong(generation).put(key);
+    encoder.putInt(group).putByte(client.role().ordinal() | (isReadOnly ? READ_ONLY_FLAG : 0));
+    return encoder.putInt(client.index()).putLong(generation).put(key);
   }
 }

@@ -60,6 +60,13 @@ public final class ClientCommand {
             "Groups to add to a console. Default: its earlier ones, or those of the inventory's rule.")
     private List<Integer> requestedGroups = new ArrayList<>();
 
+    @Option(
+        names = "--read-only",
+        negatable = true,
+        description =
+            "Whether the groups refuse the console's updates and multicasts. Default: as its last bundle, or else no.")
+    private @Nullable Boolean requestedReadOnly;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       DirectoryLock lock = directory.lockDeployment(this::printNote);
@@ -75,6 +82,11 @@ public final class ClientCommand {
       if (client.role() == Role.SUBSTATION && !requestedGroups.isEmpty()) {
         throw new ConfigurationException(
             "--groups is for consoles: substation S is in group S % N");
+      }
+      boolean wasReadOnly = registry.isReadOnly(client);
+      boolean isReadOnly = requestedReadOnly == null ? wasReadOnly : requestedReadOnly;
+      if (isReadOnly && client.role() != Role.CONSOLE) {
+        throw new ConfigurationException("--read-only is for consoles");
       }
       for (int group : requestedGroups) {
         deployment.getGroupDescriptor(group); // Refuses an unknown group before any change.
@@ -96,7 +108,8 @@ public final class ClientCommand {
             recordedGroups.isEmpty() ? provisioner.listDefaultGroups(client) : recordedGroups);
       }
       boolean replacesKey =
-          !provisionedGroups.isEmpty() && provisionedGroups.containsAll(requestedGroups);
+          !provisionedGroups.isEmpty()
+              && (provisionedGroups.containsAll(requestedGroups) || isReadOnly != wasReadOnly);
       Set<Integer> announcedGroups = new TreeSet<>();
       if (replacesKey || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
@@ -109,6 +122,7 @@ public final class ClientCommand {
                     + " there, or first run the command without --groups for a new key")
                 .formatted(registry.getBundleFile(client), client));
       }
+      registry.setReadOnly(client, isReadOnly);
       deployment.issueClientBundle(client, List.copyOf(groups));
       announcedGroups.addAll(groups);
       try {

@@ -78,6 +78,27 @@ public final class ClientRegistry {
         "version = " + VERSION + "\nminimum_generation = " + minimumGeneration + "\n");
   }
 
+  /**
+   * Returns whether the client's next bundle is read-only. The directory may be a backup without
+   * the marker file.
+   */
+  public boolean isReadOnly(ClientId client) throws IOException {
+    return Files.exists(getReadOnlyFile(client))
+        || findBundle(client)
+            .filter(
+                bundle -> bundle.groups().get(0).credential().isReadOnly() && !isRevoked(bundle))
+            .isPresent();
+  }
+
+  /** Applies to the client's later bundles. The caller revokes an earlier one that differs. */
+  public void setReadOnly(ClientId client, boolean isReadOnly) throws IOException {
+    if (isReadOnly) {
+      InheritedOwnership.writeFile(getReadOnlyFile(client), "version = " + VERSION + "\n");
+    } else {
+      Files.deleteIfExists(getReadOnlyFile(client));
+    }
+  }
+
   public boolean isRevoked(ClientBundle bundle) {
     long minimumGeneration = getMinimumGeneration(bundle.getClient());
     return bundle.groups().stream()
@@ -116,6 +137,7 @@ public final class ClientRegistry {
             .filter(bundle -> !isRevoked(bundle))
             .map(bundle -> Identity.parsePrivateKey(bundle.privateKey()))
             .orElseGet(Identity::generate);
+    boolean isReadOnly = isReadOnly(client);
     List<GroupAccess> groups = new ArrayList<>();
     for (Map.Entry<GroupDescriptor, Long> entry : generations.entrySet()) {
       GroupDescriptor descriptor = entry.getKey();
@@ -125,7 +147,8 @@ public final class ClientRegistry {
               descriptor.group(),
               client,
               entry.getValue(),
-              identity.getKey());
+              identity.getKey(),
+              isReadOnly);
       groups.add(new GroupAccess(credential, descriptor));
     }
     ClientBundle bundle =
@@ -179,6 +202,10 @@ public final class ClientRegistry {
       authority = Deployment.readAuthority(deploymentDirectory, descriptor.authorityKey());
     }
     return authority;
+  }
+
+  private Path getReadOnlyFile(ClientId client) {
+    return directory.resolve(client + ".read-only");
   }
 
   private Path getRevocationFile(ClientId client) {

@@ -155,7 +155,8 @@ final class QueueApplier {
           return false;
         }
         outcomes.add(runner.applyEffects(call, effects, origin));
-      } else if (Call.Kind.findFor(operation) == null) {
+      } else if (Call.Kind.findFor(operation) == null
+          && request.credential().permitsOperation(operation.kind())) {
         Outcome outcome = runner.runBuiltIn(operation, origin, listener);
         outcomes.add(outcome);
         if (outcome.succeeded() && ROSTER_CHANGES.contains(operation.kind())) {
@@ -220,6 +221,9 @@ final class QueueApplier {
     ReplicaFrame.Status status = getStatus(item, request);
     if (status != ReplicaFrame.Status.APPLIED) {
       return getRefusal(status);
+    }
+    if (!request.credential().permitsOperation(request.operations().get(index).kind())) {
+      return RequestRunner.READ_ONLY;
     }
     return !expiry.isReplayed(item.firstNumber())
             && throttles.refusesCall(

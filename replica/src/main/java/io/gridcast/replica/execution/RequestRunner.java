@@ -19,6 +19,9 @@ final class RequestRunner {
       OperationRunner.createFailure(
           "not applied: the sender's earlier calls have used up its work budget; send it again later");
 
+  static final Outcome READ_ONLY =
+      OperationRunner.createFailure("the console is read-only: it may send no update or multicast");
+
   private static final Set<Operation.Kind> OUTBOX_SCANS =
       EnumSet.of(
           Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
@@ -50,7 +53,10 @@ final class RequestRunner {
     long startNanos = getWorkNanos();
     List<Outcome> outcomes = new ArrayList<>(request.operations().size());
     for (Operation operation : request.operations()) {
-      outcomes.add(runOperation(application, operation, origin));
+      outcomes.add(
+          request.credential().permitsOperation(operation.kind())
+              ? runOperation(application, operation, origin)
+              : READ_ONLY);
     }
     reportWork(request.getClient(), startNanos, listener);
     return outcomes;
