@@ -55,7 +55,7 @@ class ProductionCellIT {
     gridcast = Installation.unpack(scratch);
     administration = scratch.resolve("administration");
     List<String> reimageCommand =
-        List.of("touch", scratch.resolve("reimaged-{group}-{slot}-{endpoint}").toString());
+        List.of("touch", scratch.resolve("reimaged-{shard}-{slot}-{endpoint}").toString());
     Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
     Inventory inventory =
         new Inventory(

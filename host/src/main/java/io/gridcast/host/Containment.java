@@ -1,10 +1,10 @@
 package io.gridcast.host;
 
 import io.gridcast.monitoring.status.HostAlarms;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
-import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.files.BlockDevices;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.admin.CellStatus;
@@ -28,7 +28,7 @@ final class Containment implements AutoCloseable {
   static final String NO_GROUP_FILE = "/dev/null";
 
   /** The wormhole replaces it with {@link ReplicaEndpoint#toString}. */
-  static final String ENDPOINT_PLACEHOLDER = "{group}_{endpoint}";
+  static final String ENDPOINT_PLACEHOLDER = "{shard}_{endpoint}";
 
   private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
   private static final Duration ALARM_DURATION = Duration.ofMinutes(5);
@@ -71,7 +71,7 @@ final class Containment implements AutoCloseable {
         cpuGroups == null
             ? NO_GROUP_FILE
             : cpuGroups
-                .getJoinerFile(RecoveryPlan.compute(bundle.inventory()).deadlineSeconds())
+                .getJoinerFile(bundle.inventory().recovery().getRebuildDeadline().toMillis() / 1e3)
                 .toString(),
         getEntryFile(memoryGroups),
         getEntryFile(ioController == null ? null : ioController.groups()));
@@ -85,9 +85,9 @@ final class Containment implements AutoCloseable {
       Supplier<Optional<ProcessHandle>> wormhole)
       throws IOException {
     SandboxProcesses.KillListener onKill =
-        (group, message) -> {
+        (shard, message) -> {
           log.accept(bundle.host().name() + ": " + message);
-          alarms.raiseAlarm(CellStatus.AlarmType.RESOURCE_LIMIT, group, message, ALARM_DURATION);
+          alarms.raiseAlarm(CellStatus.AlarmType.RESOURCE_LIMIT, shard, message, ALARM_DURATION);
         };
     // A short timeout, so that a wormhole that hangs does not suspend the measurements.
     AdminClient statusClient = new AdminClient(adminClient.socket(), MONITOR_INTERVAL);
@@ -131,12 +131,14 @@ final class Containment implements AutoCloseable {
     try {
       List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
       List<InetAddress> addresses = HostAddresses.listLocal(host.address());
-      int groupCount = bundle.getGroups().size();
+      List<Placement.Shard> shards = bundle.getShards();
       for (int index = 0; index < endpoints.size(); index++) {
-        for (int port : host.listEndpointPorts(index % groupCount, endpoints.get(index).index())) {
-          for (InetAddress address : addresses) {
-            ports.reservePort(
-                new InetSocketAddress(address, port), Isolation.getFirstUserId(bundle) + index);
+        for (int portOffset : shards.get(index % shards.size()).portOffsets()) {
+          for (int port : host.listEndpointPorts(portOffset, endpoints.get(index).index())) {
+            for (InetAddress address : addresses) {
+              ports.reservePort(
+                  new InetSocketAddress(address, port), Isolation.getFirstUserId(bundle) + index);
+            }
           }
         }
       }
@@ -156,7 +158,7 @@ final class Containment implements AutoCloseable {
   /** The kernel's limit includes cached pages, so it leaves room for the whole state. */
   private ControlGroups createMemoryGroups() throws IOException {
     ControlGroups groups = createGroups("memory");
-    ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
+    ResourceLimits limits = ResourceLimits.compute(bundle);
     String fileName = groups.isVersion2() ? "memory.max" : "memory.limit_in_bytes";
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       groups.writeSetting(endpoint, fileName, limits.memoryBytes() + limits.stateBytes());

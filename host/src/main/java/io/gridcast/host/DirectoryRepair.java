@@ -56,8 +56,8 @@ final class DirectoryRepair {
     return lostPids;
   }
 
-  private static boolean isOrdered(WormholeStatus status, int groupId) {
+  private static boolean isOrdered(WormholeStatus status, int shardId) {
     return status.cell().shards().stream()
-        .anyMatch(group -> group.shard() == groupId && group.slots().get(status.host()).ordered());
+        .anyMatch(shard -> shard.shard() == shardId && shard.slots().get(status.host()).ordered());
   }
 }

@@ -29,6 +29,10 @@ final class DiskGovernor {
   private static final Duration OVERRUN_SYNC = Duration.ofMillis(100);
 
   private final HostBundle bundle;
+
+  /** A replica has the guaranteed rate of each {@link IoMetric} once for each group. */
+  private final int groupCount;
+
   private final AdminClient adminClient;
   private final @Nullable IoController controller;
   private final SyncProbe syncProbe;
@@ -40,7 +44,7 @@ final class DiskGovernor {
     Duration measureSyncTime(Path file) throws IOException;
   }
 
-  private static final class Account {
+  private final class Account {
     final Map<IoMetric, IoLimit> limits = new EnumMap<>(IoMetric.class);
     boolean isJoiner;
     boolean hasJoiner;
@@ -52,7 +56,8 @@ final class DiskGovernor {
 
     boolean isHeavy() {
       return limits.entrySet().stream()
-          .anyMatch(entry -> entry.getValue().getRate() > entry.getKey().guaranteedRate / 2);
+          .anyMatch(
+              entry -> entry.getValue().getRate() > groupCount * entry.getKey().guaranteedRate / 2);
     }
   }
 
@@ -63,6 +68,7 @@ final class DiskGovernor {
       SyncProbe syncProbe,
       SandboxProcesses.KillListener onKill) {
     this.bundle = bundle;
+    this.groupCount = ResourceLimits.compute(bundle).groupCount();
     this.adminClient = adminClient;
     this.controller = controller;
     this.syncProbe = syncProbe;
@@ -129,7 +135,8 @@ final class DiskGovernor {
       IoMetric metric = entry.getKey();
       // The rebuild deadline assumes that a joiner writes, and its sources read, at the link rate.
       boolean isTransfer = metric.isRead() ? account.hasJoiner : account.isJoiner;
-      long guaranteedRate = Math.round(metric.guaranteedRate * (isTransfer ? transferFactor : 1));
+      long guaranteedRate =
+          Math.round(metric.guaranteedRate * Math.max(groupCount, isTransfer ? transferFactor : 1));
       if (entry.getValue().updateLimit(isCongested, guaranteedRate) && controller != null) {
         controller.setLimit(endpoint, metric, entry.getValue().getLimit());
       }
@@ -137,12 +144,12 @@ final class DiskGovernor {
   }
 
   private void findJoiners() throws IOException {
-    for (ShardStatus group : adminClient.getStatus().cell().shards()) {
-      ShardStatus.Slot slot = group.slots().get(bundle.getSlot());
+    for (ShardStatus shard : adminClient.getStatus().cell().shards()) {
+      ShardStatus.Slot slot = shard.slots().get(bundle.getSlot());
       for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
-        Account account = getAccount(new ReplicaEndpoint(group.shard(), endpoint));
+        Account account = getAccount(new ReplicaEndpoint(shard.shard(), endpoint));
         account.isJoiner = endpoint != slot.endpoint() || slot.state() != Member.State.MEMBER;
-        account.hasJoiner = account.isJoiner || !group.view().listJoiners().isEmpty();
+        account.hasJoiner = account.isJoiner || !shard.view().listJoiners().isEmpty();
       }
     }
   }

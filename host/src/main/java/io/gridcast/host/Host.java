@@ -97,7 +97,7 @@ public final class Host implements AutoCloseable {
   /** Checks the bundle and the ports, and locks and configures the host. It starts nothing. */
   public static Host open(HostBundle bundle, LaunchOptions options, Isolation isolation)
       throws IOException {
-    RecoveryPlan.compute(bundle.inventory()).checkFeasible();
+    RecoveryPlan.compute(bundle.inventory(), bundle.host().cell()).checkFeasible();
     DirectoryLock lock = lockHost(bundle);
     try {
       Host host = new Host(bundle, options, isolation, lock);
@@ -249,6 +249,7 @@ public final class Host implements AutoCloseable {
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {
     bundle.checkKeyFile();
     bundle.checkRelease();
+    bundle.getPlacement();
     FileTrees.createPrivateDirectory(bundle.directory());
     return DirectoryLock.acquire(FileTrees.createPrivateDirectory(bundle.getStateDirectory()));
   }

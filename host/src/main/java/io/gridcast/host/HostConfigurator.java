@@ -1,9 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.protocol.Placement;
-import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.FileTrees;
@@ -66,17 +64,14 @@ final class HostConfigurator {
 
   private static Path writeReplicaConfigs(HostBundle bundle) throws IOException {
     Path directory = Files.createDirectories(getReplicaConfigDirectory(bundle));
-    for (int group : bundle.getGroups()) {
+    for (Placement.Shard shard : bundle.getShards()) {
       new ReplicaConfig(
-              bundle.getGroupDescriptor(group),
-              Placement.issueForOneShard(
-                  Identity.generate(),
-                  bundle.getGroupDescriptor(group).addresses(),
-                  List.of(group)),
+              bundle.getGroupDescriptor(shard.groups().get(0)),
+              bundle.getPlacement(),
               bundle.inventory().getHedgeDelayNanos(),
               ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
               bundle.inventory().recovery().getGroupLimits())
-          .write(directory.resolve(ReplicaConfig.getFileName(group)));
+          .write(directory.resolve(ReplicaConfig.getFileName(shard.id())));
     }
     FileTrees.makeReadable(directory);
     return directory;
@@ -90,8 +85,7 @@ final class HostConfigurator {
       Path replicaConfigs)
       throws IOException {
     RecoverySpec recovery = bundle.inventory().recovery();
-    checkHook(bundle, "reimage_command", recovery.reimageCommand());
-    checkHook(bundle, "replica_wrapper", recovery.replicaWrapper());
+    bundle.checkHooks();
     List<String> command = new ArrayList<>(isolation.getChildPrefix());
     if (!recovery.reimageCommand().isEmpty()) {
       // A hook that outlived its wormhole would destroy the guest of the slot's next member.
@@ -118,17 +112,6 @@ final class HostConfigurator {
     return command;
   }
 
-  /** Only hosts run the hooks, so `upgrade`, `status` and `client` accept a released inventory. */
-  private static void checkHook(HostBundle bundle, String key, List<String> hook) {
-    if (!hook.isEmpty() && hook.stream().noneMatch(argument -> argument.contains("{endpoint}"))) {
-      throw new ConfigurationException(
-          key
-              + " lacks {endpoint}, so a successor would use the guest of the running member. In "
-              + bundle.directory().resolve("inventory.toml")
-              + ", name one guest for each endpoint, as in \"group-{group}-{endpoint}\"");
-    }
-  }
-
   private static List<String> listSharedFlushOptions(HostBundle bundle, LaunchOptions options)
       throws IOException {
     Path directory = FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
@@ -150,13 +133,14 @@ final class HostConfigurator {
         inventory.hosts().stream()
             .filter(host -> host.controlAddress().equals(bundle.host().controlAddress()))
             .count();
-    long replicaCount = Math.max(1, hostCount * bundle.getGroups().size());
+    long replicaCount = Math.max(1, hostCount * bundle.getShards().size());
+    ResourceLimits limits = ResourceLimits.compute(bundle);
     List<String> flags =
         new ArrayList<>(
             JvmProfile.getSizingFlags(
-                inventory.substationCount() / inventory.groupCount(),
+                limits.groupCount() * inventory.substationCount() / inventory.groupCount(),
                 (int) (Runtime.getRuntime().availableProcessors() / replicaCount)));
-    ResourceLimits limits = ResourceLimits.compute(inventory);
+
     flags.add("-Xmx" + limits.getReplicaHeapMib() + "m");
     flags.add("-D" + WorkerPool.HEAP_MIB_PROPERTY + "=" + limits.getWorkerHeapMib());
     return flags;

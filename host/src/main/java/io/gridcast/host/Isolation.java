@@ -157,12 +157,14 @@ public final class Isolation implements AutoCloseable {
     List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), bundle.getSandboxRoot());
     // The first user ID plus the index in HostBundle.listEndpoints.
     prefix.add(
-        "%s+{group}/%s+{endpoint}*%s"
+        "%s+{shard}/%s+{endpoint}*%s"
             .formatted(
-                getFirstUserId(bundle), inventory.getCellCount(), bundle.getGroups().size()));
-    prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
+                getFirstUserId(bundle), inventory.getCellCount(), bundle.getShards().size()));
+    ResourceLimits limits = ResourceLimits.compute(bundle);
+    prefix.add(Long.toString(limits.memoryBytes()));
+    prefix.add(Integer.toString(limits.getMaxThreadCount()));
     prefix.addAll(List.of("{directory}", "{socket}"));
-    ResourceLimits limits = ResourceLimits.compute(inventory);
+
     prefix.add(Integer.toString(limits.descriptorCount()));
     prefix.add(Long.toString(limits.getMaxLinkedFileCount()));
     prefix.add(Long.toString(limits.getMaxLinkedBytes()));

@@ -1,35 +1,43 @@
 package io.gridcast.host;
 
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.ShardLayout;
 import io.gridcast.replica.process.JvmProfile;
 import java.util.Optional;
 
 /**
- * What all processes of one replica may hold together.
+ * What all processes of one replica may hold together. A host's replicas share one command line, so
+ * all have the limits of its largest shard.
  *
  * @param memoryBytes memory other than cached pages
- * @param stateBytes the largest state, from which the limits on disk space and files follow
+ * @param stateBytes the largest state of all groups together, from which the limits on disk space
+ *     and files follow
  */
-record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
+public record ResourceLimits(
+    int groupCount, long memoryBytes, long stateBytes, int descriptorCount) {
   /**
    * A manifest's files take up to 1.8 times the state. A merge of all runs adds one copy while an
    * older checkpoint retains its inputs. A checkpoint itself adds only its memtable.
    */
   private static final int STATE_COPY_COUNT = 3;
 
-  /** For the batch log, and the state's growth since its size was last reported. */
+  /** For each group's part of the batch log, and its growth since its size was last reported. */
   private static final long EXTRA_DISK_BYTES = 2L << 30;
 
   /** A merge keeps no smaller file of values. Most files are four times as large. */
   private static final long MIN_FILE_BYTES = 4L << 20;
 
-  /** It also covers the batch log and the small runs, which do not grow with the state. */
+  /**
+   * For each group. It also covers the batch log and the small runs, which do not grow with the
+   * state.
+   */
   private static final int MIN_FILE_COUNT = 4096;
 
   /** Digests, indexes and filters take 2% of a state with rows of 200 bytes, and 4% at 50 bytes. */
   private static final int INDEX_HEAP_DIVISOR = 16;
 
-  /** Above the largest heaps of a replica and its worker together, without the state's indexes. */
+  /** For each group: above its part of the replica's heap and its worker's, without indexes. */
   private static final long SCARCE_MEMORY_BYTES = 1536L << 20;
 
   /** Less than a third of Linux's default range of ephemeral ports. */
@@ -38,31 +46,53 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
   /** A correct replica has a few hundred mappings of files. */
   static final int MAX_MAPPING_COUNT = 8192;
 
+  static final int MIN_THREAD_COUNT = 256;
+
+  /** A group has up to 3 workers of about 20 threads, and the threads of its store. */
+  private static final int THREADS_PER_ADDITIONAL_GROUP = 96;
+
+  /** For a group's memtables, sessions and queued entries. */
+  private static final int HEAP_MIB_PER_ADDITIONAL_GROUP = 128;
+
+  /** The pipes of a group's workers, and the small runs of its store. */
+  private static final int DESCRIPTORS_PER_GROUP = 256;
+
   private static final int DESCRIPTORS_PER_CLIENT = 4;
   private static final int DESCRIPTORS_PER_FILE = 2;
   private static final int MIN_WORKER_HEAP_MIB = 256;
   private static final int WORKER_HEAP_DIVISOR = 8;
 
-  static ResourceLimits compute(Inventory inventory) {
-    int clientCount =
+  public static ResourceLimits compute(HostBundle bundle) {
+    Inventory inventory = bundle.inventory();
+    int groupCount = ShardLayout.getMaxGroupCount(bundle.getShards());
+    int clientsPerGroup =
         inventory.substationCount() / inventory.groupCount() + inventory.consoleCount();
-    long stateBytes = (long) inventory.recovery().getGroupLimits().stateMib() << 20;
+    long stateBytes = groupCount * ((long) inventory.recovery().getGroupLimits().stateMib() << 20);
     // The inputs and the outputs of a merge of all runs are open at once.
     long openFileCount = 2 * stateBytes / MIN_FILE_BYTES;
     long descriptorCount =
-        (long) DESCRIPTORS_PER_CLIENT * clientCount + DESCRIPTORS_PER_FILE * openFileCount;
+        groupCount * (DESCRIPTORS_PER_GROUP + (long) DESCRIPTORS_PER_CLIENT * clientsPerGroup)
+            + DESCRIPTORS_PER_FILE * openFileCount;
     return new ResourceLimits(
-        (long) inventory.isolation().replicaMemoryMib() << 20,
+        groupCount,
+        groupCount * ((long) inventory.isolation().replicaMemoryMib() << 20),
         stateBytes,
         Math.toIntExact(Math.max(MIN_DESCRIPTOR_COUNT, descriptorCount)));
   }
 
   long getReplicaHeapMib() {
-    return JvmProfile.BASE_HEAP_MIB + (stateBytes >> 20) / INDEX_HEAP_DIVISOR;
+    return JvmProfile.BASE_HEAP_MIB
+        + (groupCount - 1L) * HEAP_MIB_PER_ADDITIONAL_GROUP
+        + (stateBytes >> 20) / INDEX_HEAP_DIVISOR;
+  }
+
+  int getMaxThreadCount() {
+    return MIN_THREAD_COUNT + (groupCount - 1) * THREADS_PER_ADDITIONAL_GROUP;
   }
 
   long getMaxFileCount() {
-    return Math.max(MIN_FILE_COUNT, STATE_COPY_COUNT * stateBytes / MIN_FILE_BYTES);
+    return Math.max(
+        (long) groupCount * MIN_FILE_COUNT, STATE_COPY_COUNT * stateBytes / MIN_FILE_BYTES);
   }
 
   /** With this many useless files of its predecessor, a successor can still fetch its state. */
@@ -72,31 +102,36 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
 
   /** The same for their space: what the 1.8 copies of a manifest leave of the disk limit. */
   long getMaxLinkedBytes() {
-    return stateBytes * 6 / 5 + EXTRA_DISK_BYTES / 4;
+    return stateBytes * 6 / 5 + groupCount * EXTRA_DISK_BYTES / 4;
   }
 
-  /** A call must exhaust its worker's heap before the hosts kill all of its group's replicas. */
+  /** A call must exhaust its worker's heap before the hosts kill all of its shard's replicas. */
   long getWorkerHeapMib() {
-    return Math.max(MIN_WORKER_HEAP_MIB, (memoryBytes >> 20) / WORKER_HEAP_DIVISOR);
+    return Math.max(MIN_WORKER_HEAP_MIB, (memoryBytes >> 20) / groupCount / WORKER_HEAP_DIVISOR);
   }
 
   /** Admits a state of {@code storedBytes}, which may exceed {@code state_mib}. */
   ResourceLimits withStoredBytes(long storedBytes) {
-    return new ResourceLimits(memoryBytes, Math.max(stateBytes, storedBytes), descriptorCount);
+    return new ResourceLimits(
+        groupCount, memoryBytes, Math.max(stateBytes, storedBytes), descriptorCount);
   }
 
   /** Returns the limits for a host that is short of memory, as when several replicas hoard it. */
   ResourceLimits withScarceMemory() {
     return new ResourceLimits(
-        Math.min(memoryBytes, SCARCE_MEMORY_BYTES + stateBytes / INDEX_HEAP_DIVISOR),
+        groupCount,
+        Math.min(memoryBytes, groupCount * SCARCE_MEMORY_BYTES + stateBytes / INDEX_HEAP_DIVISOR),
         stateBytes,
         descriptorCount);
   }
 
+  public long getMaxDiskBytes() {
+    return STATE_COPY_COUNT * stateBytes + groupCount * EXTRA_DISK_BYTES;
+  }
+
   Optional<String> findDiskViolation(DiskUsage usage) {
-    long maxDiskBytes = STATE_COPY_COUNT * stateBytes + EXTRA_DISK_BYTES;
     return findViolation("fileCount", usage.getFileCount(), getMaxFileCount())
-        .or(() -> findViolation("diskBytes", usage.getByteCount(), maxDiskBytes));
+        .or(() -> findViolation("diskBytes", usage.getByteCount(), getMaxDiskBytes()));
   }
 
   static Optional<String> findViolation(String name, long value, long limit) {

@@ -37,7 +37,7 @@ final class ResourceMonitor {
   private final StatusSource statusSource;
   private final ToLongFunction<ReplicaEndpoint> chargedMemoryBytes;
   private final SandboxProcesses.KillListener onKill;
-  private final Map<Integer, ResourceLimits> limitsByGroup = new HashMap<>();
+  private final Map<Integer, ResourceLimits> limitsByShard = new HashMap<>();
   private final Set<ReplicaEndpoint> pendingRebuilds = new HashSet<>();
   private long pollCount;
 
@@ -58,14 +58,14 @@ final class ResourceMonitor {
     this.statusSource = statusSource;
     this.chargedMemoryBytes = chargedMemoryBytes;
     this.onKill = onKill;
-    ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
-    bundle.getGroups().forEach(group -> limitsByGroup.put(group, limits));
+    ResourceLimits limits = ResourceLimits.compute(bundle);
+    bundle.getShardIds().forEach(shard -> limitsByShard.put(shard, limits));
     measureDirectories()
         .forEach(
             (endpoint, usage) ->
-                limitsByGroup.put(
+                limitsByShard.put(
                     endpoint.shard(),
-                    limitsByGroup
+                    limitsByShard
                         .getOrDefault(endpoint.shard(), limits)
                         .withStoredBytes(usage.getByteCount())));
   }
@@ -82,7 +82,7 @@ final class ResourceMonitor {
     }
     for (SandboxProcesses sandbox : sandboxes) {
       DiskUsage disk = Objects.requireNonNull(usages.get(sandbox.endpoint()));
-      ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().shard()));
+      ResourceLimits limits = Objects.requireNonNull(limitsByShard.get(sandbox.endpoint().shard()));
       Optional<String> violation =
           findViolation(sandbox, disk, isMemoryScarce ? limits.withScarceMemory() : limits);
       if (violation.isPresent() && sandbox.kill(violation.get(), onKill)) {
@@ -105,9 +105,9 @@ final class ResourceMonitor {
       CellStatus status = statusSource.getStatus();
       for (int index = 0; index < status.shards().size(); index++) {
         long stateBytes = status.diagnostics().shards().get(index).stateBytes();
-        limitsByGroup.computeIfPresent(
+        limitsByShard.computeIfPresent(
             status.shards().get(index).shard(),
-            (group, limits) -> limits.withStoredBytes(stateBytes));
+            (shard, limits) -> limits.withStoredBytes(stateBytes));
       }
     } catch (IOException | RefusedException e) {
       // The previous limits are enforced without the wormhole.
@@ -117,7 +117,7 @@ final class ResourceMonitor {
   private Map<ReplicaEndpoint, DiskUsage> measureDirectories() throws IOException {
     List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
     long maxFileCount =
-        limitsByGroup.values().stream().mapToLong(ResourceLimits::getMaxFileCount).max().orElse(0);
+        limitsByShard.values().stream().mapToLong(ResourceLimits::getMaxFileCount).max().orElse(0);
     Map<Path, DiskUsage> usages =
         DiskUsage.measureTrees(
             endpoints.stream().map(bundle::getReplicaDirectory).toList(), maxFileCount);
@@ -182,7 +182,7 @@ final class ResourceMonitor {
   }
 
   private boolean isOversized(ReplicaEndpoint endpoint, Map<ReplicaEndpoint, DiskUsage> usages) {
-    return Objects.requireNonNull(limitsByGroup.get(endpoint.shard()))
+    return Objects.requireNonNull(limitsByShard.get(endpoint.shard()))
         .findDiskViolation(Objects.requireNonNull(usages.get(endpoint)))
         .isPresent();
   }

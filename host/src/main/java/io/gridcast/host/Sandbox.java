@@ -131,7 +131,13 @@ public final class Sandbox implements AutoCloseable {
     String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
     List<String> command =
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
-    command.addAll(List.of(Integer.toString(userId), memoryBytes, "", unixSockets));
+    command.addAll(
+        List.of(
+            Integer.toString(userId),
+            memoryBytes,
+            Integer.toString(ResourceLimits.MIN_THREAD_COUNT),
+            "",
+            unixSockets));
     command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
     command.addAll(List.of("0", "0")); // It has no directory to link files into.
     command.addAll(Isolation.NO_GROUP_FILES);

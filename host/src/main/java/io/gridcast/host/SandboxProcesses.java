@@ -19,7 +19,7 @@ import java.util.Map;
  */
 record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Path> processes) {
   interface KillListener {
-    void onKilled(int group, String message);
+    void onKilled(int shard, String message);
   }
 
   /** An unlinked file that a process keeps open or mapped. */
@@ -32,7 +32,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
       String directory = "/proc/" + child.pid();
       List<String> arguments =
           List.of(KernelFiles.readText(Path.of(directory, "cmdline")).split("\0", -1));
-      int index = arguments.lastIndexOf("--group");
+      int index = arguments.lastIndexOf("--shard");
       int endpointIndex = arguments.lastIndexOf("--endpoint");
       if (index >= 0 && endpointIndex > index && endpointIndex + 2 < arguments.size()) {
         sandboxes.add(
@@ -52,7 +52,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
     boolean wasAlive = wrapper.destroyForcibly();
     if (wasAlive) {
       listener.onKilled(
-          endpoint.shard(), "killed the replica of group=" + endpoint.shard() + ": " + reason);
+          endpoint.shard(), "killed the replica of shard=" + endpoint.shard() + ": " + reason);
     }
     return wasAlive;
   }

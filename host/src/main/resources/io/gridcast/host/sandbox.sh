@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: sandbox.sh ROOT USER_ID_EXPRESSION MEMORY_BYTES DIRECTORY SOCKET \
+# Usage: sandbox.sh ROOT USER_ID_EXPRESSION MEMORY_BYTES THREAD_COUNT DIRECTORY SOCKET \
 #          DESCRIPTOR_COUNT LINKED_FILE_COUNT LINKED_BYTES \
 #          FOREGROUND_PROCESSES BACKGROUND_THREADS MEMORY_THREADS IO_THREADS \
 #          [READ_ONLY_PATH...] -- COMMAND...
@@ -21,10 +21,10 @@ set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
-root=$1 user_id=$(($2)) memory_bytes=$3 directory=$4 socket=$5
-descriptor_count=$6 linked_file_count=$7 linked_bytes=$8
-foreground_processes=$9 background_threads=${10} memory_threads=${11} io_threads=${12}
-shift 12
+root=$1 user_id=$(($2)) memory_bytes=$3 thread_count=$4 directory=$5 socket=$6
+descriptor_count=$7 linked_file_count=$8 linked_bytes=$9
+foreground_processes=${10} background_threads=${11} memory_threads=${12} io_threads=${13}
+shift 13
 tmp_size=64m
 [ -n "$directory" ] || tmp_size=512m
 
@@ -113,7 +113,7 @@ mkfifo -m 622 "$admission_pipe"
   echo >&3
   # After chroot the kernel also refuses the creation of user namespaces.
   exec env -i PATH="$PATH" LANG=C.UTF-8 "${seal_command[@]}" \
-    prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
+    prlimit --nproc="$thread_count" --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
     chroot "$root" \
     setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
     --inh-caps=-all --bounding-set=-all \

@@ -94,15 +94,15 @@ class HostConfiguratorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "group-{group}, {endpoint}, reimage_command",
-    "{endpoint}, group-{group}, replica_wrapper"
+    "shard-{shard}, {endpoint}, reimage_command",
+    "{endpoint}, shard-{shard}, replica_wrapper"
   })
   void refusesHookThatNamesOneGuestForBothEndpoints(
       String reimagedGuest, String wrapperGuest, String key) {
     List<String> wrapper = List.of("run", wrapperGuest, "{directory}", "{socket}");
     assertThatThrownBy(() -> createReplicaCommand(List.of("reset", reimagedGuest), wrapper))
         .isInstanceOf(ConfigurationException.class)
-        .hasMessageContainingAll(key + " lacks {endpoint}", "group-{group}-{endpoint}");
+        .hasMessageContainingAll(key + " lacks {endpoint}", "shard-{shard}-{endpoint}");
   }
 
   private List<String> createReplicaCommand(List<String> reimageCommand) throws IOException {

@@ -7,6 +7,7 @@ import io.gridcast.host.LocalCell;
 import io.gridcast.host.Ports;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
@@ -40,6 +41,13 @@ public final class DevCommand extends OperatorCommand {
   private @Nullable Integer groupCount;
 
   @Option(
+      names = "--shards",
+      paramLabel = "S",
+      description =
+          "The replica processes on each host, which divide the groups. Default: N, at most 5.")
+  private @Nullable Integer shardCount;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "The first of 7 + 14 N loopback ports. Default: a free range.")
@@ -48,7 +56,7 @@ public final class DevCommand extends OperatorCommand {
   @Option(
       names = "--rebuild-interval",
       paramLabel = "SECONDS",
-      description = "The time between a group's planned rebuilds; 0 disables them. Default: 180.")
+      description = "The time between a shard's planned rebuilds; 0 disables them. Default: 180.")
   private @Nullable Double rebuildIntervalSeconds;
 
   @Option(names = "--no-isolation", description = "Run all processes as the calling user.")
@@ -105,6 +113,13 @@ public final class DevCommand extends OperatorCommand {
     } else if (inventory == null || inventory.groupCount() != groups) {
       inventory =
           Inventory.createLocal(groups, Ports.findFreeRange(Inventory.getLocalPortCount(groups)));
+    }
+    if (shardCount != null) {
+      if (shardCount < 1 || shardCount > groups) {
+        throw new ConfigurationException(
+            "--shards=" + shardCount + ": expected 1 to groups=" + groups);
+      }
+      inventory = inventory.withShardsPerCell(shardCount);
     }
     RecoverySpec recovery = (stored == null ? inventory : stored).recovery();
     return inventory.withRecovery(

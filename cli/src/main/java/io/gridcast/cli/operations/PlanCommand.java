@@ -6,10 +6,12 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
+import io.gridcast.provisioning.config.ShardLayout;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -110,10 +112,13 @@ public final class PlanCommand extends OperatorCommand {
             Math.min(
                 spec.getLinkBytesPerSecond(),
                 diskMbPerSecond == null ? Long.MAX_VALUE : diskMbPerSecond * 1_000_000));
+    int groupCount = groupsPerHost == null ? defaultGroupCount : groupsPerHost.intValue();
     RecoveryPlan plan =
         RecoveryPlan.compute(
             spec,
-            groupsPerHost == null ? defaultGroupCount : groupsPerHost.intValue(),
+            ShardLayout.divideGroups(
+                IntStream.range(0, groupCount).boxed().toList(),
+                ShardLayout.computeDefaultShardCount(spec, groupCount)),
             transferBytesPerSecond);
     printPlan(spec, transferBytesPerSecond, plan);
     plan.violations().forEach(violation -> printLine("refused: " + violation));

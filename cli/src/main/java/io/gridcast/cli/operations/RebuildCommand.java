@@ -5,9 +5,11 @@ import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.ShardLayout;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
@@ -24,7 +26,10 @@ import picocli.CommandLine.Option;
 /** Orders one rebuild and follows it. */
 @Command(
     name = "rebuild",
-    description = "Wipe one replica and rebuild it from the pinned image, showing its progress.",
+    description = {
+      "Wipe one replica and rebuild it from the pinned image, showing its progress.",
+      "The replica holds all groups of G's shard."
+    },
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:The slot is a member again.",
@@ -65,7 +70,11 @@ public final class RebuildCommand extends OperatorCommand {
     List<HostBundle> hosts = deployment.openHostBundles();
     int cell = getLocalCell(hosts, group);
     DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);
-    long previousCount = selectWormhole(status, cell).orderRebuild(group, slot, queueIfUnsafe);
+    Placement.Shard shard = hosts.get(0).inventory().getShardOfGroup(group);
+    long previousCount = selectWormhole(status, cell).orderRebuild(shard.id(), slot, queueIfUnsafe);
+    if (shard.groups().size() > 1) {
+      printNote("this rebuilds slot=" + slot + " of the whole " + ShardLayout.describeShard(shard));
+    }
     return followRebuild(hosts, previousCount);
   }
 

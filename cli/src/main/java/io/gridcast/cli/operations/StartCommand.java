@@ -28,7 +28,7 @@ public final class StartCommand extends OperatorCommand {
   public Integer call() throws IOException, InterruptedException {
     HostBundle bundle = HostBundle.open(deployment.getDirectory());
     Upgrade.checkUpgraded(bundle);
-    RecoveryPlan.compute(bundle.inventory()).checkFeasible();
+    RecoveryPlan.compute(bundle.inventory(), bundle.host().cell()).checkFeasible();
     try (Isolation isolation = Isolation.createRequired(bundle.inventory().isolation());
         Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {
       Foreground.closeOnExit(host);

@@ -154,7 +154,7 @@ public final class CapacityMonitor implements AutoCloseable {
 
   private boolean hasOverdueRebuild(CellStatus status) {
     return status.shards().stream()
-        .anyMatch(group -> group.slots().get(bundle.getSlot()).overdue());
+        .anyMatch(shard -> shard.slots().get(bundle.getSlot()).overdue());
   }
 
   private void probeDisk() {
@@ -170,8 +170,7 @@ public final class CapacityMonitor implements AutoCloseable {
   }
 
   private static RecoveryPlan computePlan(HostBundle bundle, long bytesPerSecond) {
-    return RecoveryPlan.compute(
-        bundle.inventory().recovery(), bundle.getGroups().size(), bytesPerSecond);
+    return RecoveryPlan.compute(bundle.inventory().recovery(), bundle.getShards(), bytesPerSecond);
   }
 
   private static List<InetSocketAddress> listProbeAddresses(HostSpec host) {

@@ -24,7 +24,7 @@ final class HostMetrics {
 
   private final Map<EventKey, Long> eventCounts = new HashMap<>();
 
-  private record EventKey(int group, AuditEvent.Type type) {}
+  private record EventKey(int shard, AuditEvent.Type type) {}
 
   void countEvent(AuditEvent event) {
     eventCounts.merge(new EventKey(event.shard(), event.type()), 1L, Long::sum);
@@ -48,7 +48,7 @@ final class HostMetrics {
         if (group.isCurrent()) {
           addGroup(metrics, groupLabels, group);
         }
-        addEvents(metrics, groupLabels, group.getGroup());
+        addEvents(metrics, groupLabels, group.getShard());
         ReplicaReport replica = group.replicas().get(host.bundle().getSlot());
         addReplica(metrics, groupLabels, replica);
         if (group.hasCurrentLatency(replica)) {
@@ -179,13 +179,13 @@ final class HostMetrics {
   }
 
   /** Zero counts are exported too, so that {@code increase} sees the first event. */
-  private void addEvents(MetricsBuilder metrics, Labels labels, int group) {
+  private void addEvents(MetricsBuilder metrics, Labels labels, int shard) {
     for (AuditEvent.Type type : AuditEvent.Type.values()) {
       metrics.addCounter(
           "audit_events",
           "Audit events since the host started.",
           labels.add("event", formatLabel(type)),
-          eventCounts.getOrDefault(new EventKey(group, type), 0L));
+          eventCounts.getOrDefault(new EventKey(shard, type), 0L));
     }
   }
 

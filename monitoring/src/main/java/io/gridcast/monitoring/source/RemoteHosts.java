@@ -151,7 +151,7 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
   private static void checkStatus(HostBundle host, WormholeStatus status) throws IOException {
     List<ShardStatus> groups = status.cell().shards();
     if (status.host() != host.getSlot()
-        || !groups.stream().map(ShardStatus::shard).sorted().toList().equals(host.getGroups())) {
+        || !groups.stream().map(ShardStatus::shard).sorted().toList().equals(host.getShardIds())) {
       throw new IOException(
           "the answer's slot or groups are not those of host=" + host.host().name());
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The status of the hosts on this machine and of all groups in their cells.
@@ -15,8 +16,15 @@ import java.util.Optional;
  */
 public record DeploymentStatus(
     List<HostReport> hosts, NavigableMap<Integer, CellStatus> cells, List<GroupReport> groups) {
-  /** An active alarm of one cell. */
-  public record CellAlarm(int cell, CellStatus.Alarm alarm) {}
+  /** An active alarm of one cell. {@code groups} is empty unless it concerns a shard. */
+  public record CellAlarm(int cell, CellStatus.Alarm alarm, List<Integer> groups) {}
+
+  /** Returns the report of each shard's first group. */
+  public List<GroupReport> listShards() {
+    Map<Integer, GroupReport> shards = new TreeMap<>();
+    groups.forEach(group -> shards.putIfAbsent(group.getShard(), group));
+    return List.copyOf(shards.values());
+  }
 
   public Optional<GroupReport> findGroup(int group) {
     return groups.stream().filter(report -> report.getGroup() == group).findFirst();
@@ -42,13 +50,14 @@ public record DeploymentStatus(
 
   /**
    * Returns whether each replica on this machine is a running member, apart from one timely rebuild
-   * in a group with several local slots, and from halted hosts beside one that runs.
+   * in a shard with several local slots, and from halted hosts beside one that runs.
    */
   public boolean isReady() {
+    List<GroupReport> shards = listShards();
     boolean isCellRunning = hosts.stream().anyMatch(HostReport::hasCoordinator);
     return hosts.stream()
             .allMatch(host -> host.hasCoordinator() || (isCellRunning && host.isHalted()))
-        && groups.stream().allMatch(this::isGroupReady);
+        && shards.stream().allMatch(shard -> isShardReady(shard, shards.size()));
   }
 
   /** Returns one line for progress and timeout messages. */
@@ -57,30 +66,31 @@ public record DeploymentStatus(
         .formatted(
             hosts.stream().filter(HostReport::hasCoordinator).count(),
             hosts.size(),
-            groups.stream()
-                .flatMap(group -> group.replicas().stream())
+            listShards().stream()
+                .flatMap(shard -> shard.replicas().stream())
                 .filter(replica -> replica.isMember() && replica.isRunning())
                 .count(),
-            hosts.stream().mapToInt(host -> host.bundle().getGroups().size()).sum());
+            hosts.stream().mapToInt(host -> host.bundle().getShards().size()).sum());
   }
 
   static List<CellAlarm> collectAlarms(List<HostReport> hosts) {
     Map<List<Object>, CellAlarm> alarms = new LinkedHashMap<>();
     for (HostReport host : hosts) {
       for (CellStatus.Alarm alarm : host.alarms()) {
+        List<Integer> groups = host.listAffectedGroups(alarm);
         alarms.putIfAbsent(
-            List.of(host.getCell(), alarm.type(), alarm.shard(), alarm.slot()),
-            new CellAlarm(host.getCell(), alarm));
+            List.of(host.getCell(), alarm.type(), alarm.shard(), alarm.slot(), groups),
+            new CellAlarm(host.getCell(), alarm, groups));
       }
     }
     return List.copyOf(alarms.values());
   }
 
   /**
-   * With all slots of many groups on a schedule, there is no instant at which none is being
-   * rebuilt. A machine with one slot of a group waits for that slot.
+   * With all slots of many shards on a schedule, there is no instant at which none is being
+   * rebuilt. A machine with one slot of a shard waits for that slot.
    */
-  private boolean isGroupReady(GroupReport group) {
+  private boolean isShardReady(GroupReport group, int shardCount) {
     List<Integer> haltedSlots =
         hosts.stream()
             .filter(host -> host.isHalted() && host.getCell() == group.cell())
@@ -95,9 +105,6 @@ public record DeploymentStatus(
     long localCount =
         group.replicas().stream().filter(replica -> replica.dataDirectory() != null).count();
     return absent.isEmpty()
-        || (groups.size() > 1
-            && localCount > 1
-            && absent.size() == 1
-            && absent.get(0).isRebuilding());
+        || (shardCount > 1 && localCount > 1 && absent.size() == 1 && absent.get(0).isRebuilding());
   }
 }

@@ -12,16 +12,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group, from the most advanced wormhole of its cell that answered.
  *
+ * @param committed the group's shard, whose view and replicas all of its groups share
  * @param logState the view may be stale unless this is {@code CURRENT}
  * @param replicas the slots in order
  */
 public record GroupReport(
     int cell,
+    int group,
     ShardStatus committed,
     CellLogState logState,
     List<ReplicaReport> replicas,
     List<CellStatus.Alarm> alarms) {
   public int getGroup() {
+    return group;
+  }
+
+  public int getShard() {
     return committed.shard();
   }
 

@@ -2,8 +2,11 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,8 @@ public record HostReport(
     @Nullable WormholeStatus status,
     String error,
     List<Alarm> alarms) {
+  private static final Pattern GROUP_FIELD = Pattern.compile("\\bgroup=(\\d{1,9})\\b");
+
   public HostReport(
       HostBundle bundle, @Nullable Long pid, @Nullable WormholeStatus status, String error) {
     this(bundle, pid, status, error, status == null ? List.of() : status.cell().alarms());
@@ -27,6 +32,27 @@ public record HostReport(
 
   public int getCell() {
     return bundle.host().cell();
+  }
+
+  /** Returns the groups of {@code shard}, or none if the host's placement lacks it. */
+  public List<Integer> listGroups(int shard) {
+    return bundle.getShards().stream()
+        .filter(found -> found.id() == shard)
+        .flatMap(found -> found.groups().stream())
+        .toList();
+  }
+
+  /**
+   * An application's failure concerns the group that it names, and any other alarm a whole shard.
+   */
+  List<Integer> listAffectedGroups(Alarm alarm) {
+    List<Integer> groups = listGroups(alarm.shard());
+    Matcher field = GROUP_FIELD.matcher(alarm.message());
+    if (alarm.type() == AlarmType.APPLICATION_FAILED && field.find()) {
+      int group = Integer.parseInt(field.group(1));
+      return groups.contains(group) ? List.of(group) : groups;
+    }
+    return groups;
   }
 
   public boolean isCoordinator() {

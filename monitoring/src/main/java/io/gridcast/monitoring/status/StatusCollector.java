@@ -82,21 +82,30 @@ public final class StatusCollector {
           hosts.stream()
               .filter(host -> host.getCell() == cell)
               .forEach(host -> hostsBySlot.put(host.bundle().getSlot(), host));
-          for (ShardStatus group : status.shards()) {
-            groups.add(
-                new GroupReport(
-                    cell,
-                    group,
-                    CellLogState.classifyLog(status.log(), hostsBySlot.size()),
-                    group.slots().stream()
-                        .map(
-                            slot ->
-                                describeReplica(group.shard(), slot, hostsBySlot.get(slot.slot())))
-                        .toList(),
-                    alarms.stream()
-                        .map(DeploymentStatus.CellAlarm::alarm)
-                        .filter(alarm -> alarm.shard() == group.shard())
-                        .toList()));
+          CellLogState logState = CellLogState.classifyLog(status.log(), hostsBySlot.size());
+          HostReport source =
+              hostsBySlot.values().stream()
+                  .filter(host -> host.status() != null)
+                  .findFirst()
+                  .orElseThrow();
+          for (ShardStatus shard : status.shards()) {
+            List<ReplicaReport> replicas =
+                shard.slots().stream()
+                    .map(slot -> describeReplica(shard.shard(), slot, hostsBySlot.get(slot.slot())))
+                    .toList();
+            for (int group : source.listGroups(shard.shard())) {
+              groups.add(
+                  new GroupReport(
+                      cell,
+                      group,
+                      shard,
+                      logState,
+                      replicas,
+                      alarms.stream()
+                          .filter(alarm -> alarm.groups().contains(group))
+                          .map(DeploymentStatus.CellAlarm::alarm)
+                          .toList()));
+            }
           }
         });
     groups.sort(Comparator.comparingInt(GroupReport::getGroup));
@@ -104,14 +113,14 @@ public final class StatusCollector {
   }
 
   private static ReplicaReport describeReplica(
-      int group, ShardStatus.Slot slot, @Nullable HostReport host) {
+      int shard, ShardStatus.Slot slot, @Nullable HostReport host) {
     Optional<WormholeStatus> status = Optional.ofNullable(host).map(HostReport::status);
     Optional<ShardStatus> local =
         status.stream()
             .flatMap(found -> found.cell().shards().stream())
-            .filter(found -> found.shard() == group)
+            .filter(found -> found.shard() == shard)
             .findFirst();
-    ReplicaEndpoint endpoint = new ReplicaEndpoint(group, slot.endpoint());
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(shard, slot.endpoint());
     return new ReplicaReport(
         slot,
         findPid(status, endpoint),

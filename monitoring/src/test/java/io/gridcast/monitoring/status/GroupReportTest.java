@@ -75,7 +75,7 @@ class GroupReportTest {
     assertThat(
             isReady(
                 new GroupReport(
-                    0, remote.committed(), CellLogState.CURRENT, List.of(local), List.of())))
+                    0, 0, remote.committed(), CellLogState.CURRENT, List.of(local), List.of())))
         .isFalse();
   }
 
@@ -91,9 +91,10 @@ class GroupReportTest {
           slot, new ReplicaReport(replicas.get(slot).committed(), 1L, Path.of("d"), running, null));
     }
     GroupReport group =
-        new GroupReport(0, remote.committed(), CellLogState.CURRENT, replicas, List.of());
+        new GroupReport(0, 0, remote.committed(), CellLogState.CURRENT, replicas, List.of());
 
-    assertThat(new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group, group)).isReady())
+    GroupReport other = createReport(1, "MMMMMMM", true);
+    assertThat(new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group, other)).isReady())
         .isEqualTo(expected);
   }
 
@@ -124,6 +125,7 @@ class GroupReportTest {
     }
     return new GroupReport(
         0,
+        group,
         new ShardStatus(
             group,
             View.INITIAL,

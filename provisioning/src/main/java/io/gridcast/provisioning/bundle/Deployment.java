@@ -6,6 +6,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.crypto.Identity;
@@ -86,8 +87,45 @@ public final class Deployment {
       throw new ConfigurationException(
           "directory=" + directory + " holds no deployment; `gridcast dev` or `init` creates one");
     }
-    return new Deployment(
-        directory.toRealPath(), InventoryFile.read(directory.resolve(INVENTORY_FILE)));
+    Inventory inventory = InventoryFile.read(directory.resolve(INVENTORY_FILE));
+    Map<Integer, Placement> placements = new HashMap<>();
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      for (Path bundle : listBundleDirectories(directory, inventory, cell)) {
+        Optional<Placement> placement = HostBundle.readPlacement(bundle, inventory);
+        if (placement.isPresent()) {
+          placements.put(cell, placement.get());
+          break;
+        }
+      }
+    }
+    return new Deployment(directory.toRealPath(), inventory.withPlacements(placements));
+  }
+
+  /**
+   * Signs the placements that a directory of an earlier release lacks, copies each into the bundles
+   * that are here, and returns the reopened deployment.
+   */
+  public Deployment writePlacements() throws IOException {
+    Identity authority = readAuthority(directory, getGroupDescriptor(0).authorityKey());
+    for (Map.Entry<Integer, Placement> entry :
+        PlacementFile.signPlacements(inventory, authority).placements().entrySet()) {
+      InheritedOwnership.createDirectories(getCellDirectory(directory, entry.getKey()));
+      for (Path bundle : listBundleDirectories(directory, inventory, entry.getKey())) {
+        if (Files.isDirectory(bundle)) {
+          PlacementFile.writePlacement(bundle, entry.getValue());
+        }
+      }
+    }
+    return open(directory);
+  }
+
+  /** Returns the cell's directory, and then those of its hosts. */
+  private static List<Path> listBundleDirectories(Path directory, Inventory inventory, int cell) {
+    List<Path> bundles = new ArrayList<>(List.of(getCellDirectory(directory, cell)));
+    inventory
+        .getCellHosts(cell)
+        .forEach(host -> bundles.add(getHostDirectory(directory, host.name())));
+    return bundles;
   }
 
   /** Opens the hosts of a deployment directory, or the one host of a host bundle. */

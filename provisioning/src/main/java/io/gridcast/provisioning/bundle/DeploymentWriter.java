@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,19 +39,25 @@ final class DeploymentWriter {
   }
 
   void writeDeployment(@Nullable Path applicationJar, Consumer<String> log) throws IOException {
-    RecoveryPlan.compute(inventory).checkFeasible();
+
     if (existing != null) {
       checkCompatible(existing, applicationJar);
     } else {
       checkHoldsNoKeys();
     }
+    Inventory planned =
+        inventory.withPlacements(
+            existing == null ? Map.of() : existing.getInventory().placements());
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      RecoveryPlan.compute(planned, cell).checkFeasible();
+    }
     ImageStore images = new ImageStore(directory.resolve("images"));
     Digest image = selectImage(images, applicationJar);
-    VerificationKey authorityKey =
+    Identity authority =
         existing == null
             ? generateAuthority()
-            : Deployment.readAuthority(directory, existing.getGroupDescriptor(0).authorityKey())
-                .getKey();
+            : Deployment.readAuthority(directory, existing.getGroupDescriptor(0).authorityKey());
+    Inventory signed = PlacementFile.signPlacements(planned, authority);
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     if (existing != null) {
       new InventoryClients(existing, log).applyChanges(inventory);
@@ -66,12 +73,12 @@ final class DeploymentWriter {
       } else {
         InheritedOwnership.createDirectories(cellDirectory);
       }
-      new HostBundle(cellDirectory, inventory, hosts.get(0), image, authorityKey, keys)
+      new HostBundle(cellDirectory, signed, hosts.get(0), image, authority.getKey(), keys)
           .writeFiles();
       for (HostSpec host : hosts) {
         Path bundle = Deployment.getHostDirectory(directory, host.name());
         addImage(bundle, images, image);
-        new HostBundle(bundle, inventory, host, image, authorityKey, keys).writeFiles();
+        new HostBundle(bundle, signed, host, image, authority.getKey(), keys).writeFiles();
         if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
           log.accept(
               "bundle=%s has no %s, so it cannot replace its host; copy that file back from the host"
@@ -106,7 +113,7 @@ final class DeploymentWriter {
     }
   }
 
-  private VerificationKey generateAuthority() throws IOException {
+  private Identity generateAuthority() throws IOException {
     FileTrees.writePrivateFile(
         directory.resolve(PENDING_INVENTORY_FILE), InventoryFile.format(inventory));
     Identity authority = Identity.generate();
@@ -118,7 +125,7 @@ final class DeploymentWriter {
     } else {
       Files.deleteIfExists(marker);
     }
-    return authority.getKey();
+    return authority;
   }
 
   /** A production image changes only by a rollout. A development image follows the build. */
@@ -175,6 +182,16 @@ final class DeploymentWriter {
           prefix
               + "with the cells %s, which cannot change to %s"
                   .formatted(listHostNames(previous), listHostNames(inventory)));
+    }
+    for (int cell : previous.placements().keySet()) {
+      int shardCount = previous.getCellShards(cell).size();
+      if (inventory.shardsPerCell() != 0
+          && inventory.withoutPlacements().getCellShards(cell).size() != shardCount) {
+        throw new ConfigurationException(
+            prefix
+                + "with shards=%s in cell=%s, which cannot change to shards=%s"
+                    .formatted(shardCount, cell, inventory.shardsPerCell()));
+      }
     }
     Path keptJar = directory.resolve(Deployment.APPLICATION_FILE);
     if (!development

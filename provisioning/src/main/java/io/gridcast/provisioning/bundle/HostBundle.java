@@ -2,6 +2,7 @@ package io.gridcast.provisioning.bundle;
 
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
@@ -23,11 +24,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The directory that one host is given: the inventory, its own wormhole's keys and the replica
- * images. The host keeps all that it writes in the subdirectory {@code state}.
+ * The directory that one host is given: the inventory, its cell's placement, its own wormhole's
+ * keys and the replica images. The host keeps all that it writes in the subdirectory {@code state}.
  *
  * @param image the image that replicas run until another is pinned in the cell log
  * @param wormholeKeys the public keys of the cell's wormholes, in slot order
@@ -58,7 +61,25 @@ public record HostBundle(
       throw new ConfigurationException(
           "directory=" + directory + " is not a host bundle: it has no " + HOST_FILE);
     }
-    return open(directory, InventoryFile.read(directory.resolve(INVENTORY_FILE)));
+    HostBundle bundle = open(directory, InventoryFile.read(directory.resolve(INVENTORY_FILE)));
+    Map<Integer, Placement> placements =
+        PlacementFile.findPlacement(directory, bundle.authorityKey)
+            .map(placement -> Map.of(bundle.host.cell(), placement))
+            .orElse(Map.of());
+    return new HostBundle(
+        bundle.directory,
+        bundle.inventory.withPlacements(placements),
+        bundle.host,
+        bundle.image,
+        bundle.authorityKey,
+        bundle.wormholeKeys);
+  }
+
+  /** Returns the placement in {@code directory}, if that is a bundle and has one. */
+  static Optional<Placement> readPlacement(Path directory, Inventory inventory) throws IOException {
+    return isBundle(directory)
+        ? PlacementFile.findPlacement(directory, readHostFile(directory, inventory).authorityKey)
+        : Optional.empty();
   }
 
   static HostBundle open(Path directory, Inventory inventory) throws IOException {
@@ -96,7 +117,43 @@ public record HostBundle(
   }
 
   public List<Integer> getGroups() {
-    return inventory.getCellGroups(host.cell());
+    return getShards().stream().flatMap(shard -> shard.groups().stream()).sorted().toList();
+  }
+
+  public List<Placement.Shard> getShards() {
+    return inventory.getCellShards(host.cell());
+  }
+
+  public List<Integer> getShardIds() {
+    return getShards().stream().map(Placement.Shard::id).toList();
+  }
+
+  /** Returns nothing for the bundle of an earlier release. */
+  public Optional<Placement> findPlacement() {
+    return Optional.ofNullable(inventory.placements().get(host.cell()));
+  }
+
+  /** Throws {@link ConfigurationException} if it is missing, or contradicts the inventory. */
+  public Placement getPlacement() {
+    Path file = getPlacementFile();
+    Placement placement =
+        findPlacement()
+            .orElseThrow(
+                () ->
+                    new ConfigurationException(
+                        ("file=%s is missing; copy cells/%s/placement from the administrator's directory,"
+                                + " where `gridcast init` or `gridcast upgrade` writes it")
+                            .formatted(file, host.cell())));
+    int shardCount = Math.min(inventory.shardsPerCell(), getGroups().size());
+    if (!placement.hosts().equals(inventory.getCellAddresses(host.cell()))
+        || !getGroups().equals(inventory.getCellGroups(host.cell()))
+        || (shardCount != 0 && shardCount != placement.shards().size())) {
+      throw new ConfigurationException(
+          ("file=%s has other addresses, groups or shards than cell=%s in %s; change those with"
+                  + " `gridcast init`, and copy both files from the new bundle")
+              .formatted(file, host.cell(), INVENTORY_FILE));
+    }
+    return placement;
   }
 
   public GroupDescriptor getGroupDescriptor(int group) {
@@ -145,6 +202,30 @@ public record HostBundle(
     }
   }
 
+  /** Only hosts run the hooks, so `status` and `client` accept a released inventory. */
+  public void checkHooks() {
+    checkHook("reimage_command", inventory.recovery().reimageCommand());
+    checkHook("replica_wrapper", inventory.recovery().replicaWrapper());
+  }
+
+  private void checkHook(String key, List<String> hook) {
+    String cause;
+    if (!hook.isEmpty() && hook.stream().noneMatch(argument -> argument.contains("{endpoint}"))) {
+      cause = "lacks {endpoint}, so a successor would use the guest of the running member";
+    } else if (hook.stream().anyMatch(argument -> argument.contains("{group}"))) {
+      cause = "has {group}, but a replica holds all groups of a shard, so {shard} replaces it";
+    } else {
+      return;
+    }
+    throw new ConfigurationException(
+        "%s %s. In %s, name one guest for each shard and endpoint, as in \"shard-{shard}-{endpoint}\""
+            .formatted(key, cause, directory.resolve(INVENTORY_FILE)));
+  }
+
+  public Path getPlacementFile() {
+    return directory.resolve(PlacementFile.FILE_NAME);
+  }
+
   public Path getKeyFile() {
     return directory.resolve(KEY_FILE);
   }
@@ -190,19 +271,19 @@ public record HostBundle(
     return getStateDirectory().resolve("replicas");
   }
 
-  public Path getReplicaDirectory(int group, int endpoint) {
-    return getReplicaDirectory(new ReplicaEndpoint(group, endpoint));
+  public Path getReplicaDirectory(int shard, int endpoint) {
+    return getReplicaDirectory(new ReplicaEndpoint(shard, endpoint));
   }
 
   public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
     return getReplicasDirectory().resolve(endpoint.getDirectoryName());
   }
 
-  /** Returns endpoint 0 of each group, and then endpoint 1 of each. */
+  /** Returns endpoint 0 of each shard, and then endpoint 1 of each. */
   public List<ReplicaEndpoint> listEndpoints() {
     return IntStream.range(0, Member.ENDPOINT_COUNT)
         .boxed()
-        .flatMap(index -> getGroups().stream().map(group -> new ReplicaEndpoint(group, index)))
+        .flatMap(index -> getShardIds().stream().map(shard -> new ReplicaEndpoint(shard, index)))
         .toList();
   }
 
@@ -237,6 +318,7 @@ public record HostBundle(
     for (int slot = 0; slot < wormholeKeys.size(); slot++) {
       text.append("wormhole_key_" + slot + " = \"" + wormholeKeys.get(slot) + "\"\n");
     }
+    PlacementFile.writePlacement(directory, getPlacement());
     InheritedOwnership.writeFile(
         directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
     InheritedOwnership.writeFile(directory.resolve(HOST_FILE), text.toString());

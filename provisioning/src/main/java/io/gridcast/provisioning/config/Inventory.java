@@ -2,23 +2,29 @@ package io.gridcast.provisioning.config;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.protocol.Placement;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Thresholds;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * A deployment's hosts, groups, clients and timers. It holds no secret. Group g runs in cell {@code
  * g % cellCount}, and its slot i on the i-th listed host of that cell. Substation s belongs to
- * group {@code s % groupCount}.
+ * group {@code s % groupCount}. The groups of one shard share their replica processes.
  *
  * @param roundTripMillis the longest round trip between two hosts of a cell, from which the
  *     protocol timers are derived
+ * @param shardsPerCell the shards of a new cell, or 0 for the default of {@link ShardLayout}
+ * @param placements by cell, those that were stored beside the inventory's file. Once a cell has
+ *     one, no setting changes its shards.
  */
 public record Inventory(
     int groupCount,
@@ -28,9 +34,11 @@ public record Inventory(
     double roundTripMillis,
     RecoverySpec recovery,
     IsolationSpec isolation,
-    List<HostSpec> hosts) {
+    List<HostSpec> hosts,
+    int shardsPerCell,
+    Map<Integer, Placement> placements) {
   public static final int MAX_GROUPS = 10_000;
-  public static final int MAX_GROUPS_PER_CELL = 500;
+  public static final int MAX_GROUPS_PER_CELL = Placement.MAX_GROUPS;
   public static final int MAX_CLIENTS = 1_000_000;
   public static final int MIN_PORT = 1024;
   public static final int MAX_PORT = 65_535;
@@ -42,6 +50,30 @@ public record Inventory(
 
   public Inventory {
     hosts = List.copyOf(hosts);
+    placements = Map.copyOf(placements);
+  }
+
+  /** Creates the inventory of a new deployment with the default number of shards. */
+  public Inventory(
+      int groupCount,
+      int substationCount,
+      int consoleCount,
+      int groupsPerConsole,
+      double roundTripMillis,
+      RecoverySpec recovery,
+      IsolationSpec isolation,
+      List<HostSpec> hosts) {
+    this(
+        groupCount,
+        substationCount,
+        consoleCount,
+        groupsPerConsole,
+        roundTripMillis,
+        recovery,
+        isolation,
+        hosts,
+        0,
+        Map.of());
   }
 
   /** Returns one cell on loopback, with no clients, little state and consoles in every group. */
@@ -86,7 +118,9 @@ public record Inventory(
         roundTripMillis,
         recovery,
         isolation,
-        hosts);
+        hosts,
+        shardsPerCell,
+        placements);
   }
 
   public Inventory withRecovery(RecoverySpec newRecovery) {
@@ -98,7 +132,36 @@ public record Inventory(
         roundTripMillis,
         newRecovery,
         isolation,
-        hosts);
+        hosts,
+        shardsPerCell,
+        placements);
+  }
+
+  /** A cell with fewer than {@code shardCount} groups gets one shard for each group. */
+  public Inventory withShardsPerCell(int shardCount) {
+    return withShards(Math.min(shardCount, getCellGroups(0).size()), placements);
+  }
+
+  public Inventory withPlacements(Map<Integer, Placement> newPlacements) {
+    return withShards(shardsPerCell, newPlacements);
+  }
+
+  public Inventory withoutPlacements() {
+    return withPlacements(Map.of());
+  }
+
+  private Inventory withShards(int shardCount, Map<Integer, Placement> newPlacements) {
+    return new Inventory(
+        groupCount,
+        substationCount,
+        consoleCount,
+        groupsPerConsole,
+        roundTripMillis,
+        recovery,
+        isolation,
+        hosts,
+        shardCount,
+        newPlacements);
   }
 
   public int getCellCount() {
@@ -123,7 +186,50 @@ public record Inventory(
     return group % getCellCount();
   }
 
-  /** Returns the slot that {@code host} fills in each group of its cell. */
+  /** Returns the shards of the cell's placement, or those that a new cell would get. */
+  public List<Placement.Shard> getCellShards(int cell) {
+    Placement placement = placements.get(cell);
+    if (placement != null) {
+      return placement.shards();
+    }
+    List<Integer> groups = getCellGroups(cell);
+    return ShardLayout.divideGroups(
+        groups,
+        shardsPerCell == 0
+            ? ShardLayout.computeDefaultShardCount(recovery, groups.size())
+            : Math.min(shardsPerCell, groups.size()));
+  }
+
+  /** Returns the shards of all cells, by id. */
+  public List<Placement.Shard> listShards() {
+    return IntStream.range(0, getCellCount())
+        .boxed()
+        .flatMap(cell -> getCellShards(cell).stream())
+        .sorted(Comparator.comparingInt(Placement.Shard::id))
+        .toList();
+  }
+
+  public Placement.Shard getShard(int id) {
+    return listShards().stream()
+        .filter(shard -> shard.id() == id)
+        .findFirst()
+        .orElseThrow(() -> new ConfigurationException("shard=" + id + " is not in the placement"));
+  }
+
+  public Placement.Shard getShardOfGroup(int group) {
+    return getCellShards(getCell(group)).stream()
+        .filter(shard -> shard.groups().contains(group))
+        .findFirst()
+        .orElseThrow(
+            () -> new ConfigurationException("group=" + group + " is not in the placement"));
+  }
+
+  /** Returns the unresolved addresses of the cell's hosts, with their base ports, in slot order. */
+  public List<InetSocketAddress> getCellAddresses(int cell) {
+    return listAddresses(cell, 0);
+  }
+
+  /** Returns the slot that {@code host} fills in each shard of its cell. */
   public int getSlot(HostSpec host) {
     return getCellHosts(host.cell()).indexOf(host);
   }
@@ -137,8 +243,11 @@ public record Inventory(
 
   /** Returns the unresolved addresses of the group's replicas in slot order. */
   public List<InetSocketAddress> getReplicaAddresses(int group) {
-    int portOffset = HostSpec.getPortCount(group / getCellCount());
-    return getCellHosts(getCell(group)).stream()
+    return listAddresses(getCell(group), HostSpec.getPortCount(group / getCellCount()));
+  }
+
+  private List<InetSocketAddress> listAddresses(int cell, int portOffset) {
+    return getCellHosts(cell).stream()
         .map(
             host ->
                 InetSocketAddress.createUnresolved(host.address(), host.basePort() + portOffset))
@@ -159,7 +268,9 @@ public record Inventory(
   public CoreSettings getCoreSettings(HostSpec host) {
     CoreSettings lan =
         CoreSettings.createDefault(
-            getSlot(host), getCellGroups(host.cell()), recovery.getRebuildInterval());
+            getSlot(host),
+            getCellShards(host.cell()).stream().map(Placement.Shard::id).toList(),
+            recovery.getRebuildInterval());
     long electionMillis =
         Math.max(lan.electionTimeout().toMillis(), Math.round(3 * roundTripMillis));
     return new CoreSettings(

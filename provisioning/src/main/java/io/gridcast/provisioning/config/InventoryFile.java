@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,7 +44,7 @@ public final class InventoryFile {
         substations = %s
         consoles = %s
         groups_per_console = %s
-        round_trip_ms = %s
+        round_trip_ms = %s%s
 
         [recovery]
         rebuild_interval_s = %s
@@ -67,6 +68,7 @@ public final class InventoryFile {
                 inventory.consoleCount(),
                 inventory.groupsPerConsole(),
                 formatNumber(inventory.roundTripMillis()),
+                inventory.shardsPerCell() == 0 ? "" : "\nshards = " + inventory.shardsPerCell(),
                 formatNumber(recovery.rebuildIntervalSeconds()),
                 recovery.stateMib(),
                 recovery.streamMib(),
@@ -132,7 +134,9 @@ public final class InventoryFile {
             root.getDouble("round_trip_ms", 0, 1000, Inventory.DEFAULT_ROUND_TRIP_MILLIS),
             parseRecovery(root.getSection("recovery")),
             parseIsolation(root.getSection("isolation")),
-            hosts);
+            hosts,
+            root.getInt("shards", 1, Inventory.MAX_GROUPS_PER_CELL, 0),
+            Map.of());
     root.rejectUnknownKeys();
     validateCells(inventory, root);
     for (int index = 0; index < hosts.size(); index++) {
@@ -222,6 +226,11 @@ public final class InventoryFile {
           "groups",
           "expected 1 to %s groups for each of the %s cells"
               .formatted(Inventory.MAX_GROUPS_PER_CELL, cellCount));
+    }
+    int maxShardCount = inventory.getCellGroups(0).size();
+    if (inventory.shardsPerCell() > maxShardCount) {
+      throw root.createError(
+          "shards", "expected at most the " + maxShardCount + " groups of one cell");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.provisioning.config;
 
+import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Whether the rebuilds of one cell meet their deadline, from the state size and the transfer rate.
  *
+ * @param groupsPerShard the groups of the largest shard, whose state one rebuild transfers
  * @param exposureBoundSeconds the longest that a compromise lasts, or 0 without a schedule
  * @param rebuildSeconds the duration of a rebuild that has its host's link to itself
  * @param concurrentTransfers the rebuilds that a host admits at once
@@ -22,6 +24,8 @@ import java.util.concurrent.TimeUnit;
  */
 public record RecoveryPlan(
     int groupsPerHost,
+    int shardsPerHost,
+    int groupsPerShard,
     double deadlineSeconds,
     double exposureBoundSeconds,
     double rebuildSeconds,
@@ -54,43 +58,54 @@ public record RecoveryPlan(
 
   /** Returns the plan of cell 0, which has the most groups. */
   public static RecoveryPlan compute(Inventory inventory) {
-    return compute(inventory.recovery(), inventory.getCellGroups(0).size());
+    return compute(inventory, 0);
   }
 
-  public static RecoveryPlan compute(RecoverySpec spec, int groupsPerHost) {
-    return compute(spec, groupsPerHost, computeUsableRate(spec.getLinkBytesPerSecond()));
+  public static RecoveryPlan compute(Inventory inventory, int cell) {
+    RecoverySpec spec = inventory.recovery();
+    checkInterval(spec.rebuildIntervalSeconds());
+    return compute(
+        spec, inventory.getCellShards(cell), computeUsableRate(spec.getLinkBytesPerSecond()));
   }
 
   /** {@code transferBytesPerSecond} is the usable rate of the slower of a host's link and disk. */
   public static RecoveryPlan compute(
-      RecoverySpec spec, int groupsPerHost, long transferBytesPerSecond) {
+      RecoverySpec spec, List<Placement.Shard> shards, long transferBytesPerSecond) {
+    int groupsPerHost = shards.stream().mapToInt(shard -> shard.groups().size()).sum();
+    int groupsPerShard = ShardLayout.getMaxGroupCount(shards);
+    double meanShardMbit = spec.stateMib() * MBIT_PER_MIB * groupsPerHost / shards.size();
     double intervalSeconds = spec.rebuildIntervalSeconds();
     checkInterval(intervalSeconds);
     CoreSettings settings = CoreSettings.createDefault(0, List.of(0), spec.getRebuildInterval());
     double deadlineSeconds = settings.getRebuildDeadline().toMillis() / 1e3;
     double usableMbitPerSecond = transferBytesPerSecond * 8 / 1e6;
-    double transferSeconds = spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
+    double transferSeconds = groupsPerShard * spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
     // A wormhole admits what its host transfers in a third of the deadline, or one state.
     int admittedCount = Math.max(1, (int) (deadlineSeconds / 3 / transferSeconds));
-    int concurrentCount = Math.min(admittedCount, Math.min(spec.transfersPerHost(), groupsPerHost));
+    int concurrentCount = Math.min(admittedCount, Math.min(spec.transfersPerHost(), shards.size()));
     double worstSeconds = START_SECONDS + concurrentCount * transferSeconds;
     double rebuildsPerSecond =
-        intervalSeconds == 0 ? 0 : groupsPerHost / (Thresholds.SLOT_COUNT * intervalSeconds);
-    double plannedMbitPerSecond = rebuildsPerSecond * spec.stateMib() * MBIT_PER_MIB;
-    double plannedTransfers = rebuildsPerSecond * (START_SECONDS + transferSeconds);
+        intervalSeconds == 0 ? 0 : shards.size() / (Thresholds.SLOT_COUNT * intervalSeconds);
+    double plannedMbitPerSecond = rebuildsPerSecond * meanShardMbit;
+    double plannedTransfers =
+        rebuildsPerSecond * (START_SECONDS + meanShardMbit / usableMbitPerSecond);
 
     List<String> violations = new ArrayList<>();
     if (worstSeconds > deadlineSeconds) {
       violations.add(
           String.format(
               Locale.ROOT,
-              "a rebuild can take %.1f s (state_mib=%d, link_mbit_s=%.0f, %.0f Mbit/s usable), which"
-                  + " exceeds the deadline of %.1f s = min(60 s, rebuild_interval_s / 3)",
+              "a rebuild can take %.1f s (%d x state_mib=%d, link_mbit_s=%.0f, %.0f Mbit/s usable),"
+                  + " which exceeds the deadline of %.1f s%s",
               worstSeconds,
+              groupsPerShard,
               spec.stateMib(),
               spec.linkMbitPerSecond(),
               usableMbitPerSecond,
-              deadlineSeconds));
+              deadlineSeconds,
+              groupsPerShard > 1
+                  ? "; a new cell can have more `shards`, with fewer groups each"
+                  : ""));
     }
     if (plannedMbitPerSecond > PLANNED_SHARE * usableMbitPerSecond) {
       violations.add(
@@ -114,23 +129,29 @@ public record RecoveryPlan(
     }
     double secondsPerRebuild = worstSeconds / concurrentCount;
     double spareRebuildsPerSecond = Math.max(0, 1 / secondsPerRebuild - rebuildsPerSecond);
-    // A cell may exclude as many replicas per interval as it has groups.
+    // A cell may exclude as many replicas per interval as it has shards.
     double exclusionsPerSecond =
-        groupsPerHost
+        shards.size()
             / (intervalSeconds == 0
                 ? RecoverySpec.DEFAULT.rebuildIntervalSeconds()
                 : intervalSeconds);
     return new RecoveryPlan(
         groupsPerHost,
+        shards.size(),
+        groupsPerShard,
         deadlineSeconds,
         settings.getExposureBound().toMillis() / 1e3,
         START_SECONDS + transferSeconds,
         concurrentCount,
         worstSeconds,
         plannedMbitPerSecond,
-        Math.min(exclusionsPerSecond, spareRebuildsPerSecond) * spec.stateMib() * MBIT_PER_MIB,
-        groupsPerHost / spareRebuildsPerSecond,
+        Math.min(exclusionsPerSecond, spareRebuildsPerSecond) * meanShardMbit,
+        shards.size() / spareRebuildsPerSecond,
         violations);
+  }
+
+  static double computeRebuildSeconds(long stateMib, long transferBytesPerSecond) {
+    return START_SECONDS + (double) (stateMib << 20) / transferBytesPerSecond;
   }
 
   /** Returns what a transfer is assumed to reach on a link or disk with {@code bytesPerSecond}. */

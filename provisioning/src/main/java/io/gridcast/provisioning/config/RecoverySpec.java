@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The rebuild schedule, and the figures that determine whether rebuilds meet their deadline.
  *
- * @param rebuildIntervalSeconds the time between a group's planned rebuilds; 0 disables them
+ * @param rebuildIntervalSeconds the time between a shard's planned rebuilds; 0 disables them
  * @param stateMib the limit of a group's state; 0 plans for no state, and applies the default limit
  * @param streamMib see {@link GroupLimits}
  * @param retentionSeconds see {@link GroupLimits}
@@ -50,6 +50,10 @@ public record RecoverySpec(
 
   public Duration getRebuildInterval() {
     return Duration.ofMillis((long) Math.ceil(rebuildIntervalSeconds * 1000));
+  }
+
+  public Duration getRebuildDeadline() {
+    return CoreSettings.createDefault(0, List.of(0), getRebuildInterval()).getRebuildDeadline();
   }
 
   public long getLinkBytesPerSecond() {

@@ -49,7 +49,8 @@ class DeploymentTest {
     HostBundle bundle = deployment.getHostBundle("host-2");
     assertThat(FileTrees.listDirectory(bundle.directory()))
         .extracting(path -> path.getFileName().toString())
-        .containsExactly("host.toml", "images", "inventory.toml", "roster", "wormhole.key");
+        .containsExactly(
+            "host.toml", "images", "inventory.toml", "placement", "roster", "wormhole.key");
     assertThat(WormholeKeys.read(bundle.getKeyFile()).getKey())
         .isEqualTo(bundle.wormholeKeys().get(2));
     assertThat(bundle.wormholeKeys()).doesNotHaveDuplicates();
@@ -186,7 +187,8 @@ class DeploymentTest {
     Path jar = writeApplicationJar(sources, "first");
     Deployment.create(directory, INVENTORY, jar);
 
-    assertThat(Deployment.create(directory, INVENTORY, jar).getInventory()).isEqualTo(INVENTORY);
+    assertThat(Deployment.create(directory, INVENTORY, jar).getInventory().withoutPlacements())
+        .isEqualTo(INVENTORY);
     Path otherJar = writeApplicationJar(sources, "second");
     assertThatThrownBy(() -> Deployment.create(directory, INVENTORY, otherJar))
         .hasMessageContaining("image build");
@@ -373,7 +375,8 @@ class DeploymentTest {
   void repeatsInterruptedFirstAttempt() throws IOException {
     Deployment.create(directory, INVENTORY, null);
     Files.move(directory.resolve("deployment.toml"), directory.resolve("deployment.toml.pending"));
-    assertThat(Deployment.create(directory, INVENTORY, null).getInventory()).isEqualTo(INVENTORY);
+    assertThat(Deployment.create(directory, INVENTORY, null).getInventory().withoutPlacements())
+        .isEqualTo(INVENTORY);
     assertThat(directory.resolve("deployment.toml.pending")).doesNotExist();
   }
 

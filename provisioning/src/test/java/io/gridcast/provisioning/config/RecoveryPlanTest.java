@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class RecoveryPlanTest {
   @Test
   void computesBoundAndBandwidthOfDefaultCell() {
-    RecoveryPlan plan = RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 60);
+    RecoveryPlan plan = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 60);
     assertThat(plan.violations()).isEmpty();
     assertThat(plan.deadlineSeconds()).isEqualTo(60);
     assertThat(plan.exposureBoundSeconds()).isEqualTo(7 * 180 + 60 + 10);
@@ -20,13 +20,10 @@ class RecoveryPlanTest {
 
   @Test
   void admitsOnlyTheTransfersThatTheMeasuredRateCarriesInTime() {
-    RecoveryPlan plan =
-        RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 20, 500_000_000);
+    RecoveryPlan plan = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 20, 500_000_000);
     assertThat(plan.concurrentTransfers()).isEqualTo(2);
     assertThat(plan.violations()).isEmpty();
-    assertThat(
-            RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 1, 70_000_000)
-                .violations())
+    assertThat(computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 1, 70_000_000).violations())
         .singleElement()
         .asString()
         .contains("62.9 s", "560 Mbit/s");
@@ -34,13 +31,13 @@ class RecoveryPlanTest {
 
   @Test
   void boundsReactiveRebuildsByTheExclusionBudgetAndByTheHost() {
-    RecoveryPlan small = RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 6);
+    RecoveryPlan small = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 6);
     assertThat(small.reactiveMbitPerSecond())
         .isCloseTo(7 * small.plannedMbitPerSecond(), within(0.1));
     // 6 groups x 4 GiB, every 1,260 s.
     assertThat(RecoveryPlan.computeDailyBytes(small.plannedMbitPerSecond()))
         .isCloseTo(1.767e12, within(1e9));
-    RecoveryPlan full = RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 60);
+    RecoveryPlan full = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 60);
     assertThat(full.plannedMbitPerSecond() + full.reactiveMbitPerSecond())
         .isBetween(7000.0, 8000.0);
   }
@@ -48,14 +45,14 @@ class RecoveryPlanTest {
   @Test
   void refusesStateThatCannotCrossTheLinkBeforeTheDeadline() {
     RecoveryPlan plan =
-        RecoveryPlan.compute(new RecoverySpec(180, 4096, 32, 600, 500, 4, List.of(), List.of()), 1);
+        computePlan(new RecoverySpec(180, 4096, 32, 600, 500, 4, List.of(), List.of()), 1);
     assertThatThrownBy(plan::checkFeasible)
         .hasMessageContainingAll("87.4 s", "state_mib=4096", "link_mbit_s=500", "60.0 s");
   }
 
   @Test
   void refusesScheduleThatLeavesNoBandwidthForSuspects() {
-    assertThat(RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 200).violations())
+    assertThat(computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 200).violations())
         .singleElement()
         .asString()
         .contains("5454 Mbit/s");
@@ -64,8 +61,8 @@ class RecoveryPlanTest {
   @Test
   void refusesScheduleThatExceedsTheTransferLimit() {
     RecoverySpec spec = RecoverySpec.DEFAULT.withStateMib(0).withInterval(6);
-    assertThat(RecoveryPlan.compute(spec, 111).violations()).isEmpty();
-    assertThat(RecoveryPlan.compute(spec, 113).violations())
+    assertThat(computePlan(spec, 111).violations()).isEmpty();
+    assertThat(computePlan(spec, 113).violations())
         .singleElement()
         .asString()
         .contains("transfers_per_host=8");
@@ -73,9 +70,20 @@ class RecoveryPlanTest {
 
   @Test
   void keepsDeadlineButHasNoBoundWithoutSchedule() {
-    RecoveryPlan plan = RecoveryPlan.compute(RecoverySpec.DEFAULT.withInterval(0), 1);
+    RecoveryPlan plan = computePlan(RecoverySpec.DEFAULT.withInterval(0), 1);
     assertThat(plan.deadlineSeconds()).isEqualTo(60);
     assertThat(plan.exposureBoundSeconds()).isZero();
     assertThat(plan.isFeasible()).isTrue();
+  }
+
+  private static RecoveryPlan computePlan(RecoverySpec spec, int groupCount) {
+    return computePlan(
+        spec, groupCount, RecoveryPlan.computeUsableRate(spec.getLinkBytesPerSecond()));
+  }
+
+  /** Returns the plan for one group in each shard. */
+  private static RecoveryPlan computePlan(RecoverySpec spec, int groupCount, long bytesPerSecond) {
+    Inventory inventory = Inventory.createLocal(groupCount, 9000).withShardsPerCell(groupCount);
+    return RecoveryPlan.compute(spec, inventory.getCellShards(0), bytesPerSecond);
   }
 }

@@ -51,7 +51,7 @@ public record ReplicaLaunch(
     ReplicaLaunch launch =
         new ReplicaLaunch(
             options.take("--config", Path::of),
-            (int) options.takeNumber("--group", 0, Integer.MAX_VALUE),
+            (int) options.takeNumber("--shard", 0, Integer.MAX_VALUE),
             (int) options.takeNumber("--slot", 0, Thresholds.SLOT_COUNT - 1),
             (int) options.takeNumber("--endpoint", 0, Member.ENDPOINT_COUNT - 1),
             options.takeNumber("--incarnation", 0, Long.MAX_VALUE),

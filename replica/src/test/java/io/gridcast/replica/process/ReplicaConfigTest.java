@@ -73,8 +73,8 @@ class ReplicaConfigTest {
     config.write(directory.resolve(ReplicaConfig.getFileName(3)));
     config.write(directory.resolve(ReplicaConfig.getFileName(4)));
 
-    assertThat(parseLaunch("--group 3 --slot 6").readConfig()).isEqualTo(config);
-    assertThatThrownBy(parseLaunch("--group 4 --slot 6")::readConfig)
+    assertThat(parseLaunch("--shard 3 --slot 6").readConfig()).isEqualTo(config);
+    assertThatThrownBy(parseLaunch("--shard 4 --slot 6")::readConfig)
         .hasMessageEndingWith("shard=3, expected 4");
   }
 
@@ -90,12 +90,12 @@ class ReplicaConfigTest {
 
   @Test
   void namesTheInvalidOption() {
-    assertThatThrownBy(() -> parseLaunch("--group 3 --slot 7"))
+    assertThatThrownBy(() -> parseLaunch("--shard 3 --slot 7"))
         .hasMessage("--slot=7 is invalid: expected 0..6");
-    assertThatThrownBy(() -> parseLaunch("--group 3")).hasMessage("--slot is missing");
-    assertThatThrownBy(() -> parseLaunch("--group 3 --slot 1 --port 1"))
+    assertThatThrownBy(() -> parseLaunch("--shard 3")).hasMessage("--slot is missing");
+    assertThatThrownBy(() -> parseLaunch("--shard 3 --slot 1 --port 1"))
         .hasMessage("--port is unknown");
-    assertThatThrownBy(() -> parseLaunch("--group 3 --slot")).hasMessage("--slot needs a value");
+    assertThatThrownBy(() -> parseLaunch("--shard 3 --slot")).hasMessage("--slot needs a value");
   }
 
   private ReplicaLaunch parseLaunch(String options) {

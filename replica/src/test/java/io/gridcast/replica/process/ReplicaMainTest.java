@@ -108,7 +108,7 @@ class ReplicaMainTest {
         ReplicaMain.class,
         "--config",
         path,
-        "--group",
+        "--shard",
         "0",
         "--endpoint",
         "0",

@@ -135,14 +135,14 @@ public final class Alarms {
           AlarmType.DIVERGENCE_UNDECIDED,
           id,
           -1,
-          "no checkpoint of group=%s can commit; either its replicas diverged or a minority is hostile: %s"
+          "no checkpoint of shard=%s can commit; either its replicas diverged or a minority is hostile: %s"
               .formatted(id, facts.divergence().substring(Diagnostics.UNDECIDED_PREFIX.length())));
     } else if (!facts.divergence().isEmpty()) {
       addAlarm(
           AlarmType.DIVERGED,
           id,
           -1,
-          "the replicas of group=" + id + " diverged: " + facts.divergence());
+          "the replicas of shard=" + id + " diverged: " + facts.divergence());
     }
     facts.failure().ifPresent(report -> addFailureAlarm(id, report));
     for (ShardStatus.Slot slot : shard.slots()) {
@@ -154,7 +154,7 @@ public final class Alarms {
           AlarmType.STALLED,
           id,
           -1,
-          "group=%s makes no progress: activeSlots=%s, quorum=%s"
+          "shard=%s makes no progress: activeSlots=%s, quorum=%s"
               .formatted(id, activeSlots, Thresholds.QUORUM));
     }
     if (!facts.hasRecentCommit()) {
@@ -176,7 +176,7 @@ public final class Alarms {
           AlarmType.STALL_UNDECIDED,
           shard.shard(),
           -1,
-          ("group=%s is idle, and whether it can commit depends on the claims of members that may"
+          ("shard=%s is idle, and whether it can commit depends on the claims of members that may"
                   + " be hostile: activeSlots=%s blockedSlots=%s quorum=%s")
               .formatted(shard.shard(), activeSlots, blockedSlots, Thresholds.QUORUM));
     }
@@ -192,9 +192,9 @@ public final class Alarms {
           AlarmType.DATA_MISSING,
           shard.shard(),
           -1,
-          ("no reachable replica has the committed data of group=%s: blockedSlots=%s"
+          ("no reachable replica has the committed data of shard=%s: blockedSlots=%s"
                   + " checkpointIndex=%s lastIndex=%s; its directories may be old, empty or"
-                  + " another group's")
+                  + " another shard's")
               .formatted(shard.shard(), blockedSlots, shard.checkpointIndex(), shard.lastIndex()));
     }
   }
@@ -214,7 +214,7 @@ public final class Alarms {
         report.diverged()
             ? "the replica diverged from the committed checkpoint"
             : "an application call failed";
-    addAlarm(type, shard, diagnostics.host(), cause + ": group=" + shard + " " + report.location());
+    addAlarm(type, shard, diagnostics.host(), cause + ": shard=" + shard + " " + report.location());
   }
 
   private void checkSlot(int shard, ShardStatus.Slot slot, Diagnostics.Slot facts) {

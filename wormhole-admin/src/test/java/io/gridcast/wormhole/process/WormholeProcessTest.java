@@ -34,7 +34,7 @@ class WormholeProcessTest {
   @BeforeAll
   static void startCell(@TempDir Path root) throws Exception {
     List<String> command =
-        new ArrayList<>(List.of("/bin/sh", "-c", "echo started {group}; \"$@\"; exit", "wrapper"));
+        new ArrayList<>(List.of("/bin/sh", "-c", "echo started {shard}; \"$@\"; exit", "wrapper"));
     command.addAll(ProcessCell.getJavaCommand(JoiningReplicaMain.class));
     cell = new ProcessCell(root, List.of(5), command);
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {

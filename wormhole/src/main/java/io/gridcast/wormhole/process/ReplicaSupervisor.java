@@ -218,7 +218,7 @@ final class ReplicaSupervisor {
   private List<String> buildCommand(
       ReplicaLaunch launch, Path imageDirectory, ReplicaEndpoint endpoint) {
     Map<String, Object> options = new LinkedHashMap<>();
-    options.put("group", launch.shard());
+    options.put("shard", launch.shard());
     options.put("slot", config.core().host());
     options.put("endpoint", launch.endpoint());
     options.put("incarnation", launch.incarnation());

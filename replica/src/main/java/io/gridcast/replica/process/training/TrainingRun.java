@@ -111,7 +111,7 @@ public final class TrainingRun {
     String[] arguments = {
       "--config",
       directory.toString(),
-      "--group",
+      "--shard",
       "0",
       "--endpoint",
       "0",

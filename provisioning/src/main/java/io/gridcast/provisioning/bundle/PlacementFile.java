@@ -1,0 +1,79 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.VerificationKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A cell's signed {@link Placement}, in a host bundle or the administrator's cell directory. */
+final class PlacementFile {
+  static final String FILE_NAME = "placement";
+  private static final int VERSION = 1;
+  private static final int MAX_FILE_BYTES = 1 << 20;
+
+  private PlacementFile() {}
+
+  /** Returns nothing for a directory of an earlier release, and refuses an invalid file. */
+  static Optional<Placement> findPlacement(Path directory, VerificationKey authorityKey)
+      throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    String cause = "it is not signed by authority_key=" + authorityKey;
+    try (InputStream input = Files.newInputStream(file)) {
+      Placement placement =
+          Decoder.decode(
+              input.readNBytes(MAX_FILE_BYTES),
+              decoder -> {
+                decoder.expectVersion("placement file", VERSION);
+                return Placement.readFrom(decoder);
+              });
+      if (placement.isIssuedBy(authorityKey, new Ed25519Verifier())) {
+        return Optional.of(placement);
+      }
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (MalformedDataException e) {
+      cause = String.valueOf(e.getMessage());
+    }
+    throw new ConfigurationException(
+        "file=%s is invalid: %s; copy it from another host bundle of the cell"
+            .formatted(file, cause));
+  }
+
+  static void writePlacement(Path directory, Placement placement) throws IOException {
+    InheritedOwnership.writeFile(
+        directory.resolve(FILE_NAME), new Encoder(1024).putByte(VERSION).put(placement).toBytes());
+  }
+
+  /** Returns {@code inventory} with a placement for each cell that has its current addresses. */
+  static Inventory signPlacements(Inventory inventory, Identity authority) {
+    Map<Integer, Placement> placements = new HashMap<>();
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      Placement previous = inventory.placements().get(cell);
+      List<InetSocketAddress> hosts = inventory.getCellAddresses(cell);
+      long version = previous == null ? 1 : previous.version();
+      if (previous != null && !previous.hosts().equals(hosts)) {
+        // The time also supersedes the versions that a restored directory no longer knows.
+        version = Math.max(version + 1, System.currentTimeMillis());
+      }
+      placements.put(
+          cell, Placement.issue(authority, version, hosts, inventory.getCellShards(cell)));
+    }
+    return inventory.withPlacements(placements);
+  }
+}
