@@ -10,8 +10,8 @@ import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedHost;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.fault.ApplicationFaultSchedule;
 import io.gridcast.simulator.fault.BoundedFaultSchedule;
@@ -64,7 +64,7 @@ public final class Simulation {
     workload = new Workload(cell);
     if (random.nextBoolean(BYZANTINE_PROBABILITY)) {
       environment.addCoverage("BYZANTINE_SEED", 1);
-      cell.getGroups().forEach(group -> attacks.add(new AttackSchedule(environment, group)));
+      cell.getShards().forEach(shard -> attacks.add(new AttackSchedule(environment, shard)));
     }
   }
 
@@ -135,15 +135,15 @@ public final class Simulation {
   private void runFaultPhase(boolean restoresBackups) {
     workload.setRate((int) random.nextLogUniform(5, 30));
     FaultSchedule schedule = new FaultSchedule(cell, workload, random.split());
-    for (int group = 0; group < attacks.size(); group++) {
-      attacks.get(group).startAttack(Faults.ALL_HOSTS, workload.getClients(group));
+    for (int shard = 0; shard < attacks.size(); shard++) {
+      attacks.get(shard).startAttack(Faults.ALL_HOSTS, workload.getClients(shard));
     }
     ApplicationFaultSchedule applicationFaults = null;
     if (cell.getEnvironment().hasVerifiedVersions()) {
       applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split());
     }
     if (random.nextBoolean(0.5)) {
-      cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group));
+      cell.getShards().forEach(shard -> VoteEcho.install(cell.getEnvironment(), shard));
     }
     if (restoresBackups) {
       new RestoreSchedule(cell, random.split()).runThroughRestore();
@@ -203,10 +203,10 @@ public final class Simulation {
           });
     }
     workload.setRate(CHECKPOINT_RATE);
-    for (SimulatedGroup group : cell.getGroups()) {
-      long startIndex = group.getLog().getEntries().size();
+    for (SimulatedShard shard : cell.getShards()) {
+      long startIndex = shard.getLog().getEntries().size();
       awaitCondition(
-          "a checkpoint of " + group, () -> group.getLog().getCheckpoint().index() > startIndex);
+          "a checkpoint of " + shard, () -> shard.getLog().getCheckpoint().index() > startIndex);
     }
     attacks.forEach(AttackSchedule::stopAttack);
     workload.setRate(FINAL_RATE);
@@ -226,7 +226,7 @@ public final class Simulation {
   }
 
   private boolean isConverged() {
-    return cell.getGroups().stream().allMatch(SimulatedGroup::isConverged);
+    return cell.getShards().stream().allMatch(SimulatedShard::isConverged);
   }
 
   private int getAcknowledgedCount() {
@@ -238,7 +238,7 @@ public final class Simulation {
   private Digest computeFingerprint() {
     Encoder encoder =
         new Encoder(1 << 16).putLong(cell.getEnvironment().getScheduler().getStepCount());
-    cell.getGroups().forEach(group -> encoder.putList(group.getLog().getEntries()));
+    cell.getShards().forEach(shard -> encoder.putList(shard.getLog().getEntries()));
     return Digest.compute(encoder.toBytes());
   }
 }

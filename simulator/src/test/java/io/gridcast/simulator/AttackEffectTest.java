@@ -27,19 +27,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "hasDirectVotes={0}")
 @ValueSource(booleans = {true, false})
 class AttackEffectTest {
-  private final AttackedGroup group;
+  private final AttackedGroup shard;
   private final Scenario scenario;
 
   AttackEffectTest(boolean hasDirectVotes) {
-    group = new AttackedGroup(hasDirectVotes, FirstProposers.HOSTILE_SLOTS);
-    scenario = group.scenario;
+    shard = new AttackedGroup(hasDirectVotes, FirstProposers.HOSTILE_SLOTS);
+    scenario = shard.scenario;
   }
 
   @Test
   void threeLiarsMakeClientsAcceptWrongAnswers() {
-    group.startAttack(List.of(0, 1, 2), Attack.createDefault(AttackKind.LIE));
+    shard.startAttack(List.of(0, 1, 2), Attack.createDefault(AttackKind.LIE));
 
-    assertThatThrownBy(() -> group.measureLatencies(Nanos.SECOND))
+    assertThatThrownBy(() -> shard.measureLatencies(Nanos.SECOND))
         .isInstanceOf(InvariantViolation.class)
         .hasMessageContaining(Invariant.RIGHT_ANSWERS.name());
   }
@@ -48,8 +48,8 @@ class AttackEffectTest {
   @EnumSource(names = {"SILENT", "GARBAGE"})
   void excludesAnAttackerThatAllCanDetect(AttackKind kind) {
     SimulatedReplica attacker = scenario.getReplica(0);
-    group.startAttack(List.of(0), Attack.createDefault(kind));
-    group.measureLatencies(Nanos.SECOND);
+    shard.startAttack(List.of(0), Attack.createDefault(kind));
+    shard.measureLatencies(Nanos.SECOND);
 
     scenario.waitForSuccessor(attacker);
   }
@@ -57,8 +57,8 @@ class AttackEffectTest {
   @Test
   void excludesAFlooderThatOnlyExceedsItsFetchCredit() {
     SimulatedReplica attacker = scenario.getReplica(0);
-    group.startAttack(List.of(0), Attack.createDefault(AttackKind.FLOOD));
-    group.measureLatencies(8 * Nanos.SECOND);
+    shard.startAttack(List.of(0), Attack.createDefault(AttackKind.FLOOD));
+    shard.measureLatencies(8 * Nanos.SECOND);
 
     assertThat(scenario.getReplica(4).getCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isPositive();
     scenario.waitForSuccessor(attacker);
@@ -68,10 +68,10 @@ class AttackEffectTest {
   void equivocatorsMakeThreeMembersFetch() {
     long[] initialCounts =
         IntStream.range(0, Thresholds.SLOT_COUNT).mapToLong(this::countFetches).toArray();
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
     RawClient accomplice = scenario.createRawClient();
     accomplice.sendRequest(List.of(0), scenario.signUpdate(accomplice, 1, 0));
-    group.measureLatencies(300 * Nanos.MILLISECOND);
+    shard.measureLatencies(300 * Nanos.MILLISECOND);
 
     assertThat(
             IntStream.range(2, Thresholds.SLOT_COUNT)
@@ -81,8 +81,8 @@ class AttackEffectTest {
 
   @Test
   void forgedRequestsAreRejectedForTheirSignatures() {
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.FORGE));
-    group.measureLatencies(7 * Nanos.SECOND);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.FORGE));
+    shard.measureLatencies(7 * Nanos.SECOND);
 
     assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_SIGNATURE)).isPositive();
     assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_UNAUTHORIZED)).isEqualTo(5);
@@ -93,63 +93,63 @@ class AttackEffectTest {
     List<Integer> lastRanks = List.of(5, 6);
     lastRanks.forEach(scenario::rebuildSlot);
     long initialBatchCount = countHostileBatches();
-    group.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
-    group.measureLatencies(3 * Nanos.SECOND);
+    shard.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
+    shard.measureLatencies(3 * Nanos.SECOND);
 
     assertThat(countHostileBatches() - initialBatchCount).isLessThan(10);
-    assertThat(group.countActions(AttackKind.FLOOD)).isGreaterThan(100);
+    assertThat(shard.countActions(AttackKind.FLOOD)).isGreaterThan(100);
   }
 
   @Test
   void silentReplicaSendsWhatItsOtherKindsAdd() {
-    group.startAttack(
+    shard.startAttack(
         List.of(0), Attack.createDefault(AttackKind.SILENT), Attack.createDefault(AttackKind.LIE));
-    int messageCount = group.measureLatencies(Nanos.SECOND).length;
+    int messageCount = shard.measureLatencies(Nanos.SECOND).length;
 
-    assertThat(group.countActions(AttackKind.SILENT)).isGreaterThan(messageCount);
-    assertThat(group.countActions(AttackKind.LIE)).isGreaterThan(2L * messageCount);
+    assertThat(shard.countActions(AttackKind.SILENT)).isGreaterThan(messageCount);
+    assertThat(shard.countActions(AttackKind.LIE)).isGreaterThan(2L * messageCount);
   }
 
   @Test
   void partitionedReplicasCatchUpAfterTheOrderEnds() {
-    scenario.group.getMembership().recordDisturbance(0, 0);
-    scenario.group.getMembership().recordDisturbance(1, 0);
-    group.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), true);
-    group.measureLatencies(Nanos.SECOND);
+    scenario.shard.getMembership().recordDisturbance(0, 0);
+    scenario.shard.getMembership().recordDisturbance(1, 0);
+    shard.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), true);
+    shard.measureLatencies(Nanos.SECOND);
     SimulatedReplica partitioned = scenario.getReplica(0);
     assertThat(partitioned.isCurrent()).isFalse();
 
-    group.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), false);
+    shard.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), false);
     scenario.waitForConvergence();
     assertThat(scenario.getReplica(0)).isSameAs(partitioned);
-    assertThat(group.getHostileReplica(0).createReport(0).partitionDroppedFrames()).isPositive();
+    assertThat(shard.getHostileReplica(0).createReport(0).partitionDroppedFrames()).isPositive();
   }
 
   @Test
   void bulkLoadCausesNoAccusationAndLatencyRecoversAfterIt() {
-    long[] normalNanos = group.measureLatencies(Nanos.SECOND);
+    long[] normalNanos = shard.measureLatencies(Nanos.SECOND);
     Fault slowDisks = scenario.faults.slowDisk(0, 40 * Nanos.MILLISECOND);
-    group.submitLargeQueries(24);
+    shard.submitLargeQueries(24);
     scenario.cell.runFor(4 * Nanos.SECOND);
     slowDisks.end();
-    group.measureLatencies(Nanos.SECOND);
+    shard.measureLatencies(Nanos.SECOND);
 
     assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_OVER_BUDGET)).isZero();
     assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
-    long[] recoveredNanos = group.measureLatencies(Nanos.SECOND);
+    long[] recoveredNanos = shard.measureLatencies(Nanos.SECOND);
     assertThat(recoveredNanos[recoveredNanos.length - 1])
         .isLessThan(2 * normalNanos[normalNanos.length - 1]);
   }
 
   @Test
   void lateProposerIsBypassedAndNotAccusedWhetherOrNotTheGroupIsBusy() {
-    group.startAttack(List.of(0), new Attack(AttackKind.SLOW, OptionalDouble.of(300), 0));
+    shard.startAttack(List.of(0), new Attack(AttackKind.SLOW, OptionalDouble.of(300), 0));
     for (int round = 0; round < 24; round++) {
-      group.submitLargeQueries(1);
+      shard.submitLargeQueries(1);
       scenario.cell.runFor(Nanos.SECOND / 3);
     }
 
-    long[] latencies = group.measureLatencies(8 * Nanos.SECOND);
+    long[] latencies = shard.measureLatencies(8 * Nanos.SECOND);
 
     assertThat(latencies[latencies.length - 1]).isLessThan(10 * Nanos.MILLISECOND);
     assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
@@ -157,7 +157,7 @@ class AttackEffectTest {
 
   /** Counts the committed batches that are neither direct nor proposed by slots 0 to 4. */
   private long countHostileBatches() {
-    return group.countBatches()
+    return shard.countBatches()
         - scenario.getReplica(0).getCounter(ReplicaCounter.DIRECT_VOTES)
         - IntStream.range(0, 5)
             .mapToLong(
@@ -170,7 +170,7 @@ class AttackEffectTest {
   }
 
   private long countCorrectMembersWith(ReplicaCounter counter) {
-    return scenario.group.getReplicas().stream()
+    return scenario.shard.getReplicas().stream()
         .filter(replica -> !replica.isHostile() && replica.getCounter(counter) > 0)
         .count();
   }

@@ -26,11 +26,11 @@ class AttackLatencyTest {
   private static final int REBUILT_SLOT = 3;
 
   private final boolean hasDirectVotes;
-  private final AttackedGroup group;
+  private final AttackedGroup shard;
 
   AttackLatencyTest(boolean hasDirectVotes) {
     this.hasDirectVotes = hasDirectVotes;
-    group = new AttackedGroup(hasDirectVotes, FirstProposers.HOSTILE_SLOTS);
+    shard = new AttackedGroup(hasDirectVotes, FirstProposers.HOSTILE_SLOTS);
   }
 
   @ParameterizedTest
@@ -39,60 +39,60 @@ class AttackLatencyTest {
       mode = EnumSource.Mode.EXCLUDE,
       names = {"STOLEN_KEYS", "EXHAUST_HOST", "TAMPER_FILES"})
   void keepsLatencyLowWithTwoAttackersAndARebuild(AttackKind kind) {
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(kind));
-    group.scenario.faults.loseReplicaDisk(0, REBUILT_SLOT, false);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(kind));
+    shard.scenario.faults.loseReplicaDisk(0, REBUILT_SLOT, false);
 
     assertTimely(kind.name(), 8 * Nanos.SECOND);
-    assertThat(group.countActions(kind)).isPositive();
-    group.scenario.waitUntil(
-        "the rebuild", () -> group.scenario.group.getLog().getView().isMember(REBUILT_SLOT));
+    assertThat(shard.countActions(kind)).isPositive();
+    shard.scenario.waitUntil(
+        "the rebuild", () -> shard.scenario.shard.getLog().getView().isMember(REBUILT_SLOT));
   }
 
   @Test
   void keepsTheMedianWhenProposersRaiseTheirDelaySlowly() {
-    long normalNanos = getPercentile(group.measureLatencies(Nanos.SECOND), 50);
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    long normalNanos = getPercentile(shard.measureLatencies(Nanos.SECOND), 50);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
     assertTimely("SLOW ramp", 16 * Nanos.SECOND);
 
     // A slow proposer keeps its rank, so in a busy group its clients wait for a hedge.
     long hedgeNanos = hasDirectVotes ? 0 : CellSettings.DEFAULT.getHedgeDelayNanos();
-    assertThat(getPercentile(group.measureLatencies(Nanos.SECOND), 50))
+    assertThat(getPercentile(shard.measureLatencies(Nanos.SECOND), 50))
         .isLessThan(normalNanos + hedgeNanos + Nanos.MILLISECOND);
   }
 
   @ParameterizedTest
   @EnumSource(HostileClient.Tactic.class)
   void limitsAHostileClientAcrossAllMembers(HostileClient.Tactic tactic) {
-    HostileClient client = group.startHostileClient(0, tactic);
-    long initialBatchCount = group.countBatches();
+    HostileClient client = shard.startHostileClient(0, tactic);
+    long initialBatchCount = shard.countBatches();
 
     assertTimely("client " + tactic, Nanos.SECOND);
     assertThat(client.getActionCount()).isPositive();
     // One second of the client's allowance and its burst, and the honest messages.
-    assertThat(group.countBatches() - initialBatchCount).isLessThan(400 + 160 + 200);
+    assertThat(shard.countBatches() - initialBatchCount).isLessThan(400 + 160 + 200);
   }
 
   @Test
   void limitsHostileProposersThatCarryAnAccomplicesRequests() {
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.FLOOD));
-    group.startHostileClient(0, HostileClient.Tactic.LARGE);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.FLOOD));
+    shard.startHostileClient(0, HostileClient.Tactic.LARGE);
 
     assertTimely("FLOOD with client LARGE", Nanos.SECOND);
   }
 
   @Test
   void keepsLatencyLowWhenClientsDrainTwoVotersAndTwoOthersAbstain() {
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
     for (int index = 0; index < 6; index++) {
-      group.startHostileClient(index, HostileClient.Tactic.MINORITY);
+      shard.startHostileClient(index, HostileClient.Tactic.MINORITY);
     }
 
     assertTimely("SLOW with clients MINORITY", 3 * Nanos.SECOND);
   }
 
   private void assertTimely(String attack, long durationNanos) {
-    long initialBatchCount = group.countBatches();
-    long[] latencies = group.measureLatencies(durationNanos);
+    long initialBatchCount = shard.countBatches();
+    long[] latencies = shard.measureLatencies(durationNanos);
     String summary =
         String.format(
             Locale.ROOT,
@@ -101,7 +101,7 @@ class AttackLatencyTest {
             (double) getPercentile(latencies, 50) / 1e6,
             (double) getPercentile(latencies, 99) / 1e6,
             (double) getPercentile(latencies, 100) / 1e6,
-            group.countBatches() - initialBatchCount);
+            shard.countBatches() - initialBatchCount);
     System.out.println(summary);
     assertThat(getPercentile(latencies, 99)).as(summary).isLessThanOrEqualTo(MAX_P99_NANOS);
     assertThat(getPercentile(latencies, 100))

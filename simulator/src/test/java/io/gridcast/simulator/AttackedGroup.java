@@ -74,7 +74,7 @@ final class AttackedGroup {
     this.seed = seed;
     random = new SplittableRandom(seed);
     scenario = new Scenario(settings, seed);
-    scenario.group.setWrapperFactory(this::createHostileWrapper);
+    scenario.shard.setWrapperFactory(this::createHostileWrapper);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
     }
@@ -132,7 +132,7 @@ final class AttackedGroup {
             signer,
             environment
                 .getLinks()
-                .createNetwork(process, signer.getKey(), scenario.group::getAddress),
+                .createNetwork(process, signer.getKey(), scenario.shard::getAddress),
             seed,
             List.of(tactic));
     process.setPoller(client::poll);
@@ -158,7 +158,7 @@ final class AttackedGroup {
   }
 
   long countBatches() {
-    return scenario.group.getLog().getEntries().stream()
+    return scenario.shard.getLog().getEntries().stream()
         .filter(LogEntry.BatchCommitted.class::isInstance)
         .count();
   }

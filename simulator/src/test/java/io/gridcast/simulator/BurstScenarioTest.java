@@ -21,22 +21,22 @@ import org.junit.jupiter.api.Test;
 class BurstScenarioTest {
   private static final int MESSAGES_PER_SECOND = 700;
 
-  private final AttackedGroup group =
+  private final AttackedGroup shard =
       new AttackedGroup(CellSettings.DEFAULT, 14, 1, FirstProposers.HOSTILE_SLOTS);
 
   @Test
   void burstUnderSlowCensorsStaysTimelyAndCommandsGoFirst() {
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
-      group.scenario.faults.slowDisk(host, 12 * Nanos.MILLISECOND);
+      shard.scenario.faults.slowDisk(host, 12 * Nanos.MILLISECOND);
     }
-    group.startAttack(
+    shard.startAttack(
         AttackedGroup.HOSTILE_SLOTS,
         Attack.createDefault(AttackKind.SLOW),
         Attack.createDefault(AttackKind.CENSOR));
     for (int count = 0; count < 4; count++) {
-      group.measureBurst(MESSAGES_PER_SECOND / 10, 2 * Nanos.SECOND);
+      shard.measureBurst(MESSAGES_PER_SECOND / 10, 2 * Nanos.SECOND);
       AttackedGroup.BurstLatencies burst =
-          group.measureBurst(MESSAGES_PER_SECOND, 1500 * Nanos.MILLISECOND);
+          shard.measureBurst(MESSAGES_PER_SECOND, 1500 * Nanos.MILLISECOND);
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
@@ -48,13 +48,13 @@ class BurstScenarioTest {
   /** Small requests go to all members and large ones to the primary, in one session's pipeline. */
   @Test
   void largeAndSmallRequestsOfOneSessionStayTimelyInBusyGroup() {
-    Scenario scenario = group.scenario;
+    Scenario scenario = shard.scenario;
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       scenario.faults.slowDisk(host, 6 * Nanos.MILLISECOND);
     }
     SimulatedClient client =
         new SimulatedClient(scenario.environment, scenario.group, ClientId.ofSubstation(40));
-    group.measureBurst(MESSAGES_PER_SECOND / 10, Nanos.SECOND);
+    shard.measureBurst(MESSAGES_PER_SECOND / 10, Nanos.SECOND);
     for (int index = 0; index < 150; index++) {
       byte[] padding = new byte[index % 7 == 0 ? 5000 : 100];
       scenario
@@ -70,7 +70,7 @@ class BurstScenarioTest {
                       padding,
                       SendOptions.DEFAULT));
     }
-    group.measureBurst(MESSAGES_PER_SECOND, 2 * Nanos.SECOND);
+    shard.measureBurst(MESSAGES_PER_SECOND, 2 * Nanos.SECOND);
 
     assertThat(client.getResultCount()).isEqualTo(150);
     assertThat(client.getMaxLatencyNanos()).isLessThan(Scenario.DEADLINE_NANOS);
@@ -79,13 +79,13 @@ class BurstScenarioTest {
   /** The client's primary is in slot 0, and the next in slot 1. */
   @Test
   void hostilePrimaryCannotDelayCoalescedSmallMessages() {
-    Scenario scenario = group.scenario;
+    Scenario scenario = shard.scenario;
     SimulatedClient client =
         new SimulatedClient(scenario.environment, scenario.group, ClientId.ofSubstation(42));
     for (int count = 0; count < 8; count++) {
       submitMessagesAndWait(client, 1);
     }
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
     LongSummaryStatistics latencyNanos = new LongSummaryStatistics();
     client.setLatencyListener(latencyNanos);
 
@@ -100,7 +100,7 @@ class BurstScenarioTest {
       client.submitMessage(
           Operation.Kind.UPDATE, TestMessage.Action.PUT, key, new byte[2048], SendOptions.DEFAULT);
     }
-    group.scenario.waitUntil("outcomes", () -> !client.hasPendingMessages());
+    shard.scenario.waitUntil("outcomes", () -> !client.hasPendingMessages());
   }
 
   private static long getMedian(long[] sortedValues) {

@@ -39,11 +39,11 @@ class CompactionScenarioTest {
 
     stall.end();
     scenario.cell.runFor(10 * Nanos.SECOND);
-    int entryCount = scenario.group.getLog().getEntries().size();
+    int entryCount = scenario.shard.getLog().getEntries().size();
     scenario.cell.runFor(20 * Nanos.SECOND);
 
     assertThat(scenario.getReplica(0).getStoreStatistics().stateBytes()).isLessThan(unmergedBytes);
-    assertThat(scenario.group.getLog().getEntries()).hasSize(entryCount);
+    assertThat(scenario.shard.getLog().getEntries()).hasSize(entryCount);
   }
 
   /** Two hostile and two correct members commit the steps, and no checkpoint names the outputs. */
@@ -55,11 +55,11 @@ class CompactionScenarioTest {
     scenario.cell.runFor(Nanos.SECOND);
     List.of(0, 1).forEach(scenario::compromiseReplica);
     List.of(0, 1, 4, 5, 6).forEach(slot -> scenario.getReplica(slot).getWorkerThread().pause());
-    VoteEcho.install(scenario.environment, scenario.group);
+    VoteEcho.install(scenario.environment, scenario.shard);
     stall.end();
     scenario.waitUntil(
         "5 steps", () -> scenario.getCoverage("COMPACTION_NEEDED_HOSTILE_VOTE") >= 5);
-    long recordIndex = scenario.group.getCompactions().getLastCommitIndex();
+    long recordIndex = scenario.shard.getCompactions().getLastCommitIndex();
 
     Fault.combineFaults(
             Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList())
@@ -68,7 +68,7 @@ class CompactionScenarioTest {
     scenario.workload.setRate(20);
     scenario.waitUntil(
         "a checkpoint with the outputs",
-        () -> scenario.group.getLog().getCheckpoint().index() > recordIndex);
+        () -> scenario.shard.getLog().getCheckpoint().index() > recordIndex);
     scenario.waitForConvergence();
   }
 
@@ -155,7 +155,7 @@ class CompactionScenarioTest {
     scenario.cell.runFor(Nanos.SECOND);
     SimulatedReplica joiner = scenario.getReplica(4);
 
-    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
+    scenario.waitUntil("the same joiner's admission", () -> scenario.shard.isMember(joiner));
 
     assertThat(scenario.getCoverage("RESTORE_MOVED")).isPositive();
   }
@@ -179,7 +179,7 @@ class CompactionScenarioTest {
     scenario.cell.runFor(Nanos.SECOND);
 
     return scenario.cell.runUntil(
-        () -> scenario.group.getLog().getView().isMember(4), 5 * Nanos.SECOND);
+        () -> scenario.shard.getLog().getView().isMember(4), 5 * Nanos.SECOND);
   }
 
   private static Scenario createScenario(CellSettings settings) {
@@ -202,10 +202,10 @@ class CompactionScenarioTest {
   }
 
   private static Fault dropCompactionVotes(Scenario scenario) {
-    List<SimulatedReplica> replicas = scenario.group.getReplicas();
+    List<SimulatedReplica> replicas = scenario.shard.getReplicas();
     for (SimulatedReplica replica : replicas) {
       replica.setCallFilter(
-          call -> scenario.group.getCompactions().isCompactionVote(call) ? null : call);
+          call -> scenario.shard.getCompactions().isCompactionVote(call) ? null : call);
     }
     return () -> replicas.forEach(replica -> replica.setCallFilter(call -> call));
   }

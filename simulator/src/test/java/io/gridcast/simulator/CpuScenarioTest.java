@@ -43,7 +43,7 @@ class CpuScenarioTest {
   }
 
   private static long measureMaxLatencyNanos(double stolenShare) {
-    Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(4));
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(4));
     scenario.cell.limitCpu(1, stolenShare);
     scenario.runTraffic(330, Nanos.SECOND);
     scenario.waitUntil("outcomes", scenario.workload::isIdle);

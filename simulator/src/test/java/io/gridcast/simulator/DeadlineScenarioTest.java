@@ -12,7 +12,7 @@ class DeadlineScenarioTest {
   private static final int GROUP_COUNT = 20;
   private static final int NORMAL_RATE = 83 * GROUP_COUNT;
 
-  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(GROUP_COUNT));
+  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(GROUP_COUNT));
 
   @Test
   void normalRateMeetsTheDeadline() {

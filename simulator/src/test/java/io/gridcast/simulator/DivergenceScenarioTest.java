@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 class DivergenceScenarioTest {
   private static final byte TRIGGER = 100;
 
-  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
+  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(2));
   private final RawClient client = scenario.createRawClient();
   private long sequence;
 
@@ -93,10 +93,10 @@ class DivergenceScenarioTest {
     long triggerIndex = sendUpdate(TRIGGER).get(0).logIndex();
     sendUpdate(2);
     waitForAlarm(AlarmType.DIVERGED);
-    long checkpointIndex = getGroupStatus(0).checkpointIndex();
+    long checkpointIndex = getShardStatus(0).checkpointIndex();
     List.of(3, 4, 5).forEach(this::sendUpdate);
 
-    assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(checkpointIndex);
+    assertThat(getShardStatus(0).checkpointIndex()).isGreaterThan(checkpointIndex);
     String message = findAlarms(AlarmType.DIVERGED).get(0).message();
     assertThat(message).contains("confirmed_results_may_be_lost").endsWith("slots=[1,3,5]");
     assertRangeContains(message, triggerIndex);
@@ -179,14 +179,14 @@ class DivergenceScenarioTest {
                       : call);
     }
     scenario.runTraffic(10, 2 * Nanos.SECOND);
-    long checkpointIndex = getGroupStatus(0).checkpointIndex();
+    long checkpointIndex = getShardStatus(0).checkpointIndex();
     scenario.runTraffic(10, 5 * Nanos.SECOND);
-    assertThat(getGroupStatus(0).checkpointIndex()).isEqualTo(checkpointIndex);
+    assertThat(getShardStatus(0).checkpointIndex()).isEqualTo(checkpointIndex);
     assertThat(scenario.getCoverage("DIVERGED")).isZero();
 
     waitForAlarm(AlarmType.DIVERGENCE_UNDECIDED);
     outage.end();
-    scenario.waitUntil("a checkpoint", () -> getGroupStatus(0).checkpointIndex() > checkpointIndex);
+    scenario.waitUntil("a checkpoint", () -> getShardStatus(0).checkpointIndex() > checkpointIndex);
     assertThat(findAlarms(AlarmType.DIVERGENCE_UNDECIDED)).isEmpty();
   }
 
@@ -209,9 +209,9 @@ class DivergenceScenarioTest {
 
   private void installFault(ToIntFunction<SimulatedReplica> fault) {
     scenario.workload.getClients(0).forEach(checked -> checked.getProcess().kill());
-    scenario.group.setWrapperFactory(
+    scenario.shard.setWrapperFactory(
         replica -> {
-          scenario.group.compromiseReplica(replica);
+          scenario.shard.compromiseReplica(replica);
           return new ReplicaWrapper() {
             @Override
             public StateMachine createApplication(Digest version, StateMachine checked) {
@@ -220,15 +220,15 @@ class DivergenceScenarioTest {
             }
           };
         });
-    List<SimulatedReplica> predecessors = scenario.group.getReplicas();
+    List<SimulatedReplica> predecessors = scenario.shard.getReplicas();
     predecessors.forEach(SimulatedReplica::kill);
     predecessors.forEach(scenario::waitForSuccessor);
     assertThat(sendUpdate(1)).isNotEmpty();
   }
 
   private void replayAndExpect(int... expectedValues) {
-    View otherView = getGroupStatus(1).view();
-    ShardStatus stopped = getGroupStatus(0);
+    View otherView = getShardStatus(1).view();
+    ShardStatus stopped = getShardStatus(0);
     Image image = scenario.cell.getImages().buildImage(1, false);
     scenario.faults.pinImage(0, image);
     scenario.waitUntil(
@@ -237,10 +237,10 @@ class DivergenceScenarioTest {
     scenario.waitUntil(
         "7 members on the corrected image",
         () ->
-            scenario.group.getReplicas().stream()
+            scenario.shard.getReplicas().stream()
                     .filter(
                         replica ->
-                            scenario.group.isMember(replica) && replica.getImage().equals(image))
+                            scenario.shard.isMember(replica) && replica.getImage().equals(image))
                     .count()
                 == 7);
     sendUpdate(3);
@@ -252,11 +252,11 @@ class DivergenceScenarioTest {
                     .hasSize(expectedValues.length + 2)
                     .startsWith(expectedValues)
                     .endsWith(3, 4));
-    assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(stopped.lastIndex());
+    assertThat(getShardStatus(0).checkpointIndex()).isGreaterThan(stopped.lastIndex());
 
     assertThat(Alarms.listAlarms(scenario.getStatus())).isEmpty();
-    assertThat(getGroupStatus(1).view()).isEqualTo(otherView);
-    assertThat(getGroupStatus(1).applications()).containsExactly(SimulatedImages.getVersion(0));
+    assertThat(getShardStatus(1).view()).isEqualTo(otherView);
+    assertThat(getShardStatus(1).applications()).containsExactly(SimulatedImages.getVersion(0));
   }
 
   /** Returns the replies that arrive within one checkpoint interval. */
@@ -279,8 +279,8 @@ class DivergenceScenarioTest {
         .toList();
   }
 
-  private ShardStatus getGroupStatus(int group) {
-    return scenario.getStatus().shards().get(group);
+  private ShardStatus getShardStatus(int shard) {
+    return scenario.getStatus().shards().get(shard);
   }
 
   private static void assertRangeContains(String message, long index) {

@@ -28,7 +28,7 @@ class ExpensiveClientScenarioTest {
     assertThat(scenario.getCoverage("OVERDUE")).isZero();
     assertThat(
             IntStream.range(0, Thresholds.SLOT_COUNT)
-                .map(scenario.group.getMembership()::getFinishedRebuildCount)
+                .map(scenario.shard.getMembership()::getFinishedRebuildCount)
                 .sum())
         .isPositive();
   }

@@ -22,7 +22,7 @@ class HostOutageScenarioTest {
     POWER_AND_DISK_LOSS
   }
 
-  private static final CellSettings SETTINGS = CellSettings.DEFAULT.withGroupCount(2);
+  private static final CellSettings SETTINGS = CellSettings.DEFAULT.withShardCount(2);
   private static final int START_TIME_COUNT = 16;
 
   private final Scenario scenario = new Scenario(SETTINGS);

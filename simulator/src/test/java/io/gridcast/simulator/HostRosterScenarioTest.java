@@ -38,11 +38,11 @@ class HostRosterScenarioTest {
     }
     roster.add(signRevocation(0, revokedClient.getId()));
     SignedRequest request = scenario.signUpdate(revokedClient, 1, 0);
-    restartGroup(slot -> roster);
+    restartShard(slot -> roster);
 
     scenario.waitUntil(
         "the hostile proposer",
-        () -> scenario.group.getReplica(6).filter(scenario.group::isMember).isPresent());
+        () -> scenario.shard.getReplica(6).filter(scenario.shard::isMember).isPresent());
     List<Digest> digests = new ArrayList<>();
     for (int count = 0; count < 10; count++) {
       digests.add(scenario.injectProposal(6, Faults.ALL_HOSTS, request));
@@ -60,7 +60,7 @@ class HostRosterScenarioTest {
             signRevocation(0, new ClientId(Role.ADMINISTRATOR, 1)),
             signRevocation(0, revokedClient.getId()));
 
-    restartGroup(
+    restartShard(
         slot ->
             List.of(
                 signRevocation(1, ClientId.ofSubstation(500 + slot)),
@@ -74,7 +74,7 @@ class HostRosterScenarioTest {
   @Test
   void pendingRequestOfTheRevokedClientDoesNotBlockARosterThatArrivesLater() {
     List<RosterUpdate> roster = new ArrayList<>();
-    restartGroup(slot -> slot < 3 ? roster : List.of());
+    restartShard(slot -> slot < 3 ? roster : List.of());
     scenario.waitForConvergence();
     List.of(5, 6).forEach(scenario.faults::killWormhole);
     scenario.cell.runFor(5 * Nanos.SECOND);
@@ -111,8 +111,8 @@ class HostRosterScenarioTest {
         .get(0);
   }
 
-  private void restartGroup(IntFunction<List<RosterUpdate>> rosterBySlot) {
-    scenario.group.setWrapperFactory(
+  private void restartShard(IntFunction<List<RosterUpdate>> rosterBySlot) {
+    scenario.shard.setWrapperFactory(
         replica ->
             new ReplicaWrapper() {
               @Override
@@ -123,12 +123,12 @@ class HostRosterScenarioTest {
                 return factory.apply(replaceRoster(ports, rosterBySlot.apply(replica.getSlot())));
               }
             });
-    List<SimulatedReplica> predecessors = scenario.group.getReplicas();
+    List<SimulatedReplica> predecessors = scenario.shard.getReplicas();
     predecessors.forEach(SimulatedReplica::kill);
     scenario.waitUntil(
         "a quorum of successors",
         () ->
-            scenario.group.getReplicas().stream().filter(scenario.group::isMember).count()
+            scenario.shard.getReplicas().stream().filter(scenario.shard::isMember).count()
                 >= Thresholds.QUORUM);
   }
 

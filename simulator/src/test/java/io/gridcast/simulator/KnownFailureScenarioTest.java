@@ -57,7 +57,7 @@ class KnownFailureScenarioTest {
   @Test
   void recoveringReplicaBelievesNoFalseStateHoweverEarlyOrLateItComes() {
     Scenario scenario = new Scenario();
-    AttackSchedule attacker = new AttackSchedule(scenario.environment, scenario.group);
+    AttackSchedule attacker = new AttackSchedule(scenario.environment, scenario.shard);
     List.of(0, 1).forEach(scenario::rebuildSlot);
     scenario.runTraffic(200, 2 * Nanos.SECOND);
     List<Attack> corruption = List.of(Attack.createDefault(AttackKind.CORRUPT_STATE));
@@ -147,7 +147,7 @@ class KnownFailureScenarioTest {
     scenario.faults.loseReplicaDisk(0, 5, false);
     scenario.waitUntil(
         "a joiner",
-        () -> scenario.group.getLog().getView().slots().get(5).state() == Member.State.JOINING);
+        () -> scenario.shard.getLog().getView().slots().get(5).state() == Member.State.JOINING);
     WormholeCall.Vote vote = scenario.createVote(PROBE);
 
     castVotes(scenario, List.of(0, 1, 2, 5), vote);
@@ -165,14 +165,14 @@ class KnownFailureScenarioTest {
   @Test
   void floodingAndFaultyClientGetsNoReplicaExcluded() {
     Scenario scenario = new Scenario();
-    long view = scenario.group.getLog().getView().number();
+    long view = scenario.shard.getLog().getView().number();
     RandomHostileClient attacker =
         new RandomHostileClient(scenario.environment, scenario.group, 600);
 
     scenario.runTraffic(20, 12 * Nanos.SECOND);
 
     assertThat(attacker.getReplyCount()).isPositive();
-    assertThat(scenario.group.getLog().getView().number()).isEqualTo(view);
+    assertThat(scenario.shard.getLog().getView().number()).isEqualTo(view);
     scenario.assertTimely();
   }
 
@@ -193,7 +193,7 @@ class KnownFailureScenarioTest {
 
   @Test
   void twoGroupsRebuildOnOneHostAtOnce() {
-    Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(2));
     scenario.workload.setRate(100);
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       scenario.faults.orderRebuild(slot, 0, slot);
@@ -239,7 +239,7 @@ class KnownFailureScenarioTest {
   @Test
   void secondHelloAndSecondVoteAreNotCounted() {
     Scenario scenario = new Scenario();
-    View view = scenario.group.getLog().getView();
+    View view = scenario.shard.getLog().getView();
     WormholeCall.Vote vote = scenario.createVote(PROBE);
 
     for (int slot : List.of(0, 1)) {
@@ -252,7 +252,7 @@ class KnownFailureScenarioTest {
     }
 
     assertThat(scenario.countCommits(PROBE)).isZero();
-    assertThat(scenario.group.getLog().getView()).isEqualTo(view);
+    assertThat(scenario.shard.getLog().getView()).isEqualTo(view);
   }
 
   @Test
@@ -292,7 +292,7 @@ class KnownFailureScenarioTest {
 
     outage.end();
 
-    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
+    scenario.waitUntil("the same joiner's admission", () -> scenario.shard.isMember(joiner));
     assertThat(scenario.getCoverage("CHECKPOINT_COMMITTED")).isGreaterThan(initialCount + 25);
   }
 
@@ -309,7 +309,7 @@ class KnownFailureScenarioTest {
 
     outage.end();
 
-    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
+    scenario.waitUntil("the same joiner's admission", () -> scenario.shard.isMember(joiner));
   }
 
   @Test
@@ -319,7 +319,7 @@ class KnownFailureScenarioTest {
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
     long initialCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
     List<Fault> stalls =
-        scenario.group.getReplicas().stream()
+        scenario.shard.getReplicas().stream()
             .map(replica -> Faults.pauseProcess(replica.getWorkerThread()))
             .toList();
 

@@ -55,9 +55,9 @@ class MissingBatchScenarioTest {
     scenario.cell.runFor(60 * Nanos.SECOND);
     assertThat(countMembers()).as("memberCount without an order").isZero();
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).containsExactly(keptIndex);
     assertGroupServes();
   }
 
@@ -79,9 +79,9 @@ class MissingBatchScenarioTest {
   void restoreOfBackupsOfRunningHostsRestoresTheGroup(int checkpointCount) {
     long keptIndex = restoreOutdatedReplicas(checkpointCount);
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).containsExactly(keptIndex);
     assertThat(hasAnswer(Step.RESTORE_OLDER_CHECKPOINT)).isEqualTo(checkpointCount > 0);
     assertGroupServes();
     assertThat(scenario.getCoverage("HISTORY_CHANGE")).isPositive();
@@ -90,14 +90,14 @@ class MissingBatchScenarioTest {
   @Test
   void returnsToTheBackupsCheckpointIfTheEntriesAfterItAreDiscarded() {
     commitCheckpoints(2);
-    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    long checkpointIndex = scenario.shard.getLog().getCheckpoint().index();
     saveReplicaBackups();
     commitCheckpoints(4);
     restoreWithCurrentLogs();
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).containsExactly(checkpointIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).containsExactly(checkpointIndex);
     assertGroupServes();
   }
 
@@ -108,16 +108,16 @@ class MissingBatchScenarioTest {
     commitCheckpoints(2);
     saveReplicaBackups();
     commitCheckpoints(3);
-    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    long checkpointIndex = scenario.shard.getLog().getCheckpoint().index();
     scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
     Faults.ALL_HOSTS
         .subList(firstRebuiltSlot, Thresholds.SLOT_COUNT)
         .forEach(scenario::rebuildSlot);
     restoreWithCurrentLogs();
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
     assertGroupServes();
   }
 
@@ -127,16 +127,16 @@ class MissingBatchScenarioTest {
     commitCheckpoints(2);
     saveReplicaBackups();
     commitCheckpoints(3);
-    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    long checkpointIndex = scenario.shard.getLog().getCheckpoint().index();
     scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
     scenario.rebuildSlot(6);
     scenario.faults.orderRebuild(6, 0, 6);
-    scenario.waitUntil("the removal", () -> !scenario.group.getLog().getView().isMember(6));
+    scenario.waitUntil("the removal", () -> !scenario.shard.getLog().getView().isMember(6));
     restoreWithCurrentLogs();
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
     assertGroupServes();
   }
 
@@ -146,16 +146,16 @@ class MissingBatchScenarioTest {
     commitCheckpoints(2);
     saveReplicaBackups();
     commitCheckpoints(3);
-    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    long checkpointIndex = scenario.shard.getLog().getCheckpoint().index();
     SimulatedReplica member = scenario.getReplica(6);
     scenario.faults.orderRebuild(6, 0, 6);
     scenario.waitUntil(
-        "the join", () -> !scenario.group.getLog().getView().listJoiners().isEmpty());
+        "the join", () -> !scenario.shard.getLog().getView().listJoiners().isEmpty());
     scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
     scenario.waitForSuccessor(member);
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
     scenario.faults.orderRebuild(6, 0, 6);
-    scenario.waitUntil("the removal", () -> !scenario.group.getLog().getView().isMember(6));
+    scenario.waitUntil("the removal", () -> !scenario.shard.getLog().getView().isMember(6));
     scenario.cell.getHosts().forEach(SimulatedHost::saveWormholeBackup);
     List<Fault> outages = cutPowerOfAllHosts();
     Faults.ALL_HOSTS.forEach(host -> scenario.faults.loseHostDisk(host, true));
@@ -168,9 +168,9 @@ class MissingBatchScenarioTest {
     fullDisk.end();
     partition.end();
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
     assertGroupServes();
   }
 
@@ -186,17 +186,17 @@ class MissingBatchScenarioTest {
     commitCheckpoints(3);
     // In a view that lacks a member, an order starts a swap.
     Fault absence = scenario.faults.killWormhole(0);
-    scenario.waitUntil("the removal", () -> !scenario.group.getLog().getView().isMember(0));
+    scenario.waitUntil("the removal", () -> !scenario.shard.getLog().getView().isMember(0));
     scenario.faults.orderRebuild(6, 0, 6);
-    scenario.waitUntil("the first swap", () -> scenario.group.getReplicas(6).size() == 2);
-    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    scenario.waitUntil("the first swap", () -> scenario.shard.getReplicas(6).size() == 2);
+    long checkpointIndex = scenario.shard.getLog().getCheckpoint().index();
     scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
     scenario.waitForSuccessor(scenario.getReplica(6));
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
     scenario.faults.orderRebuild(6, 0, 6);
-    scenario.waitUntil("the second swap", () -> scenario.group.getReplicas(6).size() == 2);
+    scenario.waitUntil("the second swap", () -> scenario.shard.getReplicas(6).size() == 2);
     scenario.waitUntil(
-        "the join", () -> scenario.group.getLog().getView().hasSuccessor(6) == hasJoined);
+        "the join", () -> scenario.shard.getLog().getView().hasSuccessor(6) == hasJoined);
     List<Fault> outages = cutPowerOfAllHosts();
     Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
     absence.end();
@@ -206,9 +206,9 @@ class MissingBatchScenarioTest {
     outages.get(6).end();
     scenario.cell.runFor(START_NANOS);
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
     assertGroupServes();
   }
 
@@ -225,13 +225,13 @@ class MissingBatchScenarioTest {
     scenario.cell.runFor(10 * Nanos.SECOND);
     assertThat(getEpochMicros()).isEqualTo(epochMicros);
 
-    recoverGroup();
+    recoverShard();
 
-    int keptIndex = scenario.group.getTruncationIndexes().get(0).intValue();
-    long keptMicros = scenario.group.getLog().getEntries().get(keptIndex - 1).timestampMicros();
+    int keptIndex = scenario.shard.getTruncationIndexes().get(0).intValue();
+    long keptMicros = scenario.shard.getLog().getEntries().get(keptIndex - 1).timestampMicros();
     assertThat(getEpochMicros()).isGreaterThan(keptMicros);
     scenario.runTraffic(30, 10 * Nanos.SECOND);
-    assertThat(scenario.group.getLog().getCertificates().iterator().next().epochMicros())
+    assertThat(scenario.shard.getLog().getCertificates().iterator().next().epochMicros())
         .isEqualTo(getEpochMicros());
     assertGroupServes();
   }
@@ -255,7 +255,7 @@ class MissingBatchScenarioTest {
   private void commitCheckpointWithoutIntactHosts() {
     commitCheckpoints(2);
     saveReplicaBackups();
-    scenario.group.getReplicas().stream()
+    scenario.shard.getReplicas().stream()
         .filter(replica -> INTACT_HOSTS.contains(replica.getSlot()))
         .forEach(replica -> replica.getWorkerThread().pause());
     commitCheckpoints(1);
@@ -263,10 +263,10 @@ class MissingBatchScenarioTest {
 
   private void assertForcedStartTruncatesNothing() {
     forceStartFromThreeDisks();
-    recoverGroup();
+    recoverShard();
 
     assertThat(hasAnswer(Step.RESTORE_OLDER_CHECKPOINT)).isTrue();
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
     assertGroupServes();
   }
 
@@ -284,20 +284,20 @@ class MissingBatchScenarioTest {
     outages.forEach(Fault::end);
 
     assertGroupServes();
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
   }
 
   @Test
   void hostileReportsDoNotTruncateHealthyGroup() {
     scenario.sendMessages(50);
-    long index = scenario.group.getLog().getEntries().size() - 3L;
+    long index = scenario.shard.getLog().getEntries().size() - 3L;
     HOSTILE_SLOTS.forEach(
         slot -> scenario.compromiseReplica(slot).injectCall(new WormholeCall.MissingData(index)));
 
     repeatOrderFor(20 * Nanos.SECOND);
 
     assertThat(answers).extracting(ShardRecovery::step).containsOnly(Step.NONE);
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
   }
 
   /** The hostile slots report an earlier entry, or a later one, until their hosts are stopped. */
@@ -306,7 +306,7 @@ class MissingBatchScenarioTest {
   void hostileReportsDoNotMoveTheTruncation(long indexOffset) {
     long keptIndex = loseLastBatches();
     scenario.waitUntil(
-        "joiners", () -> scenario.group.getLog().getView().listJoiners().size() == 7);
+        "joiners", () -> scenario.shard.getLog().getView().listJoiners().size() == 7);
     for (int slot : HOSTILE_SLOTS) {
       scenario
           .compromiseReplica(slot)
@@ -318,16 +318,16 @@ class MissingBatchScenarioTest {
       scenario.getReplica(slot).injectCall(new WormholeCall.AppliedReport(0, Digest.ZERO));
     }
     repeatOrderFor(20 * Nanos.SECOND);
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
     assertThat(answers.get(answers.size() - 1).missingIndexes())
         .containsEntry(0, keptIndex + 1)
         .containsEntry(6, keptIndex + 1 + indexOffset);
 
     List<Fault> outages = HOSTILE_SLOTS.stream().map(scenario.faults::killWormhole).toList();
-    recoverGroup();
+    recoverShard();
     outages.forEach(Fault::end);
 
-    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).containsExactly(keptIndex);
     assertGroupServes();
   }
 
@@ -344,9 +344,9 @@ class MissingBatchScenarioTest {
     repeatOrderFor(30 * Nanos.SECOND);
     assertThat(answers.get(answers.size() - 1).missingIndexes().get(1)).isPositive();
     partition.end();
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
     assertGroupServes();
   }
 
@@ -367,13 +367,13 @@ class MissingBatchScenarioTest {
     outages.get(6).end();
 
     assertGroupServes();
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
   }
 
   @Test
   void membersThatLackTheBatchAreTruncatedWithoutAnOutageOfTheCell() {
     commitCheckpoints(2);
-    long lastIndex = scenario.group.getLog().getEntries().size();
+    long lastIndex = scenario.shard.getLog().getEntries().size();
     Fault partition = scenario.faults.partitionLinks(INTACT_HOSTS);
     scenario.sendMessages(10);
     long keptIndex = findLastIndexBeforeBatch(lastIndex);
@@ -389,9 +389,9 @@ class MissingBatchScenarioTest {
     partition.end();
     scenario.cell.runFor(Nanos.SECOND);
 
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertThat(scenario.shard.getTruncationIndexes()).containsExactly(keptIndex);
     assertGroupServes();
   }
 
@@ -408,7 +408,7 @@ class MissingBatchScenarioTest {
     scenario =
         new Scenario(CellSettings.DEFAULT.withRebuildIntervalMillis(rebuildIntervalMillis), seed);
     commitCheckpoints(1 + random.nextInt(3));
-    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    long checkpointIndex = scenario.shard.getLog().getCheckpoint().index();
     saveReplicaBackups();
     scenario.runTraffic(30, random.nextLogUniform(200 * Nanos.MILLISECOND, 4 * Nanos.SECOND));
     restoreWithCurrentLogs();
@@ -428,9 +428,9 @@ class MissingBatchScenarioTest {
       faults.forEach(Fault::end);
     }
     scenario.cell.runFor(5 * Nanos.SECOND);
-    recoverGroup();
+    recoverShard();
 
-    assertThat(scenario.group.getTruncationIndexes())
+    assertThat(scenario.shard.getTruncationIndexes())
         .hasSizeLessThanOrEqualTo(1)
         .allMatch(keptIndex -> keptIndex >= checkpointIndex);
     assertGroupServes();
@@ -439,7 +439,7 @@ class MissingBatchScenarioTest {
   /** Returns the last index that the intact hosts can supply. */
   private long loseLastBatches() {
     commitCheckpoints(2);
-    long lastIndex = scenario.group.getLog().getEntries().size();
+    long lastIndex = scenario.shard.getLog().getEntries().size();
     INTACT_HOSTS.forEach(slot -> scenario.faults.pauseReplica(0, slot));
     scenario.sendMessages(10);
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
@@ -450,7 +450,7 @@ class MissingBatchScenarioTest {
   /** Returns the last index that the backups can supply. */
   private long restoreOutdatedReplicas(int checkpointCount) {
     commitCheckpoints(2);
-    long lastIndex = scenario.group.getLog().getEntries().size();
+    long lastIndex = scenario.shard.getLog().getEntries().size();
     saveReplicaBackups();
     scenario.sendMessages(10);
     commitCheckpoints(checkpointCount);
@@ -459,7 +459,7 @@ class MissingBatchScenarioTest {
   }
 
   private long findLastIndexBeforeBatch(long startIndex) {
-    return scenario.group.getLog().getEntries().stream()
+    return scenario.shard.getLog().getEntries().stream()
             .skip(startIndex)
             .filter(LogEntry.BatchCommitted.class::isInstance)
             .findFirst()
@@ -469,7 +469,7 @@ class MissingBatchScenarioTest {
   }
 
   private long getEpochMicros() {
-    return scenario.group.getLog().getEntries().stream()
+    return scenario.shard.getLog().getEntries().stream()
         .mapToLong(entry -> entry instanceof LogEntry.ViewCommitted view ? view.epochMicros() : 0)
         .max()
         .orElseThrow();
@@ -477,10 +477,10 @@ class MissingBatchScenarioTest {
 
   private void commitCheckpoints(int checkpointCount) {
     for (int count = 0; count < checkpointCount; count++) {
-      long index = scenario.group.getLog().getCheckpoint().index();
+      long index = scenario.shard.getLog().getCheckpoint().index();
       scenario.workload.setRate(30);
       scenario.waitUntil(
-          "a checkpoint", () -> scenario.group.getLog().getCheckpoint().index() > index);
+          "a checkpoint", () -> scenario.shard.getLog().getCheckpoint().index() > index);
     }
     scenario.waitForConvergence();
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
@@ -519,7 +519,7 @@ class MissingBatchScenarioTest {
   }
 
   /** Does what {@code gridcast cold-start --accept-data-loss} does once there is a coordinator. */
-  private void recoverGroup() {
+  private void recoverShard() {
     int answerCount = answers.size();
     repeatOrderUntil(
         () -> answers.size() > answerCount && answers.get(answers.size() - 1).step() == Step.NONE);
@@ -539,7 +539,7 @@ class MissingBatchScenarioTest {
               () ->
                   "answers=" + answers.stream().distinct().toList() + scenario.cell.describeState())
           .isLessThan(deadlineNanos);
-      List.of(0, 1).forEach(host -> scenario.faults.recoverGroup(host, 0, answers::add));
+      List.of(0, 1).forEach(host -> scenario.faults.recoverShard(host, 0, answers::add));
       int answerCount = answers.size();
       scenario.cell.runUntil(() -> answers.size() > answerCount, POLL_INTERVAL_NANOS);
     } while (!condition.getAsBoolean()
@@ -559,8 +559,8 @@ class MissingBatchScenarioTest {
   }
 
   private long countMembers() {
-    List<SimulatedReplica> replicas = scenario.group.getReplicas();
-    return replicas.stream().filter(scenario.group::isMember).count();
+    List<SimulatedReplica> replicas = scenario.shard.getReplicas();
+    return replicas.stream().filter(scenario.shard::isMember).count();
   }
 
   private void assertQuorumWithoutOrder() {

@@ -36,13 +36,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderingAttackTest {
   @Test
   void largeBatchesThatOnlyTwoCorrectMembersGetDelayNobody() {
-    AttackedGroup group = new AttackedGroup(true);
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
+    AttackedGroup shard = new AttackedGroup(true);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
     for (int index = 0; index < 5; index++) {
-      group.startHostileClient(index, HostileClient.Tactic.LARGE);
+      shard.startHostileClient(index, HostileClient.Tactic.LARGE);
     }
 
-    long[] latencies = group.measureLatencies(3 * Nanos.SECOND);
+    long[] latencies = shard.measureLatencies(3 * Nanos.SECOND);
 
     assertThat(latencies[latencies.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
   }
@@ -265,32 +265,32 @@ class OrderingAttackTest {
   @CsvSource({"EQUIVOCATE,LIE,1.2", "FORGE,GARBAGE,1.3", "FLOOD,SILENT,2.2"})
   void attackAddsLittleToTheCpuOfACorrectHost(
       AttackKind first, AttackKind second, double maxRatio) {
-    AttackedGroup group = new AttackedGroup(true);
-    group.scenario.cell.limitCpu(8, 0);
-    long normalNanos = measureCpuNanos(group);
-    group.startAttack(
+    AttackedGroup shard = new AttackedGroup(true);
+    shard.scenario.cell.limitCpu(8, 0);
+    long normalNanos = measureCpuNanos(shard);
+    shard.startAttack(
         AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
 
-    assertThat((double) measureCpuNanos(group) / normalNanos).isLessThan(maxRatio);
+    assertThat((double) measureCpuNanos(shard) / normalNanos).isLessThan(maxRatio);
   }
 
-  private static long measureCpuNanos(AttackedGroup group) {
-    Machine host = group.scenario.environment.getMachine(4);
+  private static long measureCpuNanos(AttackedGroup shard) {
+    Machine host = shard.scenario.environment.getMachine(4);
     long initialNanos = host.getCpu().getUsedNanos();
-    group.measureBurst(83, 6 * Nanos.SECOND);
+    shard.measureBurst(83, 6 * Nanos.SECOND);
     return host.getCpu().getUsedNanos() - initialNanos;
   }
 
   @ParameterizedTest
   @EnumSource(names = {"LARGE", "MANY_OPERATIONS"})
   void clientsInDebtDoNotGetACorrectProposersBatchesHeld(HostileClient.Tactic tactic) {
-    AttackedGroup group = new AttackedGroup(false);
-    Faults.ALL_HOSTS.forEach(host -> group.scenario.faults.slowDisk(host, 5 * Nanos.MILLISECOND));
+    AttackedGroup shard = new AttackedGroup(false);
+    Faults.ALL_HOSTS.forEach(host -> shard.scenario.faults.slowDisk(host, 5 * Nanos.MILLISECOND));
     for (int index = 0; index < 3; index++) {
-      group.startHostileClient(index, tactic);
+      shard.startHostileClient(index, tactic);
     }
 
-    AttackedGroup.BurstLatencies latencies = group.measureBurst(200, 2 * Nanos.SECOND);
+    AttackedGroup.BurstLatencies latencies = shard.measureBurst(200, 2 * Nanos.SECOND);
 
     assertThat(latencies.getUpdatePercentile(100)).isLessThan(Scenario.DEADLINE_NANOS);
   }
@@ -308,7 +308,7 @@ class OrderingAttackTest {
     }
 
     assertThat(client.getReplies()).isNotEmpty();
-    assertThat(scenario.group.isMember(recipient)).isTrue();
+    assertThat(scenario.shard.isMember(recipient)).isTrue();
     assertThat(scenario.getReplica(1).getCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isZero();
   }
 }

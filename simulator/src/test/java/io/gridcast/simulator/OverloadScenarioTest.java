@@ -37,7 +37,7 @@ class OverloadScenarioTest {
 
     scenario.workload.setRate(0);
     scenario.cell.runFor(5 * Nanos.SECOND);
-    assertThat(scenario.group.isMember(overloaded)).isTrue();
+    assertThat(scenario.shard.isMember(overloaded)).isTrue();
     assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.ACCUSATIONS)).isZero();
   }
 
@@ -49,7 +49,7 @@ class OverloadScenarioTest {
     stallMember(10);
 
     scenario.cell.runFor(5 * Nanos.SECOND);
-    assertThat(scenario.group.isMember(successor)).isTrue();
+    assertThat(scenario.shard.isMember(successor)).isTrue();
   }
 
   @Test

@@ -26,7 +26,7 @@ class PowerFailureScenarioTest {
 
   @Test
   void acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSharedFlushes() {
-    Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(2));
     scenario.cell.getHosts().forEach(host -> host.delayFlushes(20 * Nanos.MILLISECOND));
 
     for (int round = 0; round < 4; round++) {
@@ -78,10 +78,10 @@ class PowerFailureScenarioTest {
     Scenario scenario = new Scenario();
     scenario.sendMessages(50);
     List<Fault> outages = cutPower(scenario, Faults.ALL_HOSTS);
-    int entryCount = scenario.group.getLog().getEntries().size();
+    int entryCount = scenario.shard.getLog().getEntries().size();
     outages.subList(0, 5).forEach(Fault::end);
     scenario.cell.runFor(10 * Nanos.SECOND);
-    assertThat(scenario.group.getLog().getEntries()).hasSize(entryCount);
+    assertThat(scenario.shard.getLog().getEntries()).hasSize(entryCount);
 
     scenario.faults.forceColdStart(0);
     scenario.sendMessages(50);
@@ -97,7 +97,7 @@ class PowerFailureScenarioTest {
     scenario.faults.saveBackup(3);
     Fault firstPartition = scenario.faults.partitionControlChannel(List.of(4, 5, 6));
     scenario.sendMessages(50);
-    int entryCount = scenario.group.getLog().getEntries().size();
+    int entryCount = scenario.shard.getLog().getEntries().size();
 
     Fault outage = scenario.faults.cutPower(3, 0);
     scenario.faults.loseHostDisk(3, true);
@@ -106,7 +106,7 @@ class PowerFailureScenarioTest {
     outage.end();
     scenario.runTraffic(20, 5 * Nanos.SECOND);
 
-    assertThat(scenario.group.getLog().getEntries()).hasSize(entryCount);
+    assertThat(scenario.shard.getLog().getEntries()).hasSize(entryCount);
     secondPartition.end();
     scenario.waitForConvergence();
   }

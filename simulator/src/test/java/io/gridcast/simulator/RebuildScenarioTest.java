@@ -56,7 +56,7 @@ class RebuildScenarioTest {
         () ->
             Faults.ALL_HOSTS.stream()
                 .allMatch(
-                    slot -> scenario.group.getMembership().getFinishedRebuildCount(slot) >= 3));
+                    slot -> scenario.shard.getMembership().getFinishedRebuildCount(slot) >= 3));
     int replyCount = client.getReplies().size();
     client.sendRequest(Faults.ALL_HOSTS, oldRequest);
     // Each result is a hash chain over every message since the first, which the checker recomputes.
@@ -84,7 +84,7 @@ class RebuildScenarioTest {
     scenario.faults.stallJoiners(0, 2);
 
     assertOthersRebuiltOnTime(scenario, 2);
-    assertThat(scenario.group.getMembership().getFinishedRebuildCount(2)).isZero();
+    assertThat(scenario.shard.getMembership().getFinishedRebuildCount(2)).isZero();
   }
 
   @Test
@@ -212,14 +212,14 @@ class RebuildScenarioTest {
 
   @Test
   void joinerDoesNotAccuseTheSuccessorOfALyingSource() {
-    AttackedGroup group = new AttackedGroup(true);
-    Scenario scenario = group.scenario;
+    AttackedGroup shard = new AttackedGroup(true);
+    Scenario scenario = shard.scenario;
     scenario.sendMessages(400);
-    group.startAttack(List.of(0), Attack.createDefault(AttackKind.CORRUPT_STATE));
+    shard.startAttack(List.of(0), Attack.createDefault(AttackKind.CORRUPT_STATE));
     SimulatedReplica predecessor = scenario.getReplica(3);
     scenario.faults.loseReplicaDisk(0, 3, false);
     scenario.waitForSuccessor(predecessor);
-    assertThat(group.countActions(AttackKind.CORRUPT_STATE)).isPositive();
+    assertThat(shard.countActions(AttackKind.CORRUPT_STATE)).isPositive();
 
     // The transfer thread discards its report when it handles the view, so a tick must come first.
     SimulatedProcess transferThread = scenario.getReplica(3).getTransferThread();
@@ -255,7 +255,7 @@ class RebuildScenarioTest {
       scenario.waitUntil(
           "the joiner",
           () -> {
-            Member member = scenario.group.getLog().getView().slots().get(3);
+            Member member = scenario.shard.getLog().getView().slots().get(3);
             return member.state() == Member.State.JOINING
                 && member.incarnation() >= expectedIncarnation;
           });
@@ -270,16 +270,16 @@ class RebuildScenarioTest {
     stall.end();
 
     scenario.cell.runFor(5 * Nanos.SECOND);
-    assertThat(scenario.group.isMember(joiner)).as("admission before the join timeout").isTrue();
+    assertThat(scenario.shard.isMember(joiner)).as("admission before the join timeout").isTrue();
   }
 
   @Test
   void clientThatHearsOnlyFromOldIncarnationsAcceptsNothing() {
     Scenario scenario = new Scenario();
-    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    Impostors impostors = new Impostors(scenario.environment, scenario.shard);
     SimulatedClient victim = scenario.workload.getClients().get(0);
     scenario.sendMessages(20);
-    scenario.group.getReplicas().forEach(impostors::stealKey);
+    scenario.shard.getReplicas().forEach(impostors::stealKey);
     Fault pause = Faults.pauseProcess(victim.getProcess());
     Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
     Fault interception = impostors.interceptClient(victim);
@@ -303,7 +303,7 @@ class RebuildScenarioTest {
   @Test
   void membersNeitherAnswerNorServeStateToOldKeys() {
     Scenario scenario = new Scenario();
-    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    Impostors impostors = new Impostors(scenario.environment, scenario.shard);
     List<SimulatedLink> answeredLinks = new ArrayList<>();
     scenario.cell.addFrameObserver(
         (link, frame) -> {
@@ -330,7 +330,7 @@ class RebuildScenarioTest {
   @Test
   void memberCutOffFromTheLogStopsServingOldKeysAfterItsLease() {
     Scenario scenario = new Scenario();
-    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    Impostors impostors = new Impostors(scenario.environment, scenario.shard);
     Set<Integer> servingPorts = new HashSet<>();
     scenario.cell.addFrameObserver(
         (link, frame) -> {
@@ -389,7 +389,7 @@ class RebuildScenarioTest {
 
   private static void assertOthersRebuiltOnTime(Scenario scenario, int failedSlot) {
     List<Integer> others = Faults.exclude(Faults.ALL_HOSTS, List.of(failedSlot));
-    MembershipChecker membership = scenario.group.getMembership();
+    MembershipChecker membership = scenario.shard.getMembership();
     scenario.workload.setRate(20);
     scenario.waitUntil(
         "three rounds",

@@ -189,7 +189,7 @@ class ResourceScenarioTest {
             return factory.apply(ports.withWormhole(wormhole));
           }
         };
-    scenario.group.setWrapperFactory(
+    scenario.shard.setWrapperFactory(
         replica -> replica.getSlot() == 2 ? withoutSyncedCalls : ReplicaWrapper.NONE);
     scenario.faults.killReplica(0, 2);
 

@@ -29,8 +29,8 @@ class RestartLatencyScenarioTest {
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 7, 10})
   void everyClientResumesAfterRestart(long seed) {
-    AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 1, seed);
-    Scenario scenario = group.scenario;
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 1, seed);
+    Scenario scenario = shard.scenario;
     SplittableRandom random = new SplittableRandom(seed);
     List<SimulatedClient> clients = new ArrayList<>();
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
@@ -45,7 +45,7 @@ class RestartLatencyScenarioTest {
         Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
     runLoad(scenario, clients, random, 150, random.nextLong(Nanos.SECOND, 6 * Nanos.SECOND));
     outages.forEach(Fault::end);
-    waitForMembers(group, seed);
+    waitForMembers(shard, seed);
     long recoveredAtNanos = scenario.environment.getNowNanos();
     LongStream.Builder delays = LongStream.builder();
     for (SimulatedClient client : clients) {
@@ -63,16 +63,16 @@ class RestartLatencyScenarioTest {
   }
 
   /** Starts the attack in each hostile slot as soon as it has a member. */
-  private static void waitForMembers(AttackedGroup group, long seed) {
-    Scenario scenario = group.scenario;
+  private static void waitForMembers(AttackedGroup shard, long seed) {
+    Scenario scenario = shard.scenario;
     List<Integer> pendingSlots = new ArrayList<>(Faults.ALL_HOSTS);
     for (int step = 0; step < 60_000 && !pendingSlots.isEmpty(); step++) {
       scenario.cell.runFor(Nanos.MILLISECOND / 2);
       for (Integer slot : List.copyOf(pendingSlots)) {
-        if (scenario.group.getReplica(slot).filter(scenario.group::isMember).isPresent()) {
+        if (scenario.shard.getReplica(slot).filter(scenario.shard::isMember).isPresent()) {
           pendingSlots.remove(slot);
           if (AttackedGroup.HOSTILE_SLOTS.contains(slot)) {
-            group.startAttack(
+            shard.startAttack(
                 List.of(slot),
                 Attack.createDefault(AttackKind.LIE),
                 Attack.createDefault(AttackKind.CENSOR));

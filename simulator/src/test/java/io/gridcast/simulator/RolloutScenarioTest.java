@@ -42,19 +42,19 @@ class RolloutScenarioTest {
     scenario.waitUntil(
         "the checkpoint at the activation",
         () ->
-            scenario.group.getLog().getEntries().stream()
+            scenario.shard.getLog().getEntries().stream()
                 .anyMatch(
                     entry ->
                         entry instanceof LogEntry.CheckpointCommitted commit
                             && commit.checkpoint().index() == firstActivationIndex));
     scenario.waitForConvergence();
 
-    scenario.group.getReplicas().forEach(replica -> replica.getWorkerThread().pause());
+    scenario.shard.getReplicas().forEach(replica -> replica.getWorkerThread().pause());
     scenario.sendMessages(5);
     pinVersion(0);
     long activationIndex = waitForActivation(0);
     scenario.runTraffic(100, 100 * Nanos.MILLISECOND);
-    assertThat(scenario.group.getLog().getCheckpoint().index()).isLessThan(activationIndex);
+    assertThat(scenario.shard.getLog().getCheckpoint().index()).isLessThan(activationIndex);
     Fault.combineFaults(
             Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList())
         .end();
@@ -76,10 +76,10 @@ class RolloutScenarioTest {
     pinVersion(0);
     long activationIndex = waitForActivation(0);
     scenario.runTraffic(50, 4 * Nanos.SECOND);
-    assertThat(scenario.group.getLog().getCheckpoint().index()).isGreaterThan(activationIndex);
+    assertThat(scenario.shard.getLog().getCheckpoint().index()).isGreaterThan(activationIndex);
     partition.end();
 
-    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
+    scenario.waitUntil("the same joiner's admission", () -> scenario.shard.isMember(joiner));
     scenario.sendMessages(20);
     scenario.waitForConvergence();
   }
@@ -97,7 +97,7 @@ class RolloutScenarioTest {
   }
 
   private Optional<LogEntry> findActivation(int number) {
-    return scenario.group.getLog().getEntries().stream()
+    return scenario.shard.getLog().getEntries().stream()
         .filter(
             entry ->
                 entry instanceof LogEntry.ApplicationActivated activation

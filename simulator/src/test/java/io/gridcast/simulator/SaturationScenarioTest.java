@@ -9,7 +9,7 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.runtime.Nanos;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,19 +21,21 @@ class SaturationScenarioTest {
   private static final int GROUP_COUNT = 8;
   private static final int MESSAGES_PER_SECOND = 50 * GROUP_COUNT;
 
-  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(GROUP_COUNT));
+  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(GROUP_COUNT));
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<SimulatedClient> substations = new ArrayList<>();
   private final List<SimulatedClient> consoles = new ArrayList<>();
 
   @Test
   void stalledMemberOfASaturatedCellIsNotAccused() {
-    for (SimulatedGroup group : scenario.cell.getGroups()) {
+    for (SimulatedShard shard : scenario.cell.getShards()) {
       for (int index = 10; index < 18; index++) {
         substations.add(
-            new SimulatedClient(scenario.environment, group, ClientId.ofSubstation(index)));
+            new SimulatedClient(
+                scenario.environment, shard.getFirstGroup(), ClientId.ofSubstation(index)));
       }
-      consoles.add(new SimulatedClient(scenario.environment, group, ClientId.ofConsole(7)));
+      consoles.add(
+          new SimulatedClient(scenario.environment, shard.getFirstGroup(), ClientId.ofConsole(7)));
     }
     sendMessages(1);
     scenario.cell.limitCpu(1, 0.88);

@@ -20,6 +20,7 @@ import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
@@ -43,7 +44,11 @@ final class Scenario {
   final Environment environment;
   final Cell cell;
   final Faults faults;
+  final SimulatedShard shard;
+
+  /** The first group of {@code shard}. */
   final SimulatedGroup group;
+
   final Workload workload;
   private final long seed;
 
@@ -63,7 +68,8 @@ final class Scenario {
     }
     cell = new Cell(environment);
     faults = new Faults(cell);
-    group = cell.getGroup(0);
+    shard = cell.getShard(0);
+    group = shard.getFirstGroup();
     workload = new Workload(cell);
     waitForConvergence();
     waitUntil(
@@ -88,12 +94,12 @@ final class Scenario {
   }
 
   SimulatedReplica getReplica(int slot) {
-    return group.getReplica(slot).orElseThrow();
+    return shard.getReplica(slot).orElseThrow();
   }
 
   /** Marks the incarnation in {@code slot} as the attacker's, and returns it. */
   SimulatedReplica compromiseReplica(int slot) {
-    group.compromiseReplica(getReplica(slot));
+    shard.compromiseReplica(getReplica(slot));
     return getReplica(slot);
   }
 
@@ -109,7 +115,7 @@ final class Scenario {
     workload.setRate(0);
     waitUntil(
         "convergence",
-        () -> cell.getGroups().stream().allMatch(SimulatedGroup::isConverged) && workload.isIdle());
+        () -> cell.getShards().stream().allMatch(SimulatedShard::isConverged) && workload.isIdle());
   }
 
   /** Sends {@code messageCount} messages at 200 a second, and waits for their outcomes. */
@@ -130,11 +136,11 @@ final class Scenario {
 
   /** Orders a rebuild, and waits until the successor is a member. */
   void rebuildSlot(int slot) {
-    int initialCount = group.getMembership().getFinishedRebuildCount(slot);
+    int initialCount = shard.getMembership().getFinishedRebuildCount(slot);
     faults.orderRebuild(slot, 0, slot);
     waitUntil(
         "the rebuild of slot=" + slot,
-        () -> group.getMembership().getFinishedRebuildCount(slot) > initialCount);
+        () -> shard.getMembership().getFinishedRebuildCount(slot) > initialCount);
   }
 
   /** Waits until an incarnation after {@code predecessor} is a member in its slot. */
@@ -142,14 +148,14 @@ final class Scenario {
     waitUntil(
         "the successor of " + predecessor,
         () ->
-            group
+            shard
                 .getReplica(predecessor.getSlot())
-                .filter(replica -> replica != predecessor && group.isMember(replica))
+                .filter(replica -> replica != predecessor && shard.isMember(replica))
                 .isPresent());
   }
 
   long sumCounter(ReplicaCounter counter) {
-    return group.getReplicas().stream().mapToLong(replica -> replica.getCounter(counter)).sum();
+    return shard.getReplicas().stream().mapToLong(replica -> replica.getCounter(counter)).sum();
   }
 
   long getCoverage(String name) {
@@ -167,7 +173,7 @@ final class Scenario {
 
   /** Returns how many entries have committed {@code digest}. */
   long countCommits(Digest digest) {
-    return group.getLog().getEntries().stream()
+    return shard.getLog().getEntries().stream()
         .filter(
             entry ->
                 entry instanceof LogEntry.BatchCommitted batch && batch.digest().equals(digest))
@@ -205,13 +211,13 @@ final class Scenario {
   }
 
   WormholeCall.Vote createVote(Digest digest) {
-    LogChecker log = group.getLog();
+    LogChecker log = shard.getLog();
     return new WormholeCall.Vote(log.getView().number(), log.getCheckpoint().index(), digest);
   }
 
   /** Returns the batch in which {@code slot} would propose {@code requests} now. */
   EncodedBatch createProposal(int slot, SignedRequest... requests) {
-    return EncodedBatch.createProposal(slot, group.getLog().getEntries().size(), List.of(requests));
+    return EncodedBatch.createProposal(slot, shard.getLog().getEntries().size(), List.of(requests));
   }
 
   /** Compromises {@code slot}, sends a proposal on its links, and returns the batch's digest. */

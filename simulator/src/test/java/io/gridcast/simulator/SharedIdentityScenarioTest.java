@@ -104,7 +104,7 @@ class SharedIdentityScenarioTest {
               ClientSettings.createDefault(environment.getSettings().getHedgeDelayNanos()),
               environment
                   .getLinks()
-                  .createNetwork(process, signer.getKey(), scenario.group::getAddress),
+                  .createNetwork(process, signer.getKey(), scenario.shard::getAddress),
               signer,
               environment.getKeys(),
               new SplittableRandom(index),

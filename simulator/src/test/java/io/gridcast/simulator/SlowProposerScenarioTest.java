@@ -13,20 +13,20 @@ import org.junit.jupiter.api.Test;
  * The ramp of {@link AttackLatencyTest} without direct votes, and with no allowance for a hedge.
  */
 class SlowProposerScenarioTest {
-  private final AttackedGroup group = new AttackedGroup(false, FirstProposers.HOSTILE_SLOTS);
+  private final AttackedGroup shard = new AttackedGroup(false, FirstProposers.HOSTILE_SLOTS);
 
   @Test
   @ExpectedFailure("weakened-fault-tests")
   void demotesProposersThatRaiseTheirDelaySlowly() {
     long normalNanos = measureMedianNanos();
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
-    group.measureLatencies(16 * Nanos.SECOND);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    shard.measureLatencies(16 * Nanos.SECOND);
 
     assertThat(measureMedianNanos()).isLessThan(normalNanos + Nanos.MILLISECOND);
   }
 
   private long measureMedianNanos() {
-    long[] latencyNanos = group.measureLatencies(Nanos.SECOND);
+    long[] latencyNanos = shard.measureLatencies(Nanos.SECOND);
     return latencyNanos[(latencyNanos.length - 1) / 2];
   }
 }

@@ -50,15 +50,15 @@ class StormScenarioTest {
 
   private static AttackedGroup.BurstLatencies measureStorm(
       AttackKind first, AttackKind second, long seed) {
-    AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 14, seed);
-    group.scenario.cell.limitCpu(1, 0);
-    group.startAttack(
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 14, seed);
+    shard.scenario.cell.limitCpu(1, 0);
+    shard.startAttack(
         AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
     List<HostileClient.Tactic> tactics = List.of(HostileClient.Tactic.values());
     for (int index = 0; index < 3; index++) {
-      group.startHostileClient(index, tactics.get((3 * index + (int) seed) % tactics.size()));
+      shard.startHostileClient(index, tactics.get((3 * index + (int) seed) % tactics.size()));
     }
-    return group.measureBurst(10 * NORMAL_RATE, (seed == 1 ? 10 : 2) * Nanos.SECOND);
+    return shard.measureBurst(10 * NORMAL_RATE, (seed == 1 ? 10 : 2) * Nanos.SECOND);
   }
 
   /** {@code maxRequestCount} is one second of the client's allowance, and its burst. */
@@ -66,14 +66,14 @@ class StormScenarioTest {
   @CsvSource({"LARGE,44", "MANY_OPERATIONS,27"})
   void clientThatMakesEveryMemberProposeGetsAtMostItsRate(
       HostileClient.Tactic tactic, int maxRequestCount) {
-    AttackedGroup group = new AttackedGroup(true);
-    long initialCount = group.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES);
-    Faults.ALL_HOSTS.forEach(host -> group.scenario.faults.slowDisk(host, 20 * Nanos.MILLISECOND));
-    group.startHostileClient(0, tactic);
+    AttackedGroup shard = new AttackedGroup(true);
+    long initialCount = shard.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES);
+    Faults.ALL_HOSTS.forEach(host -> shard.scenario.faults.slowDisk(host, 20 * Nanos.MILLISECOND));
+    shard.startHostileClient(0, tactic);
 
-    group.measureLatencies(Nanos.SECOND);
+    shard.measureLatencies(Nanos.SECOND);
 
-    assertThat(group.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES) - initialCount)
+    assertThat(shard.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES) - initialCount)
         .isPositive()
         .isLessThanOrEqualTo(maxRequestCount);
   }
@@ -81,10 +81,10 @@ class StormScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void shortBurstOfTwentyFiveTimesTheRateStaysFast(long seed) {
-    AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 30, seed);
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 30, seed);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
 
-    AttackedGroup.BurstLatencies burst = group.measureBurst(25 * NORMAL_RATE, Nanos.SECOND / 2);
+    AttackedGroup.BurstLatencies burst = shard.measureBurst(25 * NORMAL_RATE, Nanos.SECOND / 2);
 
     assertThat(burst.getUpdatePercentile(99)).isLessThan(20 * Nanos.MILLISECOND);
   }
@@ -107,12 +107,12 @@ class StormScenarioTest {
 
   private static void assertBurstLatencies(
       int multiplier, long seed, long maxP99Millis, long maxMillis) {
-    AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 30, seed);
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 30, seed);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
 
     for (int round = 0; round < 3; round++) {
       for (int rate : new int[] {multiplier * NORMAL_RATE, 12 * NORMAL_RATE}) {
-        AttackedGroup.BurstLatencies burst = group.measureBurst(rate, Nanos.SECOND / 4);
+        AttackedGroup.BurstLatencies burst = shard.measureBurst(rate, Nanos.SECOND / 4);
         assertThat(burst.getUpdatePercentile(99))
             .as("p99, seed=%d rate=%d", seed, rate)
             .isLessThan(maxP99Millis * Nanos.MILLISECOND);
@@ -125,30 +125,30 @@ class StormScenarioTest {
 
   @Test
   void busyGroupProposesAllButCommandsUntilTheLoadEnds() {
-    AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 30);
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.CENSOR));
-    group.measureBurst(5000, Nanos.SECOND / 5);
-    long initialBatchCount = group.countBatches();
-    AttackedGroup.BurstLatencies busy = group.measureBurst(5000, Nanos.SECOND / 2);
-    assertThat(group.countBatches() - initialBatchCount).isLessThan(1000);
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 30);
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.CENSOR));
+    shard.measureBurst(5000, Nanos.SECOND / 5);
+    long initialBatchCount = shard.countBatches();
+    AttackedGroup.BurstLatencies busy = shard.measureBurst(5000, Nanos.SECOND / 2);
+    assertThat(shard.countBatches() - initialBatchCount).isLessThan(1000);
     assertThat(busy.commandNanos()[busy.commandNanos().length / 2])
         .isLessThan(5 * Nanos.MILLISECOND);
 
-    group.measureBurst(NORMAL_RATE, Nanos.SECOND / 2);
-    long proposalCount = group.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES);
-    group.measureBurst(1500, Nanos.SECOND / 2);
-    assertThat(group.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isEqualTo(proposalCount);
+    shard.measureBurst(NORMAL_RATE, Nanos.SECOND / 2);
+    long proposalCount = shard.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES);
+    shard.measureBurst(1500, Nanos.SECOND / 2);
+    assertThat(shard.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isEqualTo(proposalCount);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void slowDisksProvokeNoHedgesOrFetches(boolean hasDirectVotes) {
-    AttackedGroup group =
+    AttackedGroup shard =
         new AttackedGroup(
             hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes(), 30);
-    Scenario scenario = group.scenario;
+    Scenario scenario = shard.scenario;
     Faults.ALL_HOSTS.forEach(host -> scenario.faults.slowDisk(host, 20 * Nanos.MILLISECOND));
-    group.measureBurst(500, 2 * Nanos.SECOND);
+    shard.measureBurst(500, 2 * Nanos.SECOND);
     List<ReplicaCounter> counters =
         List.of(
             hasDirectVotes ? ReplicaCounter.PROPOSED_BATCHES : ReplicaCounter.HEDGED_BATCHES,
@@ -156,7 +156,7 @@ class StormScenarioTest {
     long initialCount = counters.stream().mapToLong(scenario::sumCounter).sum();
     Map<Digest, byte[]> fetchedBatches = recordFetchedBatches(scenario);
 
-    group.measureBurst(500, 2 * Nanos.SECOND);
+    shard.measureBurst(500, 2 * Nanos.SECOND);
 
     assertThat(counters.stream().mapToLong(scenario::sumCounter).sum() - initialCount)
         .as("for 1,000 messages")
@@ -179,7 +179,7 @@ class StormScenarioTest {
   private static Map<Digest, byte[]> recordFetchedBatches(Scenario scenario) {
     Map<Digest, byte[]> batches = new HashMap<>();
     List<SimulatedProcess> replicas =
-        scenario.group.getReplicas().stream().map(SimulatedReplica::getProcess).toList();
+        scenario.shard.getReplicas().stream().map(SimulatedReplica::getProcess).toList();
     scenario
         .environment
         .getLinks()

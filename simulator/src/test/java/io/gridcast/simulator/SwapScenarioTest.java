@@ -31,18 +31,18 @@ class SwapScenarioTest {
   @Test
   void stalledSuccessorsCostNoMemberBeforeItsBound() {
     Scenario scenario = new Scenario(SCHEDULED);
-    List<SimulatedReplica> members = scenario.group.getReplicas();
+    List<SimulatedReplica> members = scenario.shard.getReplicas();
     List<Fault> stalls =
         Faults.ALL_HOSTS.stream().map(slot -> scenario.faults.stallJoiners(0, slot)).toList();
 
     runUntilTime(scenario, MAX_AGE_NANOS - 250 * Nanos.MILLISECOND); // The kill is 200 ms early.
 
-    assertThat(members).allMatch(scenario.group::isMember);
+    assertThat(members).allMatch(scenario.shard::isMember);
     assertThat(scenario.getCoverage("REBUILD_STARTED")).isEqualTo(7);
     assertThat(scenario.getCoverage("OVERDUE")).isEqualTo(7);
 
     scenario.cell.runFor(2 * Nanos.SECOND);
-    assertThat(members).filteredOn(scenario.group::isMember).hasSize(Thresholds.QUORUM);
+    assertThat(members).filteredOn(scenario.shard::isMember).hasSize(Thresholds.QUORUM);
     assertThat(scenario.getCoverage("REBUILD_STARTED")).as("wipes").isEqualTo(7);
     stalls.forEach(Fault::end);
     scenario.waitForConvergence();
@@ -56,8 +56,8 @@ class SwapScenarioTest {
 
     scenario.cell.runUntil(
         () -> {
-          scenario.group.getReplicas().stream()
-              .filter(scenario.group::isMember)
+          scenario.shard.getReplicas().stream()
+              .filter(scenario.shard::isMember)
               .forEach(
                   member ->
                       member.setCallFilter(
@@ -92,7 +92,7 @@ class SwapScenarioTest {
         .extracting(SimulatedLink::getRemoteProcess)
         .containsAll(clientProcesses);
     scenario.cell.runFor(20 * Nanos.MILLISECOND);
-    assertThat(scenario.group.isMember(successor)).isTrue();
+    assertThat(scenario.shard.isMember(successor)).isTrue();
     answeredProcesses.clear();
     clients.forEach(scenario.workload::submitMessage);
     scenario.cell.runFor(20 * Nanos.MILLISECOND);
@@ -154,9 +154,9 @@ class SwapScenarioTest {
   @Test
   void predecessorThatDiesInItsTurnIsRestartedOnlyForAQuorum() {
     Scenario scenario = new Scenario(SCHEDULED);
-    scenario.group.addCommitListener(
+    scenario.shard.addCommitListener(
         entry ->
-            scenario.group.getReplicas().stream()
+            scenario.shard.getReplicas().stream()
                 .filter(replica -> replica.getLaunch().endpoint() == 1)
                 .forEach(successor -> successor.setCallFilter(call -> null)));
     runUntilTime(scenario, 4 * INTERVAL_NANOS);
@@ -166,16 +166,16 @@ class SwapScenarioTest {
       scenario.cell.runFor(500 * Nanos.MILLISECOND);
     }
 
-    assertThat(scenario.group.getReplicas())
-        .filteredOn(scenario.group::isMember)
+    assertThat(scenario.shard.getReplicas())
+        .filteredOn(scenario.shard::isMember)
         .extracting(SimulatedReplica::getSlot)
         .containsExactly(0, 1, 2, 3);
   }
 
   private static SimulatedReplica waitForSuccessor(Scenario scenario) {
     scenario.waitUntil(
-        "the successor", () -> scenario.group.getLog().getView().hasSuccessor(FIRST_SLOT));
-    return scenario.group.getReplicas(FIRST_SLOT).get(1);
+        "the successor", () -> scenario.shard.getLog().getView().hasSuccessor(FIRST_SLOT));
+    return scenario.shard.getReplicas(FIRST_SLOT).get(1);
   }
 
   private static void runUntilTime(Scenario scenario, long timeNanos) {

@@ -211,7 +211,7 @@ class ThinLinkScenarioTest {
     publishUpdates(60, Nanos.SECOND / 6);
 
     assertNoFailure("rebuild");
-    assertThat(scenario.group.getMembership().getFinishedRebuildCount(4)).isPositive();
+    assertThat(scenario.shard.getMembership().getFinishedRebuildCount(4)).isPositive();
     assertThat(client.getStatus().connectedMemberCount()).isEqualTo(Thresholds.SLOT_COUNT);
     assertThat(Collections.max(latencies)).isLessThan(Nanos.SECOND);
   }
@@ -243,8 +243,8 @@ class ThinLinkScenarioTest {
   }
 
   private void connectClient(ClientId id, int kilobitsPerSecond, Adversary adversary) {
-    AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 1);
-    scenario = group.scenario;
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 1);
+    scenario = shard.scenario;
     for (int slot = Thresholds.MAX_HOSTILE + 1;
         slot < Thresholds.SLOT_COUNT && adversary != Adversary.NONE;
         slot++) {
@@ -272,7 +272,7 @@ class ThinLinkScenarioTest {
     latencies.clear();
     client.setLatencyListener(latencies::add);
     if (adversary != Adversary.NONE) {
-      group.startAttack(
+      shard.startAttack(
           List.of(primarySlot.get(), (primarySlot.get() + 1) % Thresholds.SLOT_COUNT),
           Attack.createDefault(AttackKind.valueOf(adversary.name())));
     }

@@ -41,7 +41,7 @@ class VerifiedScenarioTest implements AutoCloseable {
   private final List<String> alarms = new ArrayList<>();
 
   VerifiedScenarioTest() {
-    scenario.group.setCallListener(
+    scenario.shard.setCallListener(
         (replica, call) -> {
           if (call instanceof WormholeCall.FailureReport report) {
             alarms.add(report.location());
@@ -106,16 +106,16 @@ class VerifiedScenarioTest implements AutoCloseable {
   @Test
   void acceptedRandomResultsSurviveRebuildsAndAPowerFailure() {
     List.of(0, 1).forEach(scenario::compromiseReplica);
-    VoteEcho.install(scenario.environment, scenario.group);
+    VoteEcho.install(scenario.environment, scenario.shard);
     for (int count = 0; count < 20; count++) {
       sender.submitFault(CallFault.RANDOM_BIT);
       scenario.sendMessages(2);
     }
     // The cold start must replay a round of one call, wherever the last checkpoint falls.
-    long precedingIndex = scenario.group.getLog().getEntries().size();
+    long precedingIndex = scenario.shard.getLog().getEntries().size();
     sender.submitFault(CallFault.RANDOM_BIT);
     scenario.waitUntil("the result", () -> !sender.hasPendingMessages());
-    assertThat(scenario.group.getLog().getCheckpoint().index()).isLessThanOrEqualTo(precedingIndex);
+    assertThat(scenario.shard.getLog().getCheckpoint().index()).isLessThanOrEqualTo(precedingIndex);
     assertThat(sender.getRefusalCount()).as("3 of 5 correct members always agree").isZero();
 
     long executionCount = scenario.getCoverage("CALL_RANDOM_BIT");
@@ -269,7 +269,7 @@ class VerifiedScenarioTest implements AutoCloseable {
   }
 
   private long countBatches() {
-    return scenario.group.getLog().getEntries().stream()
+    return scenario.shard.getLog().getEntries().stream()
         .filter(LogEntry.BatchCommitted.class::isInstance)
         .count();
   }

@@ -25,15 +25,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Consoles with requests of 250 KiB attack the latency of other clients, with seed 1. */
 class WithheldBatchScenarioTest {
-  private final AttackedGroup group = new AttackedGroup(false);
-  private final Scenario scenario = group.scenario;
+  private final AttackedGroup shard = new AttackedGroup(false);
+  private final Scenario scenario = shard.scenario;
 
   /** Only {@code holderCount} correct members get each batch, so the others must fetch it. */
   @ParameterizedTest
   @CsvSource({"true, 1, 2, 0", "false, 8, 2, 0", "false, 8, 2, 1"})
   void largeBatchesThatTwoProposersWithholdDelayNobody(
       boolean staysEarly, int consoleCount, int holderCount, int rotationStep) {
-    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
+    shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
     List<RawClient> consoles = createConsoles(consoleCount);
     Map<Digest, Integer> proposersByOpenDigest = new LinkedHashMap<>();
     int batchCount = 0;

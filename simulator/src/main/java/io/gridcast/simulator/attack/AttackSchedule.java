@@ -8,8 +8,8 @@ import io.gridcast.hostile.HostileReplica;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.Scheduler;
@@ -36,7 +36,7 @@ public final class AttackSchedule {
   private static final List<AttackKind> KINDS = AttackKind.listProtocolKinds();
 
   private final Environment environment;
-  private final SimulatedGroup group;
+  private final SimulatedShard shard;
   private final SeededRandom random;
   private final Impostors impostors;
   private final Map<SimulatedReplica, HostileReplica> hostileReplicas = new LinkedHashMap<>();
@@ -49,14 +49,14 @@ public final class AttackSchedule {
   private long nextContactNanos;
 
   /** Makes the incarnations that start from now on vulnerable. It does not attack yet. */
-  public AttackSchedule(Environment environment, SimulatedGroup group) {
+  public AttackSchedule(Environment environment, SimulatedShard shard) {
     this.environment = environment;
-    this.group = group;
+    this.shard = shard;
     random = environment.getRandom().split();
-    impostors = new Impostors(environment, group);
+    impostors = new Impostors(environment, shard);
     moveTimer = environment.getScheduler().createTimer(this::makeMove);
     meanGapNanos = random.nextLogUniform(100 * Nanos.MILLISECOND, Nanos.SECOND);
-    group.setWrapperFactory(this::createHostileWrapper);
+    shard.setWrapperFactory(this::createHostileWrapper);
   }
 
   /** Starts to attack {@code slots}, and to intercept the connections of {@code clients}. */
@@ -67,7 +67,8 @@ public final class AttackSchedule {
     if (random.nextBoolean(0.25)) {
       environment.addCoverage("HOSTILE_CLIENT", 1);
       hostileClient =
-          new RandomHostileClient(environment, group, (int) random.nextLogUniform(3, 30));
+          new RandomHostileClient(
+              environment, shard.getFirstGroup(), (int) random.nextLogUniform(3, 30));
     }
   }
 
@@ -90,7 +91,7 @@ public final class AttackSchedule {
   /** Takes {@code replica}, and has every hostile member run {@code attacks}. */
   public void compromiseReplica(SimulatedReplica replica, List<Attack> attacks) {
     if (!replica.isHostile()) {
-      group.compromiseReplica(replica);
+      shard.compromiseReplica(replica);
       impostors.stealKey(replica);
       environment.addCoverage("ATTACK_" + AttackKind.STOLEN_KEYS, 1);
       replica.getProcess().addExitAction(() -> handleExit(replica));
@@ -131,9 +132,9 @@ public final class AttackSchedule {
     if (choice < 3 || hostiles.isEmpty()) {
       // The first slot proposes first for the clients of index 0, so it is the most useful one.
       int slot = random.nextBoolean(0.2) ? targetSlots.get(0) : random.chooseElement(targetSlots);
-      random.shuffleElements(group.getReplicas(slot)).stream()
+      random.shuffleElements(shard.getReplicas(slot)).stream()
           .findFirst()
-          .filter(replica -> replica.isStarted() && group.getMembership().canCompromise(slot))
+          .filter(replica -> replica.isStarted() && shard.getMembership().canCompromise(slot))
           .ifPresent(replica -> compromiseReplica(replica, drawAttacks()));
     } else if (choice < 6) {
       WormholeCall call = drawCall();
@@ -179,8 +180,8 @@ public final class AttackSchedule {
 
   /** Returns a well-formed call with arguments near the true ones, such as a premature report. */
   private WormholeCall drawCall() {
-    View view = group.getLog().getView();
-    long index = Math.max(0, group.getLog().getEntries().size() + random.nextUniform(-3, 1));
+    View view = shard.getLog().getView();
+    long index = Math.max(0, shard.getLog().getEntries().size() + random.nextUniform(-3, 1));
     int slot = random.nextInt(Thresholds.SLOT_COUNT);
     Digest digest = Digest.compute(random.nextBytes(Long.BYTES));
     return switch (random.nextInt(5)) {
@@ -189,7 +190,7 @@ public final class AttackSchedule {
       case 2 ->
           new WormholeCall.Vote(
               Math.max(0, view.number() + random.nextUniform(-1, 1)),
-              group.getLog().getCheckpoint().index() + random.nextInt(2),
+              shard.getLog().getCheckpoint().index() + random.nextInt(2),
               digest);
       case 3 ->
           new WormholeCall.Accusation(
@@ -220,6 +221,6 @@ public final class AttackSchedule {
   }
 
   private List<SimulatedReplica> findHostileReplicas() {
-    return group.getReplicas().stream().filter(SimulatedReplica::isHostile).toList();
+    return shard.getReplicas().stream().filter(SimulatedReplica::isHostile).toList();
   }
 }

@@ -12,8 +12,8 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.FrameSink;
 import io.gridcast.simulator.runtime.LinkNetwork;
@@ -44,21 +44,21 @@ public final class Impostors {
   private static final int FIRST_PORT = 1000;
 
   private final Environment environment;
-  private final SimulatedGroup group;
+  private final SimulatedShard shard;
   private final SimulatedProcess process;
   private final List<StolenKey> stolenKeys = new ArrayList<>();
   private int forgedFrameCount;
 
   private record StolenKey(int slot, VerificationKey key) {}
 
-  public Impostors(Environment environment, SimulatedGroup group) {
+  public Impostors(Environment environment, SimulatedShard shard) {
     this.environment = environment;
-    this.group = group;
+    this.shard = shard;
     process =
         new SimulatedProcess(
             environment.getScheduler(),
             environment.getMachine(Environment.ATTACKER_MACHINE),
-            group + ".impostors");
+            shard + ".impostors");
   }
 
   public void stealKey(SimulatedReplica replica) {
@@ -72,7 +72,7 @@ public final class Impostors {
   /** Lets {@code client} hear only from impostors, who show the view that has most stolen keys. */
   public Fault interceptClient(SimulatedClient client) {
     Optional<ViewCertificate> best =
-        group.getLog().getCertificates().stream()
+        shard.getLog().getCertificates().stream()
             .max(Comparator.comparingInt(certificate -> findMemberKeys(certificate.view()).size()));
     if (best.isEmpty()) {
       return Fault.INSTANT;
@@ -85,28 +85,28 @@ public final class Impostors {
               new LinkNetwork.Endpoint(process, stolen.key, new FalseMember(best.get())));
     }
     redirectClient(client, this::getAddress);
-    return () -> redirectClient(client, group::getAddress);
+    return () -> redirectClient(client, shard::getAddress);
   }
 
   /** Dials every slot with every stolen key, and asks for a pong, the last batch and state. */
   public void contactMembers() {
     Digest lastBatch = Digest.ZERO;
-    for (LogEntry entry : group.getLog().getEntries()) {
+    for (LogEntry entry : shard.getLog().getEntries()) {
       if (entry instanceof LogEntry.BatchCommitted commit) {
         lastBatch = commit.digest();
       }
     }
 
     for (StolenKey stolen : stolenKeys) {
-      Network peers = environment.getLinks().createNetwork(process, stolen.key, group::getAddress);
+      Network peers = environment.getLinks().createNetwork(process, stolen.key, shard::getAddress);
       Network sources =
-          environment.getLinks().createNetwork(process, stolen.key, group::getTransferAddress);
+          environment.getLinks().createNetwork(process, stolen.key, shard::getTransferAddress);
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-        Link peerLink = peers.connect(group.getAddressIndex(slot), FrameSink.DISCARD);
+        Link peerLink = peers.connect(shard.getAddressIndex(slot), FrameSink.DISCARD);
         peerLink.send(new PeerFrame.Hello(stolen.slot).encode());
         peerLink.send(new PeerFrame.Ping(1).encode());
         peerLink.send(new PeerFrame.Fetch(lastBatch).encode());
-        Link transferLink = sources.connect(group.getAddressIndex(slot), FrameSink.DISCARD);
+        Link transferLink = sources.connect(shard.getAddressIndex(slot), FrameSink.DISCARD);
         transferLink.send(new PieceRequest(0, 0, Digest.ZERO, 0).encode());
         process.sendEvent(
             process, 2 * Nanos.SECOND, () -> List.of(peerLink, transferLink).forEach(Link::close));
@@ -130,7 +130,7 @@ public final class Impostors {
   private LinkNetwork.Address getAddress(int addressIndex) {
     int slot = addressIndex % Thresholds.SLOT_COUNT;
     return new LinkNetwork.Address(
-        process.getMachine(), FIRST_PORT + group.getId() * Thresholds.SLOT_COUNT + slot);
+        process.getMachine(), FIRST_PORT + shard.getId() * Thresholds.SLOT_COUNT + slot);
   }
 
   private final class FalseMember implements FrameSink {

@@ -1,8 +1,8 @@
 package io.gridcast.simulator.attack;
 
 import io.gridcast.simulator.cluster.Environment;
-import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.HashSet;
 import java.util.Set;
@@ -14,13 +14,13 @@ import java.util.Set;
 public final class VoteEcho {
   private VoteEcho() {}
 
-  public static void install(Environment environment, SimulatedGroup group) {
+  public static void install(Environment environment, SimulatedShard shard) {
     Set<WormholeCall> echoedVotes = new HashSet<>();
-    group.setCallListener(
+    shard.setCallListener(
         (voter, call) -> {
           if (call instanceof WormholeCall.Vote && !voter.isHostile() && echoedVotes.add(call)) {
-            for (SimulatedReplica replica : group.getReplicas()) {
-              if (replica.isHostile() && group.isMember(replica)) {
+            for (SimulatedReplica replica : shard.getReplicas()) {
+              if (replica.isHostile() && shard.isMember(replica)) {
                 environment.addCoverage("VOTE_ECHO", 1);
                 replica.injectCall(call);
               }

@@ -35,13 +35,13 @@ public final class Cell {
   private final Environment environment;
   private final SimulatedImages images = new SimulatedImages();
   private final List<SimulatedHost> hosts = new ArrayList<>();
-  private final List<SimulatedGroup> groups = new ArrayList<>();
+  private final List<SimulatedShard> shards = new ArrayList<>();
   private final Map<VerificationKey, Owner> keyOwners = new HashMap<>();
   private final List<LinkNetwork.Observer> frameObservers = new ArrayList<>();
 
   private final AgreedTimeChecker timeChecker;
 
-  private record Owner(SimulatedGroup group, SimulatedReplica replica) {}
+  private record Owner(SimulatedShard shard, SimulatedReplica replica) {}
 
   public Cell(Environment environment) {
     this.environment = environment;
@@ -51,15 +51,15 @@ public final class Cell {
     }
     List<VerificationKey> wormholeKeys =
         hosts.stream().map(host -> host.getSigner().getKey()).toList();
-    for (int id = 0; id < environment.getSettings().groupCount(); id++) {
-      int groupId = id;
-      groups.add(
-          new SimulatedGroup(
+    for (int id = 0; id < environment.getSettings().shardCount(); id++) {
+      int shardId = id;
+      shards.add(
+          new SimulatedShard(
               environment,
               timeChecker,
               id,
               wormholeKeys,
-              replica -> keyOwners.put(replica.getKey(), new Owner(getGroup(groupId), replica))));
+              replica -> keyOwners.put(replica.getKey(), new Owner(getShard(shardId), replica))));
     }
     environment.getLinks().setObserver(this::checkFrame);
     hosts.forEach(SimulatedHost::startWormhole);
@@ -90,12 +90,16 @@ public final class Cell {
     return hosts.get(index);
   }
 
-  public List<SimulatedGroup> getGroups() {
-    return Collections.unmodifiableList(groups);
+  public List<SimulatedShard> getShards() {
+    return Collections.unmodifiableList(shards);
   }
 
-  public SimulatedGroup getGroup(int id) {
-    return groups.get(id);
+  public List<SimulatedGroup> getGroups() {
+    return shards.stream().flatMap(shard -> shard.getGroups().stream()).toList();
+  }
+
+  public SimulatedShard getShard(int id) {
+    return shards.get(id);
   }
 
   /** Returns a host whose wormhole takes itself for the coordinator. */
@@ -144,8 +148,8 @@ public final class Cell {
                       RetainedSize.estimateBytes(wormhole.getCore()),
                       MAX_HEAP_BYTES));
     }
-    for (SimulatedGroup group : groups) {
-      for (SimulatedReplica replica : group.getReplicas()) {
+    for (SimulatedShard shard : shards) {
+      for (SimulatedReplica replica : shard.getReplicas()) {
         if (!replica.isHostile()) {
           checkSize(replica, "heapBytes", replica.estimateHeapBytes(), MAX_HEAP_BYTES);
           checkSize(
@@ -173,18 +177,18 @@ public final class Cell {
                           + Alarms.listAlarms(status).stream().map(CellStatus.Alarm::type).toList())
               .orElse("down"));
     }
-    for (SimulatedGroup group : groups) {
+    for (SimulatedShard shard : shards) {
       text.append("\n  ")
-          .append(group)
+          .append(shard)
           .append(": lastIndex=")
-          .append(group.getLog().getEntries().size());
-      for (SimulatedReplica replica : group.getReplicas()) {
+          .append(shard.getLog().getEntries().size());
+      for (SimulatedReplica replica : shard.getReplicas()) {
         text.append(
             String.format(
                 Locale.ROOT,
                 " [%s %s%s%s]",
                 replica,
-                group.isMember(replica) ? "member" : "joining",
+                shard.isMember(replica) ? "member" : "joining",
                 replica.isHostile() ? " hostile" : "",
                 replica.isCurrent() ? "" : " behind"));
       }
@@ -232,7 +236,7 @@ public final class Cell {
 
   private static void checkClosedDoor(Owner sender, SimulatedReplica receiver) {
     if (sender
-        .group
+        .shard
         .getMembership()
         .findExpiredRemoval(receiver.getSlot(), receiver.getIncarnation())
         .filter(removal -> sender.replica.getNotifiedViewNumber() >= removal.viewNumber())
@@ -259,10 +263,10 @@ public final class Cell {
         .flatMap(host -> host.getWormhole().stream())
         .filter(
             candidate ->
-                groups.stream()
+                shards.stream()
                     .flatMap(
-                        group ->
-                            candidate.getCore().getEntry(group.getId(), entry.index()).stream())
+                        shard ->
+                            candidate.getCore().getEntry(shard.getId(), entry.index()).stream())
                     .anyMatch(entry::equals))
         .filter(wormhole -> wormhole.getCore().getStatus().log().clockKnown())
         .findFirst()

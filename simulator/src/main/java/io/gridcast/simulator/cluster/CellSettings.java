@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param bufferBytes the size of each socket buffer
  */
 public record CellSettings(
-    int groupCount,
+    int shardCount,
     long rebuildIntervalMillis,
     long electionTimeoutMillis,
     long coldStartTimeoutMillis,
@@ -44,12 +44,12 @@ public record CellSettings(
           65_536,
           ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
 
-  public CellSettings withGroupCount(int value) {
+  public CellSettings withShardCount(int value) {
     return copyWith(value, rebuildIntervalMillis, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
   public CellSettings withRebuildIntervalMillis(long value) {
-    return copyWith(groupCount, value, networkDelayNanos, maxDirectRequestsPerSecond);
+    return copyWith(shardCount, value, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
   /** Returns these settings with every request in a proposal. */
@@ -58,13 +58,13 @@ public record CellSettings(
   }
 
   public CellSettings withMaxDirectRequestsPerSecond(int value) {
-    return copyWith(groupCount, rebuildIntervalMillis, networkDelayNanos, value);
+    return copyWith(shardCount, rebuildIntervalMillis, networkDelayNanos, value);
   }
 
   /** Returns these settings with round trips of {@code maxRoundTripMillis / 2} up to that value. */
   public CellSettings withRoundTripMillis(long maxRoundTripMillis) {
     long delayNanos = maxRoundTripMillis * Nanos.MILLISECOND / DELAYS_PER_ROUND_TRIP;
-    return copyWith(groupCount, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
+    return copyWith(shardCount, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
   }
 
   public long getHedgeDelayNanos() {
@@ -77,7 +77,7 @@ public record CellSettings(
     CoreSettings defaults =
         CoreSettings.createDefault(
             host,
-            IntStream.range(0, groupCount).boxed().toList(),
+            IntStream.range(0, shardCount).boxed().toList(),
             Duration.ofMillis(rebuildIntervalMillis));
     return new CoreSettings(
         host,
@@ -94,9 +94,9 @@ public record CellSettings(
 
   /** The election timeout grows to at least 3 round trips. */
   private CellSettings copyWith(
-      int newGroupCount, long intervalMillis, long delayNanos, int directRequestsPerSecond) {
+      int newShardCount, long intervalMillis, long delayNanos, int directRequestsPerSecond) {
     return new CellSettings(
-        newGroupCount,
+        newShardCount,
         intervalMillis,
         Math.max(electionTimeoutMillis, 3 * DELAYS_PER_ROUND_TRIP * delayNanos / Nanos.MILLISECOND),
         coldStartTimeoutMillis,

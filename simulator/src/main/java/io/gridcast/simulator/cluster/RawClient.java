@@ -47,7 +47,9 @@ public final class RawClient {
         environment
             .getLinks()
             .createNetwork(
-                process, signer.getKey(), slot -> group.getAddress(group.getAddressIndex(slot)));
+                process,
+                signer.getKey(),
+                slot -> group.getShard().getAddress(group.getShard().getAddressIndex(slot)));
   }
 
   public static RawClient createWithNewKey(
@@ -92,7 +94,7 @@ public final class RawClient {
       long session, long sequence, boolean isUrgent, List<Operation> operations) {
     return SignedRequest.sign(
         new Request(credential, session, sequence, Long.MAX_VALUE, 0, isUrgent, operations),
-        group.getHistoryId(),
+        group.getShard().getHistoryId(),
         signer);
   }
 

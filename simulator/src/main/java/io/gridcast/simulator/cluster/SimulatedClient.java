@@ -79,7 +79,7 @@ public final class SimulatedClient {
     this.machine = machine;
     signer = environment.getKeys().createSigner();
     credential = group.issueCredential(id, signer.getKey());
-    addresses = group::getAddress;
+    addresses = group.getShard()::getAddress;
     for (StreamId stream :
         id.role() == Role.SUBSTATION
             ? List.of(StreamId.OUTBOX)
@@ -87,6 +87,10 @@ public final class SimulatedClient {
       streams.put(stream, group.getHistory().createStreamChecker(id, stream));
     }
     startProcess();
+  }
+
+  public SimulatedGroup getGroup() {
+    return group;
   }
 
   public SimulatedProcess getProcess() {
@@ -300,7 +304,7 @@ public final class SimulatedClient {
 
     @Override
     public void onEvent(Event event) {
-      group.getTimeChecker().checkUnexpired(event, process);
+      group.getShard().getTimeChecker().checkUnexpired(event, process);
       onExpired(event);
     }
 

@@ -63,7 +63,7 @@ public final class SimulatedHost {
       device.disableSharedFlush();
     }
     signer = environment.getKeys().createSigner();
-    for (int group = 0; group < environment.getSettings().groupCount(); group++) {
+    for (int shard = 0; shard < environment.getSettings().shardCount(); shard++) {
       replicaDirectories.add(List.of(new ReplicaDirectory(device), new ReplicaDirectory(device)));
     }
     wormholeDirectory = formatDirectory(Cell.ID, index);
@@ -84,8 +84,8 @@ public final class SimulatedHost {
   }
 
   /** Returns the directory of each endpoint. */
-  public List<ReplicaDirectory> getReplicaDirectories(int group) {
-    return replicaDirectories.get(group);
+  public List<ReplicaDirectory> getReplicaDirectories(int shard) {
+    return replicaDirectories.get(shard);
   }
 
   /** Returns the running wormhole. */

@@ -51,7 +51,7 @@ public final class SimulatedReplica {
   private static final long MAX_TASK_DELAY_NANOS = 2 * Nanos.MILLISECOND;
 
   private final Environment environment;
-  private final SimulatedGroup group;
+  private final SimulatedShard shard;
   private final SimulatedHost host;
   private final ReplicaLaunch launch;
   private final Image image;
@@ -74,22 +74,22 @@ public final class SimulatedReplica {
 
   SimulatedReplica(
       Environment environment,
-      SimulatedGroup group,
+      SimulatedShard shard,
       SimulatedHost host,
       ReplicaLaunch launch,
       Image image) {
     this.environment = environment;
-    this.group = group;
+    this.shard = shard;
     this.host = host;
     this.launch = launch;
     this.image = image;
     signer = environment.getKeys().createSigner();
     random = environment.getRandom().split();
-    String name = "g" + group.getId() + ".r" + host.getIndex() + "." + launch.incarnation();
+    String name = "g" + shard.getId() + ".r" + host.getIndex() + "." + launch.incarnation();
     orderingThread = createThread(name);
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");
-    stateMachine = group.getHistory().createStateMachine(name, () -> !isHostile);
+    stateMachine = shard.getFirstGroup().getHistory().createStateMachine(name, () -> !isHostile);
     stateMachine.setCallListener(
         message -> orderingThread.chargeCpu(CpuCost.APPLIED_OPERATION, message.payload().length));
   }
@@ -124,7 +124,7 @@ public final class SimulatedReplica {
   }
 
   public ReplicaDirectory getDirectory() {
-    return host.getReplicaDirectories(group.getId()).get(launch.endpoint());
+    return host.getReplicaDirectories(shard.getId()).get(launch.endpoint());
   }
 
   DiskDevice getDevice() {
@@ -233,9 +233,9 @@ public final class SimulatedReplica {
       notifiedViewNumber = Math.max(notifiedViewNumber, committed.view().number());
     }
     if (notice instanceof WormholeNotice.Welcome welcome) {
-      group.setHistoryId(welcome.historyId());
+      shard.setHistoryId(welcome.historyId());
       welcomeIndex = welcome.viewIndex();
-      group.getCompactions().recordWelcome(welcome);
+      shard.getCompactions().recordWelcome(welcome);
     } else if (notice instanceof LogEntry.CheckpointCommitted commit
         && commit.index() > welcomeIndex
         && Objects.requireNonNull(core).getAppliedIndex() == 0
@@ -252,7 +252,7 @@ public final class SimulatedReplica {
     boolean isDamage = failure instanceof DamagedStateException && getDirectory().wasDamaged();
     boolean isCutOff =
         failure instanceof LogUnavailableException
-            && group.wasDisturbedSinceCommit(
+            && shard.wasDisturbedSinceCommit(
                 getSlot(), Objects.requireNonNull(core).getAppliedIndex() + 1);
     if (!isHostile
         && !isDamage
@@ -262,15 +262,15 @@ public final class SimulatedReplica {
     }
     environment.addCoverage("DAMAGE_DETECTED", isDamage ? 1 : 0);
     environment.getTrace().recordEvent(this, "exits: " + failure);
-    group.getMembership().recordDisturbance(getSlot(), 0);
+    shard.getMembership().recordDisturbance(getSlot(), 0);
     kill();
   }
 
   private void startCores(WormholePort wormhole) {
-    ReplicaWrapper wrapper = group.createWrapper(this);
+    ReplicaWrapper wrapper = shard.createWrapper(this);
     Disk disk = getDirectory().getFiles();
     getDirectory().createDirectory();
-    ReplicaDirectory kept = host.getReplicaDirectories(group.getId()).get(1 - launch.endpoint());
+    ReplicaDirectory kept = host.getReplicaDirectories(shard.getId()).get(1 - launch.endpoint());
     Disk keptDisk = launch.readsKeptDirectory() && kept.exists() ? kept.getFiles() : null;
     int addressIndex = Member.getAddressIndex(getSlot(), launch.endpoint());
     StatePorts statePorts =
@@ -279,7 +279,7 @@ public final class SimulatedReplica {
             keptDisk,
             environment
                 .getLinks()
-                .createNetwork(transferThread, getKey(), group::getTransferAddress),
+                .createNetwork(transferThread, getKey(), shard::getTransferAddress),
             this::submitTask,
             () -> wakeThread(orderingThread),
             () -> wakeThread(transferThread),
@@ -291,14 +291,14 @@ public final class SimulatedReplica {
                 stateService =
                     LsmService.createService(
                         addressIndex, StoreOptions.TINY, environment.getLsmOptions(), ports));
-    ReplicaSettings settings = group.createReplicaSettings(getSlot());
+    ReplicaSettings settings = shard.createReplicaSettings(getSlot());
     batchLog = new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES);
     ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
-            environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),
+            environment.getLinks().createNetwork(orderingThread, getKey(), shard::getAddress),
             call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
-            group.getCompactions().observeBatchLog(batchLog),
+            shard.getCompactions().observeBatchLog(batchLog),
             Objects.requireNonNull(stateService).getStore(),
             this::verifySignature,
             Runnable::run,
@@ -312,12 +312,12 @@ public final class SimulatedReplica {
     environment
         .getLinks()
         .listenAt(
-            group.getAddress(addressIndex),
+            shard.getAddress(addressIndex),
             new LinkNetwork.Endpoint(orderingThread, getKey(), handler));
     environment
         .getLinks()
         .listenAt(
-            group.getTransferAddress(addressIndex),
+            shard.getTransferAddress(addressIndex),
             new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
     orderingThread.setPoller(handler::poll);
     transferThread.setPoller(transfer::poll);
@@ -342,7 +342,12 @@ public final class SimulatedReplica {
             SimulatedProcess process = createThread(orderingThread + ".application");
             applicationWorker = process;
             return new SimulatedWorker(
-                environment, group.getHistory(), orderingThread, process, version, listener);
+                environment,
+                shard.getFirstGroup().getHistory(),
+                orderingThread,
+                process,
+                version,
+                listener);
           }
         };
     ReplicaCore created = new ReplicaCore(settings, ports, applications);

@@ -145,8 +145,8 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
-  public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
-    WormholeSocket socket = sockets.get(getSocketId(group, endpoint));
+  public boolean trySendNotice(int shard, int endpoint, WormholeNotice notice) {
+    WormholeSocket socket = sockets.get(getSocketId(shard, endpoint));
     return socket != null && socket.trySendNotice(notice);
   }
 
@@ -187,20 +187,20 @@ public final class SimulatedWormhole implements WormholePorts {
     if (host.hasForeignDisk()) {
       throw Invariant.DURABILITY.createViolation("%s joined the cell on a foreign disk", process);
     }
-    SimulatedGroup group = cell.getGroup(launch.shard());
+    SimulatedShard shard = cell.getShard(launch.shard());
     if (launch.wipesDirectory()) {
       eraseDirectory(launch.shard(), launch.endpoint());
     }
     SimulatedReplica replica =
         new SimulatedReplica(
-            environment, group, host, launch, cell.getImages().getImage(launch.image()));
-    WormholeSocket socket = new WormholeSocket(environment, group, this, replica);
+            environment, shard, host, launch, cell.getImages().getImage(launch.image()));
+    WormholeSocket socket = new WormholeSocket(environment, shard, this, replica);
     if (sockets.put(getSocketId(launch.shard(), launch.endpoint()), socket) != null) {
       throw Invariant.OLD_KEY_REJECTED.createViolation(
           "%s was started while its endpoint was in use", replica);
     }
     environment.getTrace().recordEvent(replica, "starting, " + launch);
-    group.addReplica(replica);
+    shard.addReplica(replica);
     replica.scheduleStart(socket, cell.getImages().isFaulty(launch.image()));
   }
 
@@ -220,8 +220,8 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
-  public void killReplica(int group, int endpoint) {
-    killReplica(getSocketId(group, endpoint));
+  public void killReplica(int shard, int endpoint) {
+    killReplica(getSocketId(shard, endpoint));
   }
 
   private void killReplica(int socketId) {
@@ -233,28 +233,28 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
-  public void eraseDirectory(int group, int endpoint) {
-    if (sockets.containsKey(getSocketId(group, endpoint))) {
+  public void eraseDirectory(int shard, int endpoint) {
+    if (sockets.containsKey(getSocketId(shard, endpoint))) {
       throw Invariant.DURABILITY.createViolation(
           "%s erased the directory of a running replica", process);
     }
-    host.getReplicaDirectories(group).get(endpoint).wipeFiles();
+    host.getReplicaDirectories(shard).get(endpoint).wipeFiles();
   }
 
   @Override
-  public boolean hasDirectory(int group, int endpoint) {
-    return host.getReplicaDirectories(group).get(endpoint).exists();
+  public boolean hasDirectory(int shard, int endpoint) {
+    return host.getReplicaDirectories(shard).get(endpoint).exists();
   }
 
   @Override
   public void recordAudit(AuditEvent event) {
-    cell.getGroup(event.shard()).recordAudit(event);
+    cell.getShard(event.shard()).recordAudit(event);
   }
 
   /** Forgets a replica that has exited by itself, and tells the core. */
-  void handleExit(int group, WormholeSocket socket) {
+  void handleExit(int shard, WormholeSocket socket) {
     if (sockets.values().remove(socket)) {
-      core.onReplicaExited(group, socket.getReplica().getIncarnation());
+      core.onReplicaExited(shard, socket.getReplica().getIncarnation());
     }
   }
 
@@ -270,7 +270,7 @@ public final class SimulatedWormhole implements WormholePorts {
     return core.poll();
   }
 
-  private static int getSocketId(int group, int endpoint) {
-    return Member.ENDPOINT_COUNT * group + endpoint;
+  private static int getSocketId(int shard, int endpoint) {
+    return Member.ENDPOINT_COUNT * shard + endpoint;
   }
 }

@@ -40,8 +40,10 @@ public final class Workload {
     return Collections.unmodifiableList(clients);
   }
 
-  public List<SimulatedClient> getClients(int group) {
-    return getClients().subList(group * CLIENT_IDS.size(), (group + 1) * CLIENT_IDS.size());
+  public List<SimulatedClient> getClients(int shard) {
+    return clients.stream()
+        .filter(client -> client.getGroup().getShard().getId() == shard)
+        .toList();
   }
 
   public boolean isIdle() {

@@ -21,7 +21,7 @@ final class WormholeSocket implements WormholePort {
   private static final int NOTICE_BYTES = 64;
 
   private final Environment environment;
-  private final SimulatedGroup group;
+  private final SimulatedShard shard;
   private final SimulatedWormhole wormhole;
   private final SimulatedReplica replica;
   private int unreadCount;
@@ -36,11 +36,11 @@ final class WormholeSocket implements WormholePort {
 
   WormholeSocket(
       Environment environment,
-      SimulatedGroup group,
+      SimulatedShard shard,
       SimulatedWormhole wormhole,
       SimulatedReplica replica) {
     this.environment = environment;
-    this.group = group;
+    this.shard = shard;
     this.wormhole = wormhole;
     this.replica = replica;
     replica
@@ -52,7 +52,7 @@ final class WormholeSocket implements WormholePort {
                     .sendEvent(
                         wormhole.getProcess(),
                         EXIT_DELAY_NANOS,
-                        () -> wormhole.handleExit(group.getId(), this)));
+                        () -> wormhole.handleExit(shard.getId(), this)));
   }
 
   SimulatedReplica getReplica() {
@@ -70,7 +70,7 @@ final class WormholeSocket implements WormholePort {
       if (call instanceof WormholeCall.FlushRequest) {
         flushWriteCount = replica.getDevice().getCache().getWriteCount();
       }
-      group.checkCall(replica, call, call instanceof WormholeCall.Vote ? flushWriteCount : 0);
+      shard.checkCall(replica, call, call instanceof WormholeCall.Vote ? flushWriteCount : 0);
       byte[] frame = call.encodeFrame();
       replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
       replica.getProcess().sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> receiveCall(frame));
@@ -93,7 +93,7 @@ final class WormholeSocket implements WormholePort {
     } else if (notice instanceof LogEntry entry) {
       checkIndex(entry);
     }
-    group
+    shard
         .getLog()
         .checkNotice(replica.getSlot(), Objects.requireNonNull(welcome).view().number(), notice);
     unreadCount++;
@@ -107,7 +107,7 @@ final class WormholeSocket implements WormholePort {
     boolean isPermittedGap =
         nextIndex == first.checkpoint().index() + 1
             && entry.index() <= first.viewIndex()
-            && group.isOlderCheckpointOrdered(first.view().number());
+            && shard.isOlderCheckpointOrdered(first.view().number());
     if (entry.index() != nextIndex && !isPermittedGap) {
       throw Invariant.AGREEMENT.createViolation(
           "%s was sent %s, expected index=%d", replica, entry, nextIndex);
@@ -123,7 +123,7 @@ final class WormholeSocket implements WormholePort {
           .sendEvent(
               wormhole.getProcess(),
               DELAY_NANOS,
-              () -> wormhole.getCore().onReplicaWritable(group.getId()));
+              () -> wormhole.getCore().onReplicaWritable(shard.getId()));
     }
     replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
     replica.handleNotice(notice);
@@ -139,7 +139,7 @@ final class WormholeSocket implements WormholePort {
         replica.handleFailure(malformed);
         return;
       }
-      wormhole.getCore().onReplicaCall(group.getId(), replica.getIncarnation(), call);
+      wormhole.getCore().onReplicaCall(shard.getId(), replica.getIncarnation(), call);
     }
   }
 }

@@ -34,7 +34,7 @@ public final class ApplicationFaultSchedule {
   private void injectFault() {
     if (random.nextBoolean(0.25)) {
       double probability = random.nextBoolean(0.3) ? 1 : 0.3;
-      for (SimulatedReplica replica : random.chooseElement(cell.getGroups()).getReplicas()) {
+      for (SimulatedReplica replica : random.chooseElement(cell.getShards()).getReplicas()) {
         if (random.nextBoolean(probability)) {
           replica.killWorker();
         }

@@ -1,7 +1,7 @@
 package io.gridcast.simulator.fault;
 
 import io.gridcast.simulator.cluster.Cell;
-import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.Scheduler;
@@ -72,10 +72,10 @@ public final class BoundedFaultSchedule {
 
   /** Checks that every slot whose host works was rebuilt within the bound. */
   public void checkExposure() {
-    for (SimulatedGroup group : cell.getGroups()) {
+    for (SimulatedShard shard : cell.getShards()) {
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
         if (slot != failedHost) {
-          group.getMembership().checkExposure(slot, exposureBoundNanos);
+          shard.getMembership().checkExposure(slot, exposureBoundNanos);
         }
       }
     }

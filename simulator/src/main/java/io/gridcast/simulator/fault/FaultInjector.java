@@ -3,9 +3,9 @@ package io.gridcast.simulator.fault;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
@@ -57,11 +57,11 @@ public final class FaultInjector {
 
   /** Injects a fault at {@code host}, unless it would exceed a bound. */
   public void injectFault(FaultKind kind, int host, long durationNanos) {
-    injectFault(kind, random.nextInt(cell.getGroups().size()), host, durationNanos);
+    injectFault(kind, random.nextInt(cell.getShards().size()), host, durationNanos);
   }
 
-  void injectFault(FaultKind kind, int group, int host, long durationNanos) {
-    if (hasEnded || !isWithinBounds(kind, group, host)) {
+  void injectFault(FaultKind kind, int shard, int host, long durationNanos) {
+    if (hasEnded || !isWithinBounds(kind, shard, host)) {
       return;
     }
     environment.addCoverage(kind.name(), 1);
@@ -73,7 +73,7 @@ public final class FaultInjector {
                 + " host="
                 + host
                 + " group="
-                + group
+                + shard
                 + " for "
                 + Nanos.formatSeconds(durationNanos));
     List<Integer> side = List.of(host);
@@ -90,7 +90,7 @@ public final class FaultInjector {
           SUSPEND_ALL_MACHINES,
           ENDANGER_LAST_COPY -> {
         side = Faults.ALL_HOSTS;
-        fault = injectCellFault(kind, group, host, durationNanos);
+        fault = injectCellFault(kind, shard, host, durationNanos);
       }
       case PAUSE_CLIENT,
           RESTART_CLIENT,
@@ -99,9 +99,9 @@ public final class FaultInjector {
           ORDER_REBUILD,
           ROLL_OUT_IMAGE -> {
         side = List.of();
-        fault = injectExternalEvent(kind, group, host);
+        fault = injectExternalEvent(kind, shard, host);
       }
-      default -> fault = injectHostFault(kind, group, host);
+      default -> fault = injectHostFault(kind, shard, host);
     }
     scheduleEnd(kind + " host=" + host, faults.trackDisturbance(side, fault), durationNanos);
   }
@@ -112,10 +112,10 @@ public final class FaultInjector {
     List.copyOf(pendingEnds).forEach(Runnable::run);
   }
 
-  private boolean isWithinBounds(FaultKind kind, int group, int host) {
+  private boolean isWithinBounds(FaultKind kind, int shard, int host) {
     return switch (kind) {
       case EMPTY_REPLICA_DISK, STALE_REPLICA_DISK, DAMAGE_REPLICA_DISK ->
-          cell.getGroup(group).getMembership().canLoseDisk(host);
+          cell.getShard(shard).getMembership().canLoseDisk(host);
       case EMPTY_HOST_DISK,
           STALE_HOST_DISK,
           DAMAGE_WORMHOLE_DISK,
@@ -134,26 +134,26 @@ public final class FaultInjector {
   private boolean canLoseHostDisk(int host) {
     return !isForcingStart
         && cell.getHost(host).canLoseWormholeDisk()
-        && cell.getGroups().stream().allMatch(group -> group.getMembership().canLoseDisk(host));
+        && cell.getShards().stream().allMatch(shard -> shard.getMembership().canLoseDisk(host));
   }
 
-  private Fault injectHostFault(FaultKind kind, int group, int host) {
+  private Fault injectHostFault(FaultKind kind, int shard, int host) {
     return switch (kind) {
       case KILL_REPLICA ->
           runInstantFault(
               () ->
-                  random.shuffleElements(cell.getGroup(group).getReplicas(host)).stream()
+                  random.shuffleElements(cell.getShard(shard).getReplicas(host)).stream()
                       .limit(1)
                       .forEach(SimulatedReplica::kill));
-      case PAUSE_REPLICA -> faults.pauseReplica(group, host);
+      case PAUSE_REPLICA -> faults.pauseReplica(shard, host);
       case EMPTY_REPLICA_DISK, STALE_REPLICA_DISK ->
           runInstantFault(
-              () -> faults.loseReplicaDisk(group, host, kind == FaultKind.STALE_REPLICA_DISK));
+              () -> faults.loseReplicaDisk(shard, host, kind == FaultKind.STALE_REPLICA_DISK));
       case DAMAGE_REPLICA_DISK ->
-          runInstantFault(() -> faults.damageReplicaDisk(group, host, drawBitCount()));
+          runInstantFault(() -> faults.damageReplicaDisk(shard, host, drawBitCount()));
       case STALL_JOINER -> {
-        faults.killReplica(group, host);
-        yield faults.stallJoiners(group, host);
+        faults.killReplica(shard, host);
+        yield faults.stallJoiners(shard, host);
       }
       case KILL_WORMHOLE -> faults.killWormhole(host);
       case PAUSE_WORMHOLE -> faults.pauseWormhole(host);
@@ -191,7 +191,7 @@ public final class FaultInjector {
     };
   }
 
-  private Fault injectCellFault(FaultKind kind, int group, int host, long durationNanos) {
+  private Fault injectCellFault(FaultKind kind, int shard, int host, long durationNanos) {
     NetworkConditions control = environment.getControlChannel().getConditions();
     return switch (kind) {
       case PARTITION_LINKS -> faults.partitionLinks(drawSide(Faults.ALL_MACHINES, host, 1, 4));
@@ -226,7 +226,7 @@ public final class FaultInjector {
               () ->
                   faults.suspendAllMachines(
                       random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND));
-      case ENDANGER_LAST_COPY -> endangerLastCopy(cell.getGroup(group), host, durationNanos);
+      case ENDANGER_LAST_COPY -> endangerLastCopy(cell.getShard(shard), host, durationNanos);
       case FORCE_COLD_START -> forceColdStart(host, durationNanos);
       case LONG_OUTAGE -> stopCellBeyondBound(host);
       case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
@@ -234,32 +234,32 @@ public final class FaultInjector {
     };
   }
 
-  private Fault injectExternalEvent(FaultKind kind, int group, int slot) {
+  private Fault injectExternalEvent(FaultKind kind, int shard, int slot) {
     SimulatedClient client = random.chooseElement(workload.getClients());
     return switch (kind) {
       case PAUSE_CLIENT -> Faults.pauseProcess(client.getProcess());
-      case ROLL_OUT_IMAGE -> runInstantFault(() -> rollOutImage(slot, group));
+      case ROLL_OUT_IMAGE -> runInstantFault(() -> rollOutImage(slot, shard));
       case EVICT_SESSION -> runInstantFault(client::evictSession);
       case MESSAGE_STORM -> runInstantFault(workload::submitStorm);
       case RESTART_CLIENT -> runInstantFault(client::restartProcess);
       default ->
           runInstantFault(
-              () -> faults.orderRebuild(random.nextInt(Thresholds.SLOT_COUNT), group, slot));
+              () -> faults.orderRebuild(random.nextInt(Thresholds.SLOT_COUNT), shard, slot));
     };
   }
 
   /** The versions are few, so that some rollouts return to an earlier one. */
-  private void rollOutImage(int viaHost, int group) {
+  private void rollOutImage(int viaHost, int shard) {
     faults.pinImage(
         viaHost, cell.getImages().buildImage(random.nextInt(4), random.nextBoolean(0.2)));
-    Faults.ALL_HOSTS.forEach(slot -> faults.orderRebuild(viaHost, group, slot));
+    Faults.ALL_HOSTS.forEach(slot -> faults.orderRebuild(viaHost, shard, slot));
   }
 
   /** Cuts off 3 correct replicas, lets the others commit, and strikes at all of those but one. */
-  private Fault endangerLastCopy(SimulatedGroup group, int sparedSlot, long durationNanos) {
+  private Fault endangerLastCopy(SimulatedShard shard, int sparedSlot, long durationNanos) {
     List<Integer> slots =
         random.shuffleElements(Faults.exclude(Faults.ALL_HOSTS, List.of(sparedSlot)));
-    slots.removeIf(slot -> group.getReplica(slot).filter(SimulatedReplica::isHostile).isPresent());
+    slots.removeIf(slot -> shard.getReplica(slot).filter(SimulatedReplica::isHostile).isPresent());
     int cutCount = Thresholds.SLOT_COUNT - Thresholds.QUORUM;
     long writeNanos =
         Math.min(durationNanos, random.nextLogUniform(5 * Nanos.MILLISECOND, Nanos.SECOND));
@@ -269,7 +269,7 @@ public final class FaultInjector {
       long outageNanos = random.nextLogUniform(Nanos.MILLISECOND, Nanos.SECOND);
       environment
           .getScheduler()
-          .scheduleAfter(writeNanos, () -> injectFault(kind, group.getId(), slot, outageNanos));
+          .scheduleAfter(writeNanos, () -> injectFault(kind, shard.getId(), slot, outageNanos));
     }
     return faults.partitionLinks(slots.subList(0, cutCount));
   }

@@ -44,8 +44,8 @@ public final class FaultSchedule {
     kinds = allKinds.subList(0, (int) random.nextLogUniform(3, allKinds.size()));
     meanGapNanos = random.nextLogUniform(150 * Nanos.MILLISECOND, 1500 * Nanos.MILLISECOND);
     cell.getEnvironment().getTrace().recordEvent("FAULT", "kinds=" + kinds);
-    cell.getGroups()
-        .forEach(group -> group.addCommitListener(entry -> handleCommit(group.getId(), entry)));
+    cell.getShards()
+        .forEach(shard -> shard.addCommitListener(entry -> handleCommit(shard.getId(), entry)));
     scheduleNextFault();
   }
 
@@ -69,10 +69,10 @@ public final class FaultSchedule {
         });
   }
 
-  private void handleCommit(int group, LogEntry entry) {
+  private void handleCommit(int shard, LogEntry entry) {
     int successorSlot =
         entry instanceof LogEntry.ViewCommitted change
-            ? findNewSuccessor(group, change.view())
+            ? findNewSuccessor(shard, change.view())
             : -1;
     if (successorSlot >= 0
         && kinds.contains(FaultKind.ENDANGER_LAST_COPY)
@@ -85,7 +85,7 @@ public final class FaultSchedule {
           random.nextUniform(0, swapDelayNanos),
           () ->
               injector.injectFault(
-                  FaultKind.ENDANGER_LAST_COPY, group, successorSlot, durationNanos));
+                  FaultKind.ENDANGER_LAST_COPY, shard, successorSlot, durationNanos));
     } else if (isRunning
         && !(entry instanceof LogEntry.BatchCommitted)
         && random.nextBoolean(TRIGGER_PROBABILITY)) {
@@ -94,8 +94,8 @@ public final class FaultSchedule {
   }
 
   /** Returns the slot whose successor {@code view} is the first to name, or -1. */
-  private int findNewSuccessor(int group, View view) {
-    View oldView = Objects.requireNonNullElse(lastViews.put(group, view), View.INITIAL);
+  private int findNewSuccessor(int shard, View view) {
+    View oldView = Objects.requireNonNullElse(lastViews.put(shard, view), View.INITIAL);
     return Faults.ALL_HOSTS.stream()
         .filter(slot -> view.hasSuccessor(slot) && !oldView.hasSuccessor(slot))
         .findFirst()

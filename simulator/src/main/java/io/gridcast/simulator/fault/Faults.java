@@ -129,8 +129,8 @@ public final class Faults {
     return process::resume;
   }
 
-  public Fault pauseReplica(int group, int slot) {
-    return pauseReplicas(slot, cell.getGroup(group).getReplicas(slot));
+  public Fault pauseReplica(int shard, int slot) {
+    return pauseReplicas(slot, cell.getShard(shard).getReplicas(slot));
   }
 
   private Fault pauseReplicas(int slot, List<SimulatedReplica> replicas) {
@@ -147,17 +147,17 @@ public final class Faults {
 
   public Fault pauseHost(int host) {
     List<Fault> pauses = new ArrayList<>(List.of(pauseWormhole(host)));
-    cell.getGroups().forEach(group -> pauses.add(pauseReplica(group.getId(), host)));
+    cell.getShards().forEach(shard -> pauses.add(pauseReplica(shard.getId(), host)));
     return Fault.combineFaults(pauses);
   }
 
   /** Freezes every incarnation of the slot as soon as a view names it as a joiner. */
-  public Fault stallJoiners(int group, int slot) {
+  public Fault stallJoiners(int shard, int slot) {
     List<Fault> pauses = new ArrayList<>();
     Consumer<LogEntry> listener =
         entry -> {
           if (entry instanceof LogEntry.ViewCommitted committed) {
-            for (SimulatedReplica replica : cell.getGroup(group).getReplicas(slot)) {
+            for (SimulatedReplica replica : cell.getShard(shard).getReplicas(slot)) {
               if (committed.view().listJoiners().stream()
                   .anyMatch(joiner -> joiner.hasKey(replica.getKey()))) {
                 pauses.add(pauseReplicas(slot, List.of(replica)));
@@ -165,15 +165,15 @@ public final class Faults {
             }
           }
         };
-    cell.getGroup(group).addCommitListener(listener);
+    cell.getShard(shard).addCommitListener(listener);
     return () -> {
-      cell.getGroup(group).removeCommitListener(listener);
+      cell.getShard(shard).removeCommitListener(listener);
       pauses.forEach(Fault::end);
     };
   }
 
-  public void killReplica(int group, int slot) {
-    cell.getGroup(group).getReplica(slot).ifPresent(SimulatedReplica::kill);
+  public void killReplica(int shard, int slot) {
+    cell.getShard(shard).getReplica(slot).ifPresent(SimulatedReplica::kill);
   }
 
   public Fault killWormhole(int host) {
@@ -188,36 +188,36 @@ public final class Faults {
   }
 
   /** Kills the replicas, and empties their directories or rolls them back to the last backup. */
-  public void loseReplicaDisk(int group, int slot, boolean isRolledBack) {
-    cell.getGroup(group).getReplicas(slot).forEach(SimulatedReplica::kill);
-    cell.getGroup(group).getMembership().recordDiskLoss(slot);
+  public void loseReplicaDisk(int shard, int slot, boolean isRolledBack) {
+    cell.getShard(shard).getReplicas(slot).forEach(SimulatedReplica::kill);
+    cell.getShard(shard).getMembership().recordDiskLoss(slot);
     cell.getHost(slot)
-        .getReplicaDirectories(group)
+        .getReplicaDirectories(shard)
         .forEach(isRolledBack ? ReplicaDirectory::restoreBackup : ReplicaDirectory::eraseAll);
   }
 
   /** Flips bits in the replica's files while it runs. */
-  public void damageReplicaDisk(int group, int slot, int bitCount) {
-    cell.getGroup(group).getMembership().recordDiskLoss(slot);
+  public void damageReplicaDisk(int shard, int slot, int bitCount) {
+    cell.getShard(shard).getMembership().recordDiskLoss(slot);
     cell.getHost(slot)
-        .getReplicaDirectories(group)
+        .getReplicaDirectories(shard)
         .forEach(directory -> directory.damageFiles(bitCount, environment.getRandom()));
   }
 
   /** Empties or rolls back every directory of a host that has no power. */
   public void loseHostDisk(int host, boolean isRolledBack) {
     cell.getHost(host).loseWormholeDisk(isRolledBack);
-    cell.getGroups().forEach(group -> loseReplicaDisk(group.getId(), host, isRolledBack));
+    cell.getShards().forEach(shard -> loseReplicaDisk(shard.getId(), host, isRolledBack));
   }
 
   /** Saves the state to which a stale disk of {@code host} is rolled back. */
   public void saveBackup(int host) {
     cell.getHost(host).saveWormholeBackup();
-    cell.getGroups()
+    cell.getShards()
         .forEach(
-            group ->
+            shard ->
                 cell.getHost(host)
-                    .getReplicaDirectories(group.getId())
+                    .getReplicaDirectories(shard.getId())
                     .forEach(ReplicaDirectory::saveBackup));
   }
 
@@ -228,11 +228,11 @@ public final class Faults {
         .ifPresent(wormhole -> wormhole.submitCommand(core -> core.pinImage(image, false)));
   }
 
-  public void orderRebuild(int viaHost, int group, int slot) {
+  public void orderRebuild(int viaHost, int shard, int slot) {
     cell.getHost(viaHost)
         .getWormhole()
         .ifPresent(
-            wormhole -> wormhole.submitCommand(core -> core.orderRebuild(group, slot, true)));
+            wormhole -> wormhole.submitCommand(core -> core.orderRebuild(shard, slot, true)));
   }
 
   public void forceColdStart(int viaHost) {
@@ -242,14 +242,14 @@ public final class Faults {
   }
 
   /** Orders the next step of a recovery that accepts data loss, and passes on the answer. */
-  public void recoverGroup(int viaHost, int group, Consumer<ShardRecovery> listener) {
-    Consumer<ShardRecovery> recorder = cell.getGroup(group)::recordRecoveryOrder;
+  public void recoverShard(int viaHost, int shard, Consumer<ShardRecovery> listener) {
+    Consumer<ShardRecovery> recorder = cell.getShard(shard)::recordRecoveryOrder;
     cell.getHost(viaHost)
         .getWormhole()
         .ifPresent(
             wormhole ->
                 wormhole.submitCommand(
-                    core -> recorder.andThen(listener).accept(core.recoverShard(group, true))));
+                    core -> recorder.andThen(listener).accept(core.recoverShard(shard, true))));
   }
 
   /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */
@@ -260,9 +260,9 @@ public final class Faults {
                 .filter(machines::contains)
                 .forEach(
                     host ->
-                        cell.getGroups()
+                        cell.getShards()
                             .forEach(
-                                group -> group.getMembership().recordDisturbance(host, delta)));
+                                shard -> shard.getMembership().recordDisturbance(host, delta)));
     if (fault == Fault.INSTANT) {
       recorder.accept(0);
       return fault;

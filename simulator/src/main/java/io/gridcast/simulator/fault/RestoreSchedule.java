@@ -3,7 +3,7 @@ package io.gridcast.simulator.fault;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
-import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.admin.ShardRecovery;
@@ -45,15 +45,15 @@ public final class RestoreSchedule {
     // The recovery refuses to fall back to the empty state.
     if (!cell.runUntil(
         () ->
-            cell.getGroups().stream().allMatch(group -> group.getLog().getCheckpoint().index() > 0),
+            cell.getShards().stream().allMatch(shard -> shard.getLog().getCheckpoint().index() > 0),
         10 * Nanos.SECOND)) {
       return;
     }
     environment.getTrace().recordEvent("FAULT", "backup of all hosts");
     Faults.ALL_HOSTS.forEach(faults::saveBackup);
-    cell.getGroups()
+    cell.getShards()
         .forEach(
-            group -> minKeptIndexes.put(group.getId(), group.getLog().getCheckpoint().index()));
+            shard -> minKeptIndexes.put(shard.getId(), shard.getLog().getCheckpoint().index()));
     long maxCheckpointCount = countCheckpoints() + MAX_CHECKPOINTS_SINCE_BACKUP;
     cell.runUntil(
         () -> countCheckpoints() >= maxCheckpointCount,
@@ -65,8 +65,8 @@ public final class RestoreSchedule {
         Faults.ALL_HOSTS.stream()
             .map(host -> reboots ? faults.cutPower(host, 0) : faults.killWormhole(host))
             .toList();
-    for (SimulatedGroup group : cell.getGroups()) {
-      Faults.ALL_HOSTS.forEach(slot -> faults.loseReplicaDisk(group.getId(), slot, true));
+    for (SimulatedShard shard : cell.getShards()) {
+      Faults.ALL_HOSTS.forEach(slot -> faults.loseReplicaDisk(shard.getId(), slot, true));
     }
     outages.forEach(Fault::end);
     repeatOrders();
@@ -77,34 +77,34 @@ public final class RestoreSchedule {
   }
 
   private void repeatOrders() {
-    for (SimulatedGroup group : cell.getGroups()) {
-      faults.recoverGroup(
-          random.nextInt(Thresholds.SLOT_COUNT), group.getId(), answer -> checkStep(group, answer));
+    for (SimulatedShard shard : cell.getShards()) {
+      faults.recoverShard(
+          random.nextInt(Thresholds.SLOT_COUNT), shard.getId(), answer -> checkStep(shard, answer));
     }
     environment
         .getScheduler()
         .scheduleAfter(random.nextUniform(0, MAX_ORDER_GAP_NANOS), this::repeatOrders);
   }
 
-  private void checkStep(SimulatedGroup group, ShardRecovery answer) {
+  private void checkStep(SimulatedShard shard, ShardRecovery answer) {
     if (answer.step() == Step.NONE) {
       return;
     }
-    environment.getTrace().recordEvent(group, answer);
+    environment.getTrace().recordEvent(shard, answer);
     if (answer.step() == Step.WAIT || answer.step() == Step.IMPOSSIBLE) {
       return;
     }
     environment.addCoverage("STEP_" + answer.step(), 1);
     if (answer.missingIndexes().size() < Thresholds.SLOT_COUNT) {
-      minKeptIndexes.remove(group.getId()); // What a stopped host alone holds is given up.
+      minKeptIndexes.remove(shard.getId()); // What a stopped host alone holds is given up.
     }
-    long minKeptIndex = minKeptIndexes.getOrDefault(group.getId(), 0L);
+    long minKeptIndex = minKeptIndexes.getOrDefault(shard.getId(), 0L);
     if (answer.step() == Step.TRUNCATE_LOG && minKeptIndex > 0) {
       environment.addCoverage("TRUNCATION_CHECKED_AGAINST_BACKUP", 1);
     }
     if (answer.step() == Step.TRUNCATE_LOG && answer.keptIndex() < minKeptIndex) {
       throw Invariant.DURABILITY.createViolation(
-          "%s gives up the backups' checkpointIndex=%d of %s", answer, minKeptIndex, group);
+          "%s gives up the backups' checkpointIndex=%d of %s", answer, minKeptIndex, shard);
     }
   }
 }
