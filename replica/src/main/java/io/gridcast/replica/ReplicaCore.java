@@ -13,8 +13,12 @@ import io.gridcast.replica.delivery.DeliveryQueue;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.Rounds;
+import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
+import io.gridcast.replica.ordering.Backpressure;
+import io.gridcast.replica.ordering.GroupOrdering;
+import io.gridcast.replica.ordering.GroupStatus;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.replica.rounds.RoundDriver;
@@ -51,6 +55,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final Authenticator authenticator;
   private final Peers peers;
   private final Ordering ordering;
+  private final GroupOrdering groupOrdering;
   private final BatchFetcher fetcher;
   private final Clients clients;
   private final AcceptedLinks acceptedLinks;
@@ -80,17 +85,11 @@ public final class ReplicaCore implements ReplicaHandler {
     authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     fetcher = new BatchFetcher(context, peers);
-    ordering =
-        new Ordering(
-            context,
-            peers,
-            executor.getSessions(),
-            authenticator,
-            this::offerBatch,
-            executor.getRounds()::isQueueFull);
-    roundDriver = new RoundDriver(context, executor, applications, ordering);
+    ordering = new Ordering(context, peers, authenticator, this::offerBatch);
+    groupOrdering = ordering.addGroup(new Status());
+    roundDriver = new RoundDriver(context, executor, applications, groupOrdering);
     executor.getRounds().addListener(roundDriver);
-    clients = new Clients(context, executor, roundDriver, ordering, authenticator);
+    clients = new Clients(context, executor, roundDriver, groupOrdering, authenticator);
     acceptedLinks = new AcceptedLinks(context, peers, clients);
   }
 
@@ -154,7 +153,13 @@ public final class ReplicaCore implements ReplicaHandler {
       installView(welcome.view(), nowNanos);
       delivery =
           new DeliveryQueue(
-              context, executor, roundDriver::activateVersion, fetcher, ordering, welcome);
+              context,
+              executor,
+              roundDriver::activateVersion,
+              fetcher,
+              ordering,
+              groupOrdering,
+              welcome);
     }
   }
 
@@ -183,7 +188,7 @@ public final class ReplicaCore implements ReplicaHandler {
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.serveClients(nowNanos);
       if (context.isMember()) {
-        ordering.poll(delivery.getBacklogStartNanos(), nowNanos);
+        ordering.poll(nowNanos);
         fetcher.syncFetchedBatches();
       }
 
@@ -279,7 +284,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
     @Override
     public void onOrdered(SignedRequest request) {
-      long pendingNanos = context.isMember() ? ordering.handleOrdered(request, pollNanos) : -1;
+      long pendingNanos = context.isMember() ? groupOrdering.handleOrdered(request, pollNanos) : -1;
       if (pendingNanos >= 0 && !RosterUpdate.isSessionless(request.request())) {
         arrivals.add(new Arrival(request.getId(), pollNanos - pendingNanos));
       }
@@ -302,7 +307,7 @@ public final class ReplicaCore implements ReplicaHandler {
     @Override
     public void onWorkCharged(ClientId sender, long workNanos) {
       if (context.isMember()) {
-        ordering.chargeWork(sender, workNanos, pollNanos);
+        groupOrdering.chargeWork(sender, workNanos, pollNanos);
       }
     }
 
@@ -329,6 +334,37 @@ public final class ReplicaCore implements ReplicaHandler {
     @Override
     public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
       fetcher.onFetched(slot, fetched, nowNanos);
+    }
+  }
+
+  /** What the ordering reads of the group. */
+  private final class Status implements GroupStatus {
+    @Override
+    public int getGroup() {
+      return context.getSettings().listGroups().get(0);
+    }
+
+    @Override
+    public Sessions getSessions() {
+      return executor.getSessions();
+    }
+
+    @Override
+    public Backpressure getBackpressure() {
+      if (executor.getRounds().isQueueFull() || ports.stateStore().isWriteReserveExhausted()) {
+        return Backpressure.FULL;
+      }
+      return ports.stateStore().isWriteThrottled() ? Backpressure.PRIORITY_ONLY : Backpressure.NONE;
+    }
+
+    @Override
+    public long getBacklogStartNanos() {
+      return Objects.requireNonNull(delivery).getBacklogStartNanos();
+    }
+
+    @Override
+    public byte @Nullable [] pollCompactionRecord() {
+      return ports.stateStore().pollCompactionRecord();
     }
   }
 }

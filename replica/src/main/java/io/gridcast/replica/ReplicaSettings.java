@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  *     one-way delay and its jitter
  * @param checkpointIntervalMicros the agreed time between checkpoints; all replicas of a shard must
  *     use the same value
- * @param maxDirectRequestsPerSecond above this load the shard uses proposals for all but commands
+ * @param maxDirectRequestsPerSecond above this load the shard's busiest groups use proposals
  * @param declaredLimits this host's; they apply once a quorum of slots has declared them
  */
 public record ReplicaSettings(
@@ -25,7 +25,7 @@ public record ReplicaSettings(
     long checkpointIntervalMicros,
     int maxDirectRequestsPerSecond,
     GroupLimits declaredLimits) {
-  public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = 2000;
+  public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = 4000;
   public static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   public static final long DEFAULT_CHECKPOINT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
 

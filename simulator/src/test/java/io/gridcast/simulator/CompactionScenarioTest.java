@@ -129,7 +129,6 @@ class CompactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("proposer-fills-command-reserve")
   void commandAdmitsNoUpdateOfAnotherClientWhileThrottled() {
     Scenario scenario = createScenario(CellSettings.DEFAULT);
     RawClient substation = scenario.createRawClient();

@@ -127,8 +127,8 @@ class DirectVoteScenarioTest {
             SendOptions.DEFAULT.withUrgent(true));
     scenario.cell.runFor(10 * Nanos.MILLISECOND);
 
-    assertThat(voteCounts).startsWith(4L, 8L).endsWith(196L);
-    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(197);
+    assertThat(voteCounts).startsWith(4L, 8L).endsWith(224L);
+    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(225);
   }
 
   @Test

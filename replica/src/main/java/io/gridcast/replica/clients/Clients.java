@@ -17,7 +17,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
-import io.gridcast.replica.ordering.Ordering;
+import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.Collections;
@@ -55,7 +55,7 @@ public final class Clients {
 
   private final ReplicaContext context;
   private final Executor executor;
-  private final Ordering ordering;
+  private final GroupOrdering ordering;
   private final Authenticator authenticator;
   private final LeaseBroker leases;
   private final RosterSynchronizer roster;
@@ -75,7 +75,7 @@ public final class Clients {
       ReplicaContext context,
       Executor executor,
       RoundDriver roundDriver,
-      Ordering ordering,
+      GroupOrdering ordering,
       Authenticator authenticator) {
     this.context = context;
     this.executor = executor;

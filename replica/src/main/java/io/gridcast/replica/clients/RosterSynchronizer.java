@@ -9,7 +9,7 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
-import io.gridcast.replica.ordering.Ordering;
+import io.gridcast.replica.ordering.GroupOrdering;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,12 +24,12 @@ final class RosterSynchronizer {
 
   private final ReplicaContext context;
   private final Sessions sessions;
-  private final Ordering ordering;
+  private final GroupOrdering ordering;
   private final ArrayDeque<RosterUpdate> pendingUpdates = new ArrayDeque<>();
   private long submitAtNanos = Long.MIN_VALUE;
   private long readAtNanos = Long.MIN_VALUE;
 
-  RosterSynchronizer(ReplicaContext context, Sessions sessions, Ordering ordering) {
+  RosterSynchronizer(ReplicaContext context, Sessions sessions, GroupOrdering ordering) {
     this.context = context;
     this.sessions = sessions;
     this.ordering = ordering;

@@ -10,6 +10,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.EncodedBatch;
+import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -64,6 +65,7 @@ public final class DeliveryQueue {
   private final RecordLoader recordLoader;
   private final BatchFetcher fetcher;
   private final Ordering ordering;
+  private final GroupOrdering groupOrdering;
   private final WormholeNotice.Welcome welcome;
   private final Checkpoints checkpoints;
   private final Prefetcher prefetcher;
@@ -104,15 +106,17 @@ public final class DeliveryQueue {
       Consumer<Digest> versionActivator,
       BatchFetcher fetcher,
       Ordering ordering,
+      GroupOrdering groupOrdering,
       WormholeNotice.Welcome welcome) {
     this.context = context;
     this.executor = executor;
     this.versionActivator = versionActivator;
     this.recordLoader =
         new RecordLoader(
-            context.getPorts().batchLog(), fetcher, retention, ordering.getRecordVoter());
+            context.getPorts().batchLog(), fetcher, retention, groupOrdering.getRecordVoter());
     this.fetcher = fetcher;
     this.ordering = ordering;
+    this.groupOrdering = groupOrdering;
     this.welcome = welcome;
     unreportedViewIndex = welcome.viewIndex();
     restoreIndex = welcome.checkpoint().index();
@@ -419,7 +423,8 @@ public final class DeliveryQueue {
     if (context.isMember()) {
       followUpEntry(entry);
       if (oldest.batch != null) {
-        ordering.handleApplied(oldest.batch, entry.timestampMicros(), nowNanos);
+        ordering.handleDispatched(oldest.batch, entry.timestampMicros(), nowNanos);
+        groupOrdering.handleApplied(oldest.batch, entry.timestampMicros(), nowNanos);
       }
     }
     return true;

@@ -18,6 +18,7 @@ public final class Authenticator {
   private final ReplicaSettings settings;
   private final Verifier verifier;
   private final Set<Credential> validCredentials = new HashSet<>();
+  private final Set<Integer> groups = new HashSet<>();
   private @Nullable HistoryId historyId;
 
   public Authenticator(ReplicaSettings settings, Verifier verifier) {
@@ -29,11 +30,16 @@ public final class Authenticator {
     this.historyId = historyId;
   }
 
+  /** Accepts the credentials of {@code group}. Those of groups outside the shard are invalid. */
+  void addGroup(int group) {
+    groups.add(group);
+  }
+
   public boolean isValid(Credential credential) {
     if (validCredentials.contains(credential)) {
       return true;
     }
-    if (credential.group() != settings.listGroups().get(0)
+    if (!groups.contains(credential.group())
         || !credential.isIssuedBy(settings.authorityKey(), verifier)) {
       return false;
     }

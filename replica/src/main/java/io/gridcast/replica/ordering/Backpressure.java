@@ -3,8 +3,11 @@ package io.gridcast.replica.ordering;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 
-/** Which requests a member still orders while execution or compaction lags behind the log. */
-enum Backpressure {
+/**
+ * Which requests of a group a member still orders while execution or compaction lags behind the
+ * log.
+ */
+public enum Backpressure {
   NONE,
   /** Only commands and roster updates are ordered. */
   PRIORITY_ONLY,

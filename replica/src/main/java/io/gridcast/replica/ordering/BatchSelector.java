@@ -1,44 +1,38 @@
 package io.gridcast.replica.ordering;
 
-import io.gridcast.protocol.Batch;
-import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** Queues the requests that are due, and chooses those of this member's next batch. */
+/** Queues a group's requests that are due, and chooses those of this member's next batch. */
 final class BatchSelector {
-  /** {@code dueNanos} is since when requests have waited for this selection. */
-  record Selection(List<PendingRequest> requests, long dueNanos) {}
-
   private final int slot;
   private final RequestPool pool;
   private final ClientBudgets budgets;
-  private final Sessions sessions;
+  private final GroupStatus status;
 
   /** In the order in which they fell due. */
   private final ArrayDeque<PendingRequest> dueRequests = new ArrayDeque<>();
 
   private long dueNanos;
 
-  BatchSelector(int slot, RequestPool pool, ClientBudgets budgets, Sessions sessions) {
+  BatchSelector(int slot, RequestPool pool, ClientBudgets budgets, GroupStatus status) {
 
     this.slot = slot;
     this.pool = pool;
     this.budgets = budgets;
-    this.sessions = sessions;
+    this.status = status;
   }
 
   boolean hasRequests() {
     return !dueRequests.isEmpty();
   }
 
-  boolean hasAdmittedRequest(Backpressure backpressure) {
-    return dueRequests.stream().anyMatch(backpressure::admitsPending);
+  /** Returns since when requests have waited for a batch. */
+  long getDueNanos() {
+    return dueNanos;
   }
 
   /** Queues a request whose signature is valid. */
@@ -54,7 +48,7 @@ final class BatchSelector {
     }
   }
 
-  /** Queues the unanswered requests of voided batches, before all others. */
+  /** Queues the unanswered requests of closed batches, before all others. */
   void returnRequests(List<PendingRequest> proposed, long nowNanos) {
     List<PendingRequest> requests = new ArrayList<>(proposed);
     requests.removeIf(pending -> pending.state != State.PROPOSED);
@@ -64,21 +58,18 @@ final class BatchSelector {
   }
 
   /** Takes the oldest requests that fit a batch, within each client's share of it. */
-  Selection selectRequests(long nowNanos) {
-    Selection selection = new Selection(new ArrayList<>(), dueNanos);
-    dueNanos = nowNanos;
-    RequestCosts costs = new RequestCosts();
-    int freeBytes = Limits.MAX_BATCH_BYTES - Batch.HEADER_BYTES;
+  void selectRequests(BatchBuilder batch, boolean isCommandsOnly, long nowNanos) {
+    Backpressure backpressure = status.getBackpressure();
     Iterator<PendingRequest> iterator = dueRequests.iterator();
-    while (iterator.hasNext() && selection.requests.size() < Limits.MAX_REQUESTS_PER_BATCH) {
+    while (iterator.hasNext() && !batch.hasTurnEnded()) {
       PendingRequest pending = iterator.next();
-      SignedRequest signed = pending.signed;
-
-      if (pending.predecessor != null
-          && pending.predecessor.state == State.DUE
-          && !selection.requests.isEmpty()) {
+      if ((isCommandsOnly && pending.queue.commandCount == 0)
+          || (pending.predecessor != null
+              && pending.predecessor.state == State.DUE
+              && !batch.getRequests().isEmpty())) {
         continue;
-
+      } else if (!backpressure.admitsPending(pending)) {
+        pool.setState(pending, State.DELAYED, nowNanos + OrderingLimits.BACKPRESSURE_RETRY_NANOS);
       } else if (!budgets.isProposerReady(slot, pending.queue, nowNanos)) {
         pool.setState(
             pending,
@@ -88,23 +79,21 @@ final class BatchSelector {
                 budgets.getProposerReadyNanos(slot, pending.queue.client)));
       } else if (!isInOrder(pending)) {
         pending.state = State.EARLY;
-      } else if (signed.getEncodedSize() <= freeBytes
-          && costs.tryAddCost(pending.queue.client, budgets.estimateShareNanos(signed, nowNanos))) {
+      } else if (batch.tryAddRequest(
+          pending, budgets.estimateShareNanos(pending.signed, nowNanos))) {
         pending.state = State.PROPOSED;
-        selection.requests.add(pending);
-        freeBytes -= signed.getEncodedSize();
+        dueNanos = nowNanos;
       } else {
         continue;
       }
       iterator.remove();
     }
-    return selection;
   }
 
   /** Members vote for a proposer's batches in order, so they normally commit in order too. */
   private boolean isInOrder(PendingRequest pending) {
     return pending.predecessor == null
-        ? pending.isNext(sessions)
+        ? pending.isNext(status.getSessions())
         : pending.predecessor.state == State.PROPOSED;
   }
 }

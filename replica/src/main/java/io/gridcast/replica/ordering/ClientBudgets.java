@@ -6,7 +6,6 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits what each client costs the group, whichever members it sends its requests to.
@@ -46,11 +45,13 @@ final class ClientBudgets {
   }
 
   private final Map<ClientId, Budget> budgets = new HashMap<>();
-  private @Nullable ClientId lastLightClient;
-  private long lastLightNanos = Allowance.NEVER;
+  private final int group;
+  private final Contention contention;
 
-  /** The last light request of a client other than {@code lastLightClient}. */
-  private long previousLightNanos = Allowance.NEVER;
+  ClientBudgets(int group, Contention contention) {
+    this.group = group;
+    this.contention = contention;
+  }
 
   void chargeClient(SignedRequest signed, long nowNanos) {
     chargeRequest(getBudget(signed.request().getClient()).requests, signed, 1, nowNanos);
@@ -144,10 +145,7 @@ final class ClientBudgets {
 
   void recordAnswered(SignedRequest signed, long nowNanos) {
     if (RequestCosts.isLight(signed)) {
-      ClientId client = signed.request().getClient();
-      previousLightNanos = client.equals(lastLightClient) ? previousLightNanos : lastLightNanos;
-      lastLightClient = client;
-      lastLightNanos = nowNanos;
+      contention.recordLightRequest(new GroupClient(group, signed.request().getClient()), nowNanos);
     }
   }
 
@@ -157,8 +155,7 @@ final class ClientBudgets {
 
   /** Other clients' light requests are sensitive to latency, so heavy ones then cost more. */
   private boolean isContended(ClientId client, long nowNanos) {
-    return (client.equals(lastLightClient) ? previousLightNanos : lastLightNanos)
-        > nowNanos - OrderingLimits.CONTENTION_NANOS;
+    return contention.isContended(new GroupClient(group, client), nowNanos);
   }
 
   private void chargeRequest(Allowance allowance, SignedRequest signed, int factor, long nowNanos) {

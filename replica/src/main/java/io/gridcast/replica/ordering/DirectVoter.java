@@ -7,18 +7,27 @@ import io.gridcast.replica.ordering.PendingRequest.Vote;
 /**
  * Votes for a request as a batch of its own. No proposer can delay it, and its signature needs no
  * check: a quorum includes a correct member, which has it from its client's own link.
+ *
+ * <p>A group may hold as many of the shard's open votes as are still free, and twice that for its
+ * commands. So n busy groups get equal shares, and leave one more share to the others.
  */
 final class DirectVoter {
+  /** One group's part of the shard's totals. */
+  static final class Usage {
+    private int openVoteCount;
+    private int closedVoteBytes;
+  }
+
   private final ReplicaContext context;
 
   private final Voter voter;
-  private final RecordVoter recordVoter;
+  private final GroupTable groups;
 
   private int closedVoteBytes;
   private int openVoteCount;
 
-  DirectVoter(ReplicaContext context, Voter voter, RecordVoter recordVoter) {
-    this.recordVoter = recordVoter;
+  DirectVoter(ReplicaContext context, Voter voter, GroupTable groups) {
+    this.groups = groups;
     this.context = context;
 
     this.voter = voter;
@@ -30,7 +39,9 @@ final class DirectVoter {
     if (pending.vote != Vote.NONE) {
       return;
     }
-    boolean hasSpareVotes = openVoteCount < OrderingLimits.MAX_OPEN_DIRECT_VOTES / 2;
+    Usage group = groups.getGroup(pending.signed).voteUsage;
+    int freeCount = OrderingLimits.MAX_OPEN_DIRECT_VOTES - getRecordVoteCount() - openVoteCount;
+    boolean hasSpareVotes = group.openVoteCount < freeCount / 2;
     int maxCount =
         queue.commandCount > 0 && hasSpareVotes
             ? OrderingLimits.MAX_OPEN_COMMAND_VOTES
@@ -42,11 +53,10 @@ final class DirectVoter {
       }
       return;
     }
-    int reservedCount =
-        recordVoter.getReservedVoteCount()
-            + (queue.commandCount > 0 ? 0 : OrderingLimits.RESERVED_COMMAND_VOTES);
-    if (openVoteCount + reservedCount >= OrderingLimits.MAX_OPEN_DIRECT_VOTES
-        || closedVoteBytes > OrderingLimits.MAX_CLOSED_VOTE_BYTES) {
+    int maxGroupVoteCount =
+        queue.commandCount > 0 ? 2 * freeCount : freeCount - OrderingLimits.RESERVED_COMMAND_VOTES;
+    if (group.openVoteCount >= maxGroupVoteCount
+        || group.closedVoteBytes > OrderingLimits.MAX_CLOSED_VOTE_BYTES - closedVoteBytes) {
       setVote(pending, Vote.EXCLUDED);
       return;
     }
@@ -58,6 +68,7 @@ final class DirectVoter {
   void setVote(PendingRequest pending, Vote vote) {
     int change = (vote == Vote.OPEN ? 1 : 0) - (pending.vote == Vote.OPEN ? 1 : 0);
     openVoteCount += change;
+    groups.getGroup(pending.signed).voteUsage.openVoteCount += change;
     pending.queue.openVoteCount += change;
     pending.vote = vote;
   }
@@ -67,6 +78,7 @@ final class DirectVoter {
     if (pending.vote == Vote.OPEN) {
       voter.closeVote(pending.signed.digest());
       closedVoteBytes += pending.getByteCount();
+      groups.getGroup(pending.signed).voteUsage.closedVoteBytes += pending.getByteCount();
       setVote(pending, Vote.NONE);
     }
   }
@@ -74,5 +86,13 @@ final class DirectVoter {
   void handleVoid() {
 
     closedVoteBytes = 0;
+    groups.getGroups().forEach(group -> group.voteUsage.closedVoteBytes = 0);
+  }
+
+  /** Returns the room that is reserved for records. A displaced record's vote is repeated. */
+  private int getRecordVoteCount() {
+    return Math.min(
+        groups.getGroups().size() * OrderingLimits.MAX_OPEN_RECORDS,
+        OrderingLimits.MAX_OPEN_DIRECT_VOTES / 4);
   }
 }

@@ -12,7 +12,7 @@ public final class OrderingLimits {
   /** Votes for one client's or proposer's uncommitted batches. It covers a session's window. */
   public static final int MAX_OPEN_BATCHES = Limits.SESSION_WINDOW;
 
-  /** A member votes for at most one record of each kind. */
+  /** A member votes for at most one record of each kind in each group. */
   static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length;
 
   /** What the proposers' shares leave of the room that the wormhole's tally has for a voter. */
@@ -25,10 +25,13 @@ public final class OrderingLimits {
   /** For one client's commands, while half of the votes are free: a proposer could delay them. */
   static final int MAX_OPEN_COMMAND_VOTES = 4 * MAX_OPEN_BATCHES;
 
-  /** Bounds the batch log's direct batches that never commit, if no void releases them. */
-  static final int MAX_CLOSED_VOTE_BYTES = 32 << 20;
+  /**
+   * Bounds the batch log's direct batches that never commit, if no void releases them. One group
+   * gets half.
+   */
+  static final int MAX_CLOSED_VOTE_BYTES = 64 << 20;
 
-  /** A group is busy once it is this far ahead of its direct rate, so jitter switches nothing. */
+  /** A load exceeds its direct rate once it is this far ahead of it, so jitter switches nothing. */
   static final long DIRECT_BURST_NANOS = 50 * MILLISECOND;
 
   /** Covers a lost vote's retransmission or a slow sync, which a proposal would not shorten. */
@@ -37,7 +40,7 @@ public final class OrderingLimits {
   /** Bounds each measured delay and backoff, so that a group recovers soon after an outage. */
   static final long MAX_DELAY_NANOS = 1000 * MILLISECOND;
 
-  /** At this pace 7 proposers use about a third of a voter's budget at its wormhole. */
+  /** At this pace 7 proposers use about a sixth of a voter's budget at its wormhole. */
   static final long BATCH_INTERVAL_NANOS = 5 * MILLISECOND;
 
   /** One proposer's batches at a voter, which may read them before the commits of a full window. */
@@ -90,8 +93,11 @@ public final class OrderingLimits {
   /** A correct client exceeds its window only at a replica that lags behind the others. */
   static final int MAX_REQUESTS_PER_LINK = 4 * Limits.SESSION_WINDOW;
 
-  /** Above this total, a client is read only while it is within {@code RESERVED_CLIENT_BYTES}. */
-  static final int MAX_POOL_BYTES = 8 << 20;
+  /**
+   * The pending bytes of a shard. Once a group holds more of them than are free, its clients are
+   * read only while they are within {@code RESERVED_CLIENT_BYTES}.
+   */
+  static final int MAX_POOL_BYTES = 16 << 20;
 
   static final int RESERVED_CLIENT_BYTES = 16 * 1024;
 

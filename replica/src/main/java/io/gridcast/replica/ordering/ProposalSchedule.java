@@ -6,7 +6,6 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.Thresholds;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Decides whether a request gets direct votes, and when this member proposes it. The delays follow
@@ -25,45 +24,22 @@ final class ProposalSchedule {
   private final ReplicaContext context;
   private final Peers peers;
   private final long hedgeDelayNanos;
-  private final int maxDirectRequestsPerSecond;
+  private final GroupTable groups;
+  private final boolean hasDirectVotes;
 
-  /** The agreed time until which the answered requests use up the direct rate. */
-  private long loadEndNanos;
-
-  private boolean isBusy;
-
-  ProposalSchedule(ReplicaContext context, Peers peers) {
+  ProposalSchedule(ReplicaContext context, Peers peers, GroupTable groups) {
     this.context = context;
     this.peers = peers;
+    this.groups = groups;
     hedgeDelayNanos = context.getSettings().hedgeDelayNanos();
-    maxDirectRequestsPerSecond = context.getSettings().maxDirectRequestsPerSecond();
-    isBusy = maxDirectRequestsPerSecond == 0;
-  }
-
-  /**
-   * Measures the load on the log, in agreed time, so that all members switch at the same entry.
-   *
-   * @return whether the group has switched between direct votes and proposals
-   */
-  boolean countAnswered(int requestCount, long timestampMicros) {
-    if (maxDirectRequestsPerSecond == 0) {
-      return false;
-    }
-    long agreedNanos = TimeUnit.MICROSECONDS.toNanos(timestampMicros);
-    long excessNanos = Math.max(0, loadEndNanos - agreedNanos);
-    loadEndNanos =
-        agreedNanos
-            + Math.min(excessNanos, 2 * OrderingLimits.DIRECT_BURST_NANOS)
-            + TimeUnit.SECONDS.toNanos(requestCount) / maxDirectRequestsPerSecond;
-    boolean wasBusy = isBusy;
-    isBusy = excessNanos > (wasBusy ? 0 : OrderingLimits.DIRECT_BURST_NANOS);
-    return isBusy != wasBusy;
+    hasDirectVotes = context.getSettings().maxDirectRequestsPerSecond() > 0;
   }
 
   /** Commands get direct votes at any load, so that no proposer can delay them. */
   boolean isDirect(PendingRequest pending) {
     return pending.vote != PendingRequest.Vote.EXCLUDED
-        && (!isBusy || (pending.queue.commandCount > 0 && maxDirectRequestsPerSecond > 0));
+        && hasDirectVotes
+        && (pending.queue.commandCount > 0 || !groups.getGroup(pending.signed).isBusy());
   }
 
   /** Returns when the first proposer's turn starts. */
@@ -106,7 +82,12 @@ final class ProposalSchedule {
     return Math.max(0, commitTime.getNanos() - 2 * roundTripNanos);
   }
 
-  static long getTimeoutNanos(DelayEstimate commitTime) {
+  /** Returns after how long a proposal without a commit is sent again, or given up. */
+  long getResendTimeoutNanos() {
+    return 2 * getTimeoutNanos(proposalTime);
+  }
+
+  private static long getTimeoutNanos(DelayEstimate commitTime) {
     return OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS + 2 * commitTime.getNanos();
   }
 

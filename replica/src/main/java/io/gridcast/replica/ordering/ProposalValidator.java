@@ -5,27 +5,22 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Sessions;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the content of peers' proposals. No client can make a correct member's invalid. */
 final class ProposalValidator {
-  private final RequestPool pool;
-  private final Sessions sessions;
+  private final RequestPool.Index pool;
+  private final GroupTable groups;
   private final Authenticator authenticator;
-  private final HostRevocations hostRevocations;
 
-  ProposalValidator(
-      RequestPool pool,
-      Sessions sessions,
-      Authenticator authenticator,
-      HostRevocations hostRevocations) {
-    this.hostRevocations = hostRevocations;
-    this.pool = pool;
-    this.sessions = sessions;
-    this.authenticator = authenticator;
+  ProposalValidator(ShardResources shard) {
+    pool = shard.requestIndex;
+    groups = shard.groups;
+    authenticator = shard.authenticator;
   }
 
   /** Returns null unless {@code bytes} is a well-formed proposal that names {@code slot}. */
@@ -48,10 +43,7 @@ final class ProposalValidator {
   /** A correct member may have proposed it just before the revocation, so it proves no fault. */
   boolean hasRevokedKey(Batch batch) {
     return batch.requests().stream()
-        .anyMatch(
-            signed ->
-                sessions.isRevoked(signed.request().credential())
-                    || hostRevocations.rejectsRequest(signed));
+        .anyMatch(signed -> groups.getGroup(signed).hasRevokedKey(signed));
   }
 
   /** Returns whether each request that can still apply comes from its client. */
@@ -105,7 +97,37 @@ final class ProposalValidator {
     return true;
   }
 
+  /**
+   * Returns whether each request that can apply passes its group's {@link Backpressure}. A command
+   * lets only the requests of its own client pass with it.
+   */
+  boolean isAdmitted(Batch batch) {
+    Set<GroupClient> commandSenders = null;
+    for (SignedRequest signed : batch.requests()) {
+      GroupOrdering group = groups.getGroup(signed);
+      Backpressure backpressure = group.getBackpressure();
+      if (backpressure.admitsRequest(signed) || !canApply(signed)) {
+        continue;
+      }
+      commandSenders = commandSenders == null ? findCommandSenders(batch) : commandSenders;
+      boolean precedesCommand =
+          commandSenders.contains(GroupClient.getSender(signed))
+              || group.pool.hasCommand(signed.request().getClient());
+      if (backpressure == Backpressure.FULL || !precedesCommand) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Set<GroupClient> findCommandSenders(Batch batch) {
+    return batch.requests().stream()
+        .filter(signed -> RequestCosts.isCommand(signed) && canApply(signed))
+        .map(GroupClient::getSender)
+        .collect(Collectors.toSet());
+  }
+
   boolean canApply(SignedRequest signed) {
-    return sessions.getSequenceStatus(signed.request()).canApply();
+    return groups.getGroup(signed).canApply(signed);
   }
 }

@@ -26,9 +26,11 @@ final class ProposalVoter {
   private static final class Proposal {
     final EncodedBatch encoded;
 
+    final long arrivalNanos;
     boolean isVoted;
 
-    Proposal(EncodedBatch encoded) {
+    Proposal(EncodedBatch encoded, long arrivalNanos) {
+      this.arrivalNanos = arrivalNanos;
 
       this.encoded = encoded;
     }
@@ -53,29 +55,22 @@ final class ProposalVoter {
 
   private final ReplicaContext context;
   private final Peers peers;
-  private final RequestPool pool;
-  private final ClientBudgets budgets;
+  private final RequestPool.Index pool;
+  private final GroupTable groups;
   private final ProposalValidator validator;
   private final ProposalSchedule schedule;
   private final Voter voter;
   private final Source[] sources = new Source[Thresholds.SLOT_COUNT];
   private final Map<Digest, Proposal> proposals = new HashMap<>();
 
-  ProposalVoter(
-      ReplicaContext context,
-      Peers peers,
-      RequestPool pool,
-      ClientBudgets budgets,
-      ProposalValidator validator,
-      ProposalSchedule schedule,
-      Voter voter) {
-    this.schedule = schedule;
-    this.context = context;
+  ProposalVoter(ShardResources shard, Peers peers) {
     this.peers = peers;
-    this.pool = pool;
-    this.budgets = budgets;
-    this.validator = validator;
-    this.voter = voter;
+    schedule = shard.schedule;
+    context = shard.context;
+    pool = shard.requestIndex;
+    groups = shard.groups;
+    validator = new ProposalValidator(shard);
+    voter = shard.voter;
     Arrays.setAll(sources, slot -> new Source());
   }
 
@@ -87,7 +82,7 @@ final class ProposalVoter {
       if (batch == null) {
         peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
       } else if (!voter.isVoided(batch)) {
-        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest));
+        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest), nowNanos);
         proposals.put(digest, proposal);
         source.proposals.add(proposal);
         source.incarnation = getIncarnation(slot);
@@ -142,30 +137,35 @@ final class ProposalVoter {
     }
   }
 
-  /** Notes an applied batch of {@code slot}, whose proposal may still be on its way. */
-  void addLateCredit(int slot) {
-    sources[slot].lateProposalCredit++;
+  /**
+   * Charges the proposer for a committed batch, whose proposal may still be on its way. Each group
+   * charges it for the requests as it applies them.
+   */
+  void chargeCommitted(Batch batch, long commitNanos) {
+    sources[batch.proposer()].lateProposalCredit++;
+    chargeBatch(batch, commitNanos);
   }
 
-  /** Charges the proposer, which may be this member, for a batch that is applied or obsolete. */
-  void chargeProposal(Batch batch, long commitNanos) {
-    Source source = sources[batch.proposer()];
-
-    // Below a correct proposer's pace, so that it never accumulates a debt.
-    source.batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS * 4 / 5, commitNanos);
-
+  /** Charges the proposer, which may be this member, for a batch that closes without a commit. */
+  void chargeProposal(Batch batch, long nowNanos) {
+    chargeBatch(batch, nowNanos);
     for (SignedRequest signed : batch.requests()) {
-      budgets.chargeProposer(batch.proposer(), signed, commitNanos);
+      groups.getGroup(signed).budgets.chargeProposer(batch.proposer(), signed, nowNanos);
     }
   }
 
-  void addVotes(Backpressure backpressure, long nowNanos) {
+  private void chargeBatch(Batch batch, long nowNanos) {
+    // Below a correct proposer's pace, so that it never accumulates a debt.
+    sources[batch.proposer()].batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS * 4 / 5, nowNanos);
+  }
+
+  void addVotes(long nowNanos) {
     for (int slot = 0; slot < sources.length && !proposals.isEmpty(); slot++) {
       List<Proposal> buffered = sources[slot].proposals;
       // Only the oldest get votes, which bounds the votes for batches that never commit.
       for (int index = 0; index < Math.min(buffered.size(), OrderingLimits.MAX_OPEN_BATCHES); ) {
         Proposal proposal = buffered.get(index);
-        if (offerProposal(proposal, backpressure, nowNanos)) {
+        if (offerProposal(proposal, nowNanos)) {
           index++;
         } else {
           removeProposal(proposal);
@@ -175,13 +175,18 @@ final class ProposalVoter {
   }
 
   /** Votes for {@code proposal} unless it must wait. Returns false if it is closed. */
-  private boolean offerProposal(Proposal proposal, Backpressure backpressure, long nowNanos) {
+  private boolean offerProposal(Proposal proposal, long nowNanos) {
     Batch batch = proposal.encoded.batch();
     if (!context.getView().isMember(batch.proposer())
         || (!proposal.isVoted && !context.isDue(getReadyNanos(batch), nowNanos))) {
       return true;
     }
-    if (validator.isObsolete(batch)) {
+    boolean isAdmitted = validator.isAdmitted(batch);
+    // One group's backpressure must not occupy the window that its proposer has for all groups.
+    boolean isBlocked =
+        !isAdmitted
+            && context.isDue(proposal.arrivalNanos + schedule.getResendTimeoutNanos(), nowNanos);
+    if (isBlocked || validator.isObsolete(batch)) {
       if (proposal.isVoted) {
         voter.closeVote(proposal.encoded.digest());
       }
@@ -191,7 +196,7 @@ final class ProposalVoter {
       }
       return false;
     }
-    if (proposal.isVoted || !isAdmitted(batch, backpressure) || !isInTurn(batch, nowNanos)) {
+    if (proposal.isVoted || !isAdmitted || !isInTurn(batch, nowNanos)) {
       return true;
     }
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
@@ -223,12 +228,6 @@ final class ProposalVoter {
     return true;
   }
 
-  private boolean isAdmitted(Batch batch, Backpressure backpressure) {
-    return backpressure == Backpressure.NONE
-        || batch.requests().stream()
-            .anyMatch(signed -> backpressure.admitsRequest(signed) && validator.canApply(signed));
-  }
-
   private void markForger(Batch batch) {
     peers.markFaulty(
         batch.proposer(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
@@ -242,7 +241,10 @@ final class ProposalVoter {
       readyNanos =
           Math.max(
               readyNanos,
-              budgets.getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
+              groups
+                  .getGroup(signed)
+                  .budgets
+                  .getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
     }
 
     return readyNanos;

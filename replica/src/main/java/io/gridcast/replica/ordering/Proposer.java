@@ -6,15 +6,17 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.peers.Peers;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the requests that are due in batches, and sends each until it commits, is voided or is
- * obsolete.
+ * Puts the requests that are due in batches, and sends each until it commits, is voided, is
+ * obsolete or is blocked by backpressure.
  */
 final class Proposer {
   /** {@code dueNanos} is when its first request fell due. */
@@ -28,7 +30,7 @@ final class Proposer {
   private final ReplicaContext context;
   private final Peers peers;
   private final ProposalSchedule schedule;
-  private final BatchSelector selector;
+  private final GroupTable groups;
   private final Voter voter;
   private final ProposalVoter proposalVoter;
 
@@ -38,19 +40,13 @@ final class Proposer {
   private long sentNanos;
   private long backoffNanos;
 
-  Proposer(
-      ReplicaContext context,
-      Peers peers,
-      ProposalSchedule schedule,
-      BatchSelector selector,
-      Voter voter,
-      ProposalVoter proposalVoter) {
+  Proposer(ShardResources shard, Peers peers, ProposalVoter proposalVoter) {
     this.proposalVoter = proposalVoter;
-    this.context = context;
     this.peers = peers;
-    this.schedule = schedule;
-    this.selector = selector;
-    this.voter = voter;
+    context = shard.context;
+    schedule = shard.schedule;
+    groups = shard.groups;
+    voter = shard.voter;
   }
 
   boolean isOpen(Digest digest) {
@@ -75,7 +71,7 @@ final class Proposer {
 
   /** Closes all batches. Their requests go first in the next ones. */
   void handleVoid(long nowNanos) {
-    selector.returnRequests(
+    returnRequests(
         openBatches.values().stream().flatMap(batch -> batch.requests.stream()).toList(), nowNanos);
     openBatches.clear();
   }
@@ -85,12 +81,13 @@ final class Proposer {
       closeObsoleteBatches(nowNanos);
     }
 
-    while (selector.hasRequests()
-        && openBatches.size() < OrderingLimits.MAX_OPEN_BATCHES
+    List<BatchSelector> selectors;
+    while (openBatches.size() < OrderingLimits.MAX_OPEN_BATCHES
+        && !(selectors = listDueSelectors()).isEmpty()
         && context.isDue(nextBatchNanos, nowNanos)) {
-      BatchSelector.Selection selection = selector.selectRequests(nowNanos);
-      if (!selection.requests().isEmpty()) {
-        proposeBatch(selection, nowNanos);
+      BatchBuilder builder = new BatchBuilder(selectors, nowNanos);
+      if (!builder.getRequests().isEmpty()) {
+        proposeBatch(builder, nowNanos);
       }
     }
     if (!openBatches.isEmpty()) {
@@ -98,11 +95,42 @@ final class Proposer {
     }
   }
 
+  private List<BatchSelector> listDueSelectors() {
+    List<BatchSelector> selectors = new ArrayList<>();
+    for (GroupOrdering group : groups.getGroups()) {
+      if (group.selector.hasRequests()) {
+        selectors.add(group.selector);
+      }
+    }
+    return selectors;
+  }
+
+  private void returnRequests(List<PendingRequest> requests, long nowNanos) {
+    requests.stream()
+        .filter(pending -> pending.state == State.PROPOSED)
+        .collect(Collectors.groupingBy(pending -> groups.getGroup(pending.signed)))
+        .forEach((group, returned) -> group.selector.returnRequests(returned, nowNanos));
+  }
+
+  /** The voters close such a batch too. Its other groups' requests go into the next one. */
+  private boolean isBlocked(OpenBatch batch, long nowNanos) {
+    return nowNanos - batch.dueNanos >= schedule.getResendTimeoutNanos()
+        && batch.requests.stream()
+            .anyMatch(
+                pending ->
+                    pending.state == State.PROPOSED
+                        && !groups
+                            .getGroup(pending.signed)
+                            .getBackpressure()
+                            .admitsPending(pending));
+  }
+
   private void closeObsoleteBatches(long nowNanos) {
     for (Iterator<OpenBatch> batches = openBatches.values().iterator(); batches.hasNext(); ) {
       OpenBatch batch = batches.next();
-      if (!batch.hasPendingRequest()) {
+      if (!batch.hasPendingRequest() || isBlocked(batch, nowNanos)) {
         batches.remove();
+        returnRequests(batch.requests, nowNanos);
 
         voter.closeVote(batch.encoded.digest());
         proposalVoter.chargeProposal(batch.encoded.batch(), nowNanos); // As its peers do.
@@ -110,24 +138,24 @@ final class Proposer {
     }
   }
 
-  private void proposeBatch(BatchSelector.Selection selection, long nowNanos) {
+  private void proposeBatch(BatchBuilder builder, long nowNanos) {
     EncodedBatch encoded =
         EncodedBatch.createProposal(
             context.getSlot(),
             voter.getLastIndex(),
-            selection.requests().stream().map(pending -> pending.signed).toList());
+            builder.getRequests().stream().map(pending -> pending.signed).toList());
     byte[] frame = new PeerFrame.Proposal(encoded.bytes()).encode();
     if (openBatches.isEmpty()) {
       restartResendTimer(nowNanos);
     }
     openBatches.put(
         encoded.digest(),
-        new OpenBatch(encoded, frame, selection.requests(), selection.dueNanos()));
+        new OpenBatch(encoded, frame, builder.getRequests(), builder.getDueNanos()));
 
     peers.multicast(frame, nowNanos);
     voter.addVote(encoded.digest(), encoded.bytes());
     context.getCounters().increment(ReplicaCounter.PROPOSED_BATCHES);
-    if (selection.requests().stream()
+    if (builder.getRequests().stream()
         .allMatch(pending -> schedule.getHedgeNanos(pending, context.getSlot(), nowNanos) > 0)) {
       context.getCounters().increment(ReplicaCounter.HEDGED_BATCHES);
     }
@@ -146,8 +174,7 @@ final class Proposer {
 
   /** A peer drops a proposal that is beyond its buffer, and a full link skips it. */
   private void resendBatches(long nowNanos) {
-    long timeoutNanos =
-        Math.max(backoffNanos, 2 * ProposalSchedule.getTimeoutNanos(schedule.proposalTime));
+    long timeoutNanos = Math.max(backoffNanos, schedule.getResendTimeoutNanos());
     if (context.isDue(sentNanos + timeoutNanos, nowNanos)) {
       for (OpenBatch batch : openBatches.values()) {
         peers.multicast(batch.frame, nowNanos);

@@ -7,7 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Syncs the records that this member has built, and votes for each until its owner closes it. */
+/**
+ * Syncs the records that this member has built for one group, and votes for each until its owner
+ * closes it.
+ */
 public final class RecordVoter {
   /** A record that its owner has not closed. */
   private static final class OpenRecord {
@@ -26,7 +29,6 @@ public final class RecordVoter {
   private final Voter voter;
   private final Ordering.Commits commits;
   private final Map<Digest, OpenRecord> records = new LinkedHashMap<>();
-  private int reservedVoteCount;
 
   RecordVoter(ReplicaContext context, Voter voter, Ordering.Commits commits) {
     this.context = context;
@@ -44,7 +46,6 @@ public final class RecordVoter {
       commits.offerBatch(chunkDigest, record.chunks().get(index));
       context.getPorts().batchLog().append(chunkDigest, record.chunks().get(index));
     }
-    reservedVoteCount = OrderingLimits.MAX_OPEN_RECORDS;
     OpenRecord open = new OpenRecord(record);
     Digest digest = Digest.compute(open.encodedHeader);
     records.put(digest, open);
@@ -69,11 +70,6 @@ public final class RecordVoter {
   public @Nullable MemberRecord findRecord(Digest digest) {
     OpenRecord open = records.isEmpty() ? null : records.get(digest);
     return open == null ? null : open.record;
-  }
-
-  /** Returns the room in the tally that requests must leave. A group without records needs none. */
-  int getReservedVoteCount() {
-    return reservedVoteCount;
   }
 
   void handleCommit(Digest digest) {

@@ -32,7 +32,7 @@ public final class RequestCosts {
   private static final int MAX_LIGHT_OPERATIONS = 8;
   private static final int MAX_LIGHT_BYTES = 4096;
 
-  private final Map<ClientId, Long> shareNanos = new HashMap<>();
+  private final Map<GroupClient, Long> shareNanos = new HashMap<>();
 
   /** Returns the cost by the limit that {@code signed} uses most of. */
   static long getCostNanos(SignedRequest signed, boolean isContended) {
@@ -61,7 +61,7 @@ public final class RequestCosts {
   }
 
   /** Returns whether it is urgent, and from a role that may send commands. */
-  static boolean isCommand(SignedRequest signed) {
+  public static boolean isCommand(SignedRequest signed) {
     return signed.request().urgent() && signed.request().getClient().role() != Role.SUBSTATION;
   }
 
@@ -80,11 +80,12 @@ public final class RequestCosts {
 
   /** Counts {@code signed} toward one batch, unless that would exceed its client's share. */
   public boolean tryAddRequest(SignedRequest signed) {
-    return tryAddCost(signed.request().getClient(), getCostNanos(signed, false));
+    return tryAddCost(signed, getCostNanos(signed, false));
   }
 
   /** A client's first request always fits. */
-  boolean tryAddCost(ClientId client, long costNanos) {
+  boolean tryAddCost(SignedRequest signed, long costNanos) {
+    GroupClient client = GroupClient.getSender(signed);
     long usedNanos = shareNanos.getOrDefault(client, 0L);
 
     if (usedNanos > 0 && usedNanos + costNanos > OrderingLimits.MAX_BATCH_SHARE_NANOS) {

@@ -4,6 +4,8 @@ import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,20 +13,34 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the pending requests, by client, by digest and by the expiry of their timers. */
+/** Holds one group's pending requests, by client, by digest and by the expiry of their timers. */
 final class RequestPool {
+  /** The pending requests of all groups of a shard, in the order of their arrival. */
+  static final class Index {
+    private final Map<Digest, PendingRequest> requests = new LinkedHashMap<>();
+    private long byteCount;
+
+    @Nullable PendingRequest findRequest(Digest digest) {
+      return requests.get(digest);
+    }
+  }
+
+  private final Index shardIndex;
   private final Map<ClientId, ClientQueue> queues = new HashMap<>();
-  private final Map<Digest, PendingRequest> requests = new LinkedHashMap<>();
   private final PriorityQueue<PendingRequest> timers =
       new PriorityQueue<>(RequestPool::compareTimers);
   private long nextNumber;
   private long totalBytes;
 
+  RequestPool(Index shardIndex) {
+    this.shardIndex = shardIndex;
+  }
+
   /** Returns whether {@code client} is within its memory and the windows of its links. */
   boolean hasRoom(ClientId client, int linkCount) {
     ClientQueue queue = queues.get(client);
     int maxBytes =
-        totalBytes < OrderingLimits.MAX_POOL_BYTES
+        totalBytes < OrderingLimits.MAX_POOL_BYTES - shardIndex.byteCount
             ? OrderingLimits.MAX_CLIENT_BYTES
             : OrderingLimits.RESERVED_CLIENT_BYTES;
     return queue == null
@@ -47,7 +63,7 @@ final class RequestPool {
       }
     }
     queue.requests.add(added);
-    requests.put(signed.digest(), added);
+    shardIndex.requests.put(signed.digest(), added);
     countRequest(added, 1);
     return added;
   }
@@ -55,7 +71,7 @@ final class RequestPool {
   void removeRequest(PendingRequest removed) {
     setState(removed, PendingRequest.State.REMOVED, Long.MAX_VALUE);
     removed.queue.requests.remove(removed);
-    requests.remove(removed.signed.digest());
+    shardIndex.requests.remove(removed.signed.digest());
     countRequest(removed, -1);
     for (int index = 0; index < removed.queue.requests.size(); index++) {
       PendingRequest other = removed.queue.requests.get(index);
@@ -66,7 +82,7 @@ final class RequestPool {
   }
 
   @Nullable PendingRequest findRequest(Digest digest) {
-    return requests.get(digest);
+    return shardIndex.findRequest(digest);
   }
 
   /** Returns {@code signed} if it is pending, or another body with its sequence number. */
@@ -85,6 +101,11 @@ final class RequestPool {
     return queue == null ? List.of() : queue.requests;
   }
 
+  boolean hasCommand(ClientId client) {
+    ClientQueue queue = queues.get(client);
+    return queue != null && queue.commandCount > 0;
+  }
+
   /** Returns whether this member is the sole recipient of a pending request of {@code client}. */
   boolean isSoleRecipient(ClientId client) {
     return getRequests(client).stream().anyMatch(pending -> pending.isSoleRecipient);
@@ -92,7 +113,10 @@ final class RequestPool {
 
   /** Returns a copy, in the order of arrival. */
   List<PendingRequest> listRequests() {
-    return List.copyOf(requests.values());
+    List<PendingRequest> requests = new ArrayList<>();
+    queues.values().forEach(queue -> requests.addAll(queue.requests));
+    requests.sort(Comparator.comparingLong(pending -> pending.number));
+    return requests;
   }
 
   /** Replaces the state and the timer. {@code Long.MAX_VALUE} is no timer. */
@@ -120,6 +144,7 @@ final class RequestPool {
   private void countRequest(PendingRequest pending, int sign) {
     pending.queue.byteCount += sign * pending.getByteCount();
     pending.queue.commandCount += RequestCosts.isCommand(pending.signed) ? sign : 0;
+    shardIndex.byteCount += (long) sign * pending.getByteCount();
     totalBytes += (long) sign * pending.getByteCount();
   }
 

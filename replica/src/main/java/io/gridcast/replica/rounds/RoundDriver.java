@@ -15,7 +15,7 @@ import io.gridcast.replica.execution.Call;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.Round;
 import io.gridcast.replica.execution.Rounds;
-import io.gridcast.replica.ordering.Ordering;
+import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.EnumMap;
@@ -51,7 +51,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
   private final Executor executor;
   private final Rounds rounds;
   private final Applications applications;
-  private final Ordering ordering;
+  private final GroupOrdering ordering;
   private final RunningClock clock;
   private final WorkerSupervisor supervisor;
   private final Speculation speculation;
@@ -73,7 +73,10 @@ public final class RoundDriver implements Rounds.DecisionListener {
   private @Nullable Failure failure;
 
   public RoundDriver(
-      ReplicaContext context, Executor executor, Applications applications, Ordering ordering) {
+      ReplicaContext context,
+      Executor executor,
+      Applications applications,
+      GroupOrdering ordering) {
     this.context = context;
     this.executor = executor;
     this.applications = applications;

@@ -48,6 +48,8 @@ class AuthenticatorTest {
             new Ed25519Verifier());
 
     authenticator.setHistoryId(new HistoryId(1));
+    assertThat(authenticator.isAuthentic(signed)).as("outside the shard").isFalse();
+    authenticator.addGroup(0);
     assertThat(authenticator.isAuthentic(signed)).isTrue();
     authenticator.setHistoryId(new HistoryId(2));
     assertThat(authenticator.isAuthentic(signed)).isFalse();

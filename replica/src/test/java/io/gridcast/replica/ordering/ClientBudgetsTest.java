@@ -19,7 +19,7 @@ class ClientBudgetsTest {
 
   private static final ClientId HEAVY_CLIENT = ClientId.ofSubstation(1);
 
-  private final ClientBudgets budgets = new ClientBudgets();
+  private final ClientBudgets budgets = new ClientBudgets(0, new Contention());
 
   @Test
   void delaysAClientBeyondItsBurst() {
@@ -58,7 +58,7 @@ class ClientBudgetsTest {
 
   @Test
   void neverHoldsBackACorrectProposerWhileContentionComesAndGoes() {
-    ClientBudgets voter = new ClientBudgets();
+    ClientBudgets voter = new ClientBudgets(0, new Contention());
     SignedRequest heavy = createRequest(HEAVY_CLIENT, Limits.MAX_OPERATIONS_PER_REQUEST, 10);
     int proposedCount = 0;
     for (long nowNanos = 0; nowNanos < 20_000 * MILLI; nowNanos += MILLI) {
@@ -119,7 +119,7 @@ class ClientBudgetsTest {
 
   /** Offers requests of 60 kB for 5 s, beside another client's light ones. */
   private static int countAdmitted(ClientId client, int intervalMillis) {
-    ClientBudgets proposer = new ClientBudgets();
+    ClientBudgets proposer = new ClientBudgets(0, new Contention());
     SignedRequest large = createRequest(client, 1, 60_000);
     int admittedCount = 0;
     for (long nowNanos = 0; nowNanos < 5000 * MILLI; nowNanos += intervalMillis * MILLI) {

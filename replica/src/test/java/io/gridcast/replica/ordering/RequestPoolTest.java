@@ -10,7 +10,7 @@ class RequestPoolTest {
 
   private static final ClientId CONSOLE = ClientId.ofConsole(0);
 
-  private final RequestPool pool = new RequestPool();
+  private final RequestPool pool = new RequestPool(new RequestPool.Index());
 
   @Test
   void boundsTheNumberOfPendingRequestsByTheClientsLinks() {

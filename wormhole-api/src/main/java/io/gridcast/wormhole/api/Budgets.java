@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
 public final class Budgets {
 
   /** A voter's uncommitted votes that are kept, repeated and counted. The oldest is displaced. */
-  public static final int MAX_OPEN_VOTES = 256;
+  public static final int MAX_OPEN_VOTES = 512;
 
   /** Votes forwarded per voter, if the control channel has room for all. One over budget waits. */
-  public static final int VOTES_PER_SECOND = 4000;
+  public static final int VOTES_PER_SECOND = 8000;
 
   public static final int VOTE_BURST = 2 * MAX_OPEN_VOTES;
 

@@ -92,16 +92,16 @@ class VotingTest {
   @Test
   void limitsVotesToVoteBudgetAndKeepsNewest() {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
-    for (int count = 1; count <= 8000; count++) {
+    for (int count = 1; count <= 16_000; count++) {
       for (int slot = 0; slot < 4; slot++) {
         cell.getReplica(0, slot).sendCall(createVote(0, new Digest(count, 9, 9, 9)));
       }
-      cell.runFor(count % 8 == 0 ? 1 : 0);
+      cell.runFor(count % 16 == 0 ? 1 : 0);
     }
     assertThat(cell.countBatches(0))
-        .isBetween(3000L, (long) Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
+        .isBetween(6000L, (long) Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
     cell.runFor(100);
-    assertThat(getCommittedDigests()).contains(new Digest(8000, 9, 9, 9));
+    assertThat(getCommittedDigests()).contains(new Digest(16_000, 9, 9, 9));
   }
 
   @Test
@@ -109,12 +109,12 @@ class VotingTest {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     sendVotes(0, DIGEST_A, 0, 1, 2);
     for (int pass = 0; pass < 2; pass++) {
-      for (int count = 0; count < 300; count++) {
+      for (int count = 0; count < 600; count++) {
         sendVotes(0, new Digest(count, 9, 9, 9), 0, 1, 2, 3);
       }
     }
     sendVotes(0, DIGEST_A, 3);
-    assertThat(getCommittedDigests()).hasSize(301).doesNotHaveDuplicates().endsWith(DIGEST_A);
+    assertThat(getCommittedDigests()).hasSize(601).doesNotHaveDuplicates().endsWith(DIGEST_A);
   }
 
   @Test
