@@ -57,8 +57,9 @@ public final class DistributedBench {
       throws IOException {
     this.name = String.valueOf(workloadFile.getFileName());
     this.plan = RunPlan.read(directory);
-    this.workload = plan.readWorkload(workloadFile);
     this.deployment = Deployment.open(directory);
+    this.workload =
+        plan.readWorkload(workloadFile).withShards(deployment.getInventory().listShards());
     this.log = log;
   }
 

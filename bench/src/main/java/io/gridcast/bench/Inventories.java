@@ -103,18 +103,28 @@ final class Inventories {
         + 3L * GroupLimits.DEFAULT.streamMib();
   }
 
-  /** Returns the hosts and timers of {@code base} with the workload's clients and schedule. */
+  /**
+   * Returns the hosts and timers of {@code base} with the workload's clients, schedule and shards.
+   */
   private static Inventory applyWorkload(Inventory base, Workload workload) {
     Topology topology = workload.topology();
     int hostileCount = workload.countHostileClientsBefore(workload.faults().size());
     long stateMib = computeStateMib(workload);
-    return base.withClients(
-            hostileCount == 0
-                ? topology.substationCount()
-                : topology.getAdditionalSubstation(0, hostileCount),
-            topology.consoleCount(),
-            topology.groupsPerConsole())
-        .withRecovery(
-            base.recovery().withInterval(workload.rebuildIntervalSeconds()).withStateMib(stateMib));
+    Inventory inventory =
+        base.withClients(
+                hostileCount == 0
+                    ? topology.substationCount()
+                    : topology.getAdditionalSubstation(0, hostileCount),
+                topology.consoleCount(),
+                topology.groupsPerConsole())
+            .withRecovery(
+                base.recovery()
+                    .withInterval(workload.rebuildIntervalSeconds())
+                    .withStateMib(stateMib))
+            .withShardsPerCell(workload.shardsPerCell());
+    while (workload.withShards(inventory.listShards()).hasAccumulatedFaults()) {
+      inventory = inventory.withShardsPerCell(inventory.getCellShards(0).size() + 1);
+    }
+    return inventory;
   }
 }

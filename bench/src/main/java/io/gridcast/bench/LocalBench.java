@@ -35,14 +35,15 @@ public final class LocalBench {
 
   /** Writes the results to the output directory. It leaves no process and no state behind. */
   public static Report runWorkload(
-      String name, Workload workload, RunDirectories directories, Consumer<String> log)
+      String name, Workload unplaced, RunDirectories directories, Consumer<String> log)
       throws IOException, InterruptedException {
     try (Cleanup cleanup = new Cleanup(log)) {
       deleteOldResults(directories.output());
       Path data =
           directories.createDataDirectory(
               "gridcast-bench-" + RunClock.getEpochMicros(), cleanup, log);
-      LocalCell cell = startCell(workload, data, directories.output(), cleanup, log);
+      LocalCell cell = startCell(unplaced, data, directories.output(), cleanup, log);
+      Workload workload = unplaced.withShards(cell.getDeployment().getInventory().listShards());
       LoadGenerator generator =
           new LoadGenerator(
               workload,
@@ -82,9 +83,12 @@ public final class LocalBench {
       Workload workload, Path data, Path output, Cleanup cleanup, Consumer<String> log)
       throws IOException, InterruptedException {
     int groupCount = workload.topology().groupCount();
-    log.accept("starting 7 wormholes and " + groupCount * Thresholds.SLOT_COUNT + " replicas");
     int basePort = Ports.findFreeRange(Inventory.getLocalPortCount(groupCount));
     Inventory inventory = Inventories.createForLoopback(workload, basePort);
+    log.accept(
+        "starting 7 wormholes and "
+            + inventory.listShards().size() * Thresholds.SLOT_COUNT
+            + " replicas");
     Deployment deployment =
         Deployment.createDevelopment(data.resolve("deployment"), inventory, null);
     for (HostBundle host : deployment.getHostBundles()) {

@@ -9,7 +9,7 @@ import java.util.OptionalDouble;
  * One hostile behaviour with its parameters.
  *
  * @param delayMillis for {@code SLOW}; if empty, the largest delay that goes unpunished
- * @param multiplier for {@code FLOOD}, on the group's rate; 0 is as fast as the links take it
+ * @param multiplier for {@code FLOOD}, on the shard's rate; 0 is as fast as the links take it
  */
 public record Attack(AttackKind kind, OptionalDouble delayMillis, double multiplier)
     implements Encodable {

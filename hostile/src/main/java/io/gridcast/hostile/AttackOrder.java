@@ -10,7 +10,7 @@ import java.util.List;
  * What one incarnation of a replica is to do, until the next order.
  *
  * @param partitioned whether it loses the ordinary network
- * @param accompliceSlots the group's hostile slots; the replica's own may be left out
+ * @param accompliceSlots the shard's hostile slots; the replica's own may be left out
  * @param seed equal for all accomplices, which have no other channel for colluding
  */
 public record AttackOrder(
@@ -18,7 +18,7 @@ public record AttackOrder(
     List<Attack> attacks,
     boolean partitioned,
     List<Integer> accompliceSlots,
-    double groupRatePerSecond,
+    double shardRatePerSecond,
     long seed)
     implements Encodable {
   /** No attack and no partition. */
@@ -60,6 +60,6 @@ public record AttackOrder(
         .putBoolean(partitioned)
         .putInt(accompliceSlots.size());
     accompliceSlots.forEach(encoder::putByte);
-    encoder.putLong(Double.doubleToLongBits(groupRatePerSecond)).putLong(seed);
+    encoder.putLong(Double.doubleToLongBits(shardRatePerSecond)).putLong(seed);
   }
 }

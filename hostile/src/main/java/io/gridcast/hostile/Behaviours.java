@@ -37,7 +37,7 @@ final class Behaviours {
       case FALSE_ACCUSE -> new FalseAccuse(attacker);
       case FLOOD ->
           new Flood(
-              attacker, attack.multiplier() * order.groupRatePerSecond(), attack.multiplier() == 0);
+              attacker, attack.multiplier() * order.shardRatePerSecond(), attack.multiplier() == 0);
       case GARBAGE -> new Garbage(attacker);
       case CORRUPT_STATE -> new CorruptState(attacker);
       case SLOW_STATE -> new SlowState(attacker);

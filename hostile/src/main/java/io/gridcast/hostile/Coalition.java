@@ -6,7 +6,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.function.IntPredicate;
 
-/** The hostile slots of a group. Accomplices reach the same choices from the view and the seed. */
+/** The hostile slots of a shard. Accomplices reach the same choices from the view and the seed. */
 record Coalition(int slotMask, long seed) {
   /** This many accusers are one too few for an exclusion. */
   private static final int MAX_VICTIMS = Thresholds.QUORUM - 1;

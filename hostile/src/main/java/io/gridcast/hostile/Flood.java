@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Floods each correct replica, and the wormhole, with a multiple of the group's message rate.
+ * Floods each correct replica, and the wormhole, with a multiple of the shard's message rate.
  *
  * <p>Most frames fetch committed batches, which costs a read. It proposes every request ahead of
  * its rank, replays, and all that hostile clients give it, free of their limits. At full speed it

@@ -56,7 +56,7 @@ final class AttackController {
   }
 
   synchronized void partitionAllReplicas(Fault fault) throws IOException {
-    context.getBundle().getGroups().forEach(group -> addFault(fault, group));
+    context.getBundle().getShardIds().forEach(shard -> addFault(fault, shard));
     advanceTime();
   }
 
@@ -70,7 +70,7 @@ final class AttackController {
       if (context.clock().getMicros()
           >= RunClock.toMicros(fault.startSeconds()) - HostContext.LEAD_MICROS) {
         unresolvedFaults.remove(fault);
-        context.selectGroups(fault).forEach(group -> addFault(fault, group));
+        context.selectShards(fault).forEach(shard -> addFault(fault, shard));
       }
     }
     long nowMicros = context.clock().getMicros();
@@ -83,9 +83,9 @@ final class AttackController {
     attackers.values().forEach(SlotAttacker::stopImpostor);
   }
 
-  private void addFault(Fault fault, int group) {
+  private void addFault(Fault fault, int shard) {
     attackers
-        .computeIfAbsent(group, unused -> new SlotAttacker(context, group, attackedReplicas))
+        .computeIfAbsent(shard, unused -> new SlotAttacker(context, shard, attackedReplicas))
         .addFault(fault);
   }
 }

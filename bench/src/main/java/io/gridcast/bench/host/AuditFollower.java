@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Copies the wormhole's audit log to the journal as it grows, and tracks this host's slot in each
- * group. That costs the wormhole nothing, unlike frequent status calls. Thread-safe.
+ * shard. That costs the wormhole nothing, unlike frequent status calls. Thread-safe.
  */
 final class AuditFollower implements AutoCloseable {
   private final AuditReader reader;
@@ -36,14 +36,14 @@ final class AuditFollower implements AutoCloseable {
     this.journal = journal;
   }
 
-  synchronized Optional<Occupant> findOccupant(int group) {
-    return Optional.ofNullable(occupants.get(group));
+  synchronized Optional<Occupant> findOccupant(int shard) {
+    return Optional.ofNullable(occupants.get(shard));
   }
 
   /** Returns the slot's occupant and then its successor, without those that are down. */
-  synchronized List<Occupant> listIncarnations(int group) {
+  synchronized List<Occupant> listIncarnations(int shard) {
     return Stream.of(occupants, successors)
-        .flatMap(byGroup -> Stream.ofNullable(byGroup.get(group)))
+        .flatMap(byShard -> Stream.ofNullable(byShard.get(shard)))
         .filter(found -> found.state != Member.State.DOWN)
         .toList();
   }
@@ -61,16 +61,16 @@ final class AuditFollower implements AutoCloseable {
   private void applyEvent(AuditEvent event) {
     journal.append(new HostRecord.Audit(event.formatLine()));
     if (AuditViews.isView(event) && event.slot() == slot) {
-      Map<Integer, Occupant> byGroup =
+      Map<Integer, Occupant> byShard =
           event.type() == AuditEvent.Type.VIEW ? occupants : successors;
       Member.State state = AuditViews.parseState(event);
-      Occupant previous = byGroup.get(event.shard());
+      Occupant previous = byShard.get(event.shard());
       IncarnationId replica =
           state == Member.State.DOWN && previous != null
               ? previous.replica
               : new IncarnationId(event.shard(), slot, event.incarnation());
       successors.remove(event.shard(), new Occupant(replica, Member.State.JOINING));
-      byGroup.put(event.shard(), new Occupant(replica, state));
+      byShard.put(event.shard(), new Occupant(replica, state));
     }
   }
 }

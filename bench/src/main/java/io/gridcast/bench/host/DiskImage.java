@@ -50,7 +50,7 @@ final class DiskImage {
     FileTrees.deleteTree(scratchDirectory);
   }
 
-  /** Both endpoints of a group share a copy, since a rebuild may precede the fault. */
+  /** Both endpoints of a shard share a copy, since a rebuild may precede the fault. */
   private Path getPath(String purpose, Path directory) {
     return scratchDirectory
         .resolve(purpose)

@@ -41,31 +41,35 @@ record HostContext(
     return index % Thresholds.SLOT_COUNT;
   }
 
-  /** Returns the slots of {@code group} that {@code fault} strikes. */
-  List<Integer> selectSlots(Fault fault, int group) {
-    return fault.selectSlots(() -> load.getRanking(workload.findChoiceOwner(fault, group), group));
+  /** Returns the slots of {@code shard} that {@code fault} strikes. */
+  List<Integer> selectSlots(Fault fault, int shard) {
+    return fault.selectSlots(
+        () ->
+            load.getRanking(
+                workload.findChoiceOwner(fault, shard),
+                workload.shards().listGroups(shard).get(0)));
   }
 
-  /** Returns the groups in which {@code fault} strikes this host's replica. */
-  List<Integer> selectGroups(Fault fault) {
-    return getBundle().getGroups().stream()
-        .filter(fault.groups()::contains)
-        .filter(group -> selectSlots(fault, group).contains(getSlot()))
+  /** Returns the shards in which {@code fault} strikes this host's replica. */
+  List<Integer> selectShards(Fault fault) {
+    return getBundle().getShardIds().stream()
+        .filter(workload.listShards(fault)::contains)
+        .filter(shard -> selectSlots(fault, shard).contains(getSlot()))
         .toList();
   }
 
   /** Returns the incarnations that occupy this host's slots now. */
   List<IncarnationId> listReplicas() {
-    return getBundle().getGroups().stream()
-        .flatMap(group -> audit.findOccupant(group).stream())
+    return getBundle().getShardIds().stream()
+        .flatMap(shard -> audit.findOccupant(shard).stream())
         .map(AuditFollower.Occupant::replica)
         .toList();
   }
 
-  /** Returns the data directories of the group's endpoints that exist now. */
-  List<Path> listDirectories(int group) {
+  /** Returns the data directories of the shard's endpoints that exist now. */
+  List<Path> listDirectories(int shard) {
     return IntStream.range(0, Member.ENDPOINT_COUNT)
-        .mapToObj(endpoint -> getBundle().getReplicaDirectory(group, endpoint))
+        .mapToObj(endpoint -> getBundle().getReplicaDirectory(shard, endpoint))
         .filter(Files::isDirectory)
         .toList();
   }
@@ -91,6 +95,6 @@ record HostContext(
   }
 
   static String nameSlot(IncarnationId replica) {
-    return "group " + replica.group() + " slot " + replica.slot();
+    return "shard " + replica.shard() + " slot " + replica.slot();
   }
 }

@@ -40,7 +40,7 @@ final class HostSampler {
   private final Predicate<IncarnationId> isAttacked;
   private final ProcessMeter meter;
   private final Map<Integer, Counters> counters = new TreeMap<>();
-  private final Map<Integer, Long> measuredGroupBytes = new TreeMap<>();
+  private final Map<Integer, Long> measuredShardBytes = new TreeMap<>();
   private @Nullable WormholeStatus previousStatus;
   private long previousStatusSecond;
   private long allocatedBytes;
@@ -88,7 +88,7 @@ final class HostSampler {
     }
     if (status != null) {
       if (Math.floorMod(second, DIGEST_INTERVAL_SECONDS) < 2) {
-        recordDigests(status, group -> false);
+        recordDigests(status, shard -> false);
       }
       previousStatus = status;
       previousStatusSecond = second;
@@ -112,10 +112,10 @@ final class HostSampler {
             status -> {
               updateCounters(status, false);
               // A member that joined a moment ago has not reported yet.
-              recordDigests(status, group -> group.local().appliedIndex() > 0);
+              recordDigests(status, shard -> shard.local().appliedIndex() > 0);
             });
     counters.values().forEach(context.journal()::append);
-    context.journal().append(new HostRecord.GroupControlBytes(measuredGroupBytes));
+    context.journal().append(new HostRecord.ShardControlBytes(measuredShardBytes));
     context.journal().append(new HostRecord.Allocation(allocatedBytes, appliedMessageCount));
   }
 
@@ -123,12 +123,12 @@ final class HostSampler {
     status
         .cell()
         .shards()
-        .forEach(group -> committedIndexes.putIfAbsent(group.shard(), group.lastIndex()));
+        .forEach(shard -> committedIndexes.putIfAbsent(shard.shard(), shard.lastIndex()));
     return status.cell().shards().stream()
         .filter(this::isCorrectMember)
         .allMatch(
-            group ->
-                group.local().appliedIndex() >= committedIndexes.getOrDefault(group.shard(), 0L));
+            shard ->
+                shard.local().appliedIndex() >= committedIndexes.getOrDefault(shard.shard(), 0L));
   }
 
   /** A wormhole counts from its start, so the difference is taken only within one process. */
@@ -136,9 +136,9 @@ final class HostSampler {
     WormholeStatus baseline =
         previousStatus != null && previousStatus.pid() == status.pid() ? previousStatus : null;
     if (isMeasured(second)) {
-      addGroupBytes(status, 1);
+      addShardBytes(status, 1);
       if (baseline != null) {
-        addGroupBytes(baseline, -1);
+        addShardBytes(baseline, -1);
       }
     }
     return status.channel().sentBytes() - (baseline == null ? 0 : baseline.channel().sentBytes());
@@ -148,9 +148,9 @@ final class HostSampler {
     return second > 0 && second <= Math.ceil(context.workload().durationSeconds());
   }
 
-  private void addGroupBytes(WormholeStatus status, int sign) {
-    for (ShardStatus group : status.cell().shards()) {
-      measuredGroupBytes.merge(group.shard(), sign * group.local().controlBytes(), Long::sum);
+  private void addShardBytes(WormholeStatus status, int sign) {
+    for (ShardStatus shard : status.cell().shards()) {
+      measuredShardBytes.merge(shard.shard(), sign * shard.local().controlBytes(), Long::sum);
     }
   }
 
@@ -161,25 +161,25 @@ final class HostSampler {
         .replicas()
         .forEach(replica -> backpressureCounts.put(replica.shard(), replica.backpressureCount()));
     long sentBytes = 0;
-    for (ShardStatus group : status.cell().shards()) {
+    for (ShardStatus shard : status.cell().shards()) {
       Map<ReplicaCounter, Long> values = new EnumMap<>(ReplicaCounter.class);
-      List<Long> reported = group.local().counters();
+      List<Long> reported = shard.local().counters();
       for (ReplicaCounter counter : ReplicaCounter.values()) {
         if (counter.ordinal() < reported.size() && reported.get(counter.ordinal()) != 0) {
           values.put(counter, reported.get(counter.ordinal()));
         }
       }
-      if (group.local().incarnation() == 0 || values.isEmpty()) {
+      if (shard.local().incarnation() == 0 || values.isEmpty()) {
         continue;
       }
       long droppedCount =
-          group.local().droppedCallCount() + backpressureCounts.getOrDefault(group.shard(), 0L);
-      Counters current = new Counters(identifyReplica(group), values, droppedCount);
-      Counters previous = counters.put(group.shard(), current);
+          shard.local().droppedCallCount() + backpressureCounts.getOrDefault(shard.shard(), 0L);
+      Counters current = new Counters(identifyReplica(shard), values, droppedCount);
+      Counters previous = counters.put(shard.shard(), current);
       sentBytes += getNetworkBytes(current);
       if (previous != null && previous.replica().equals(current.replica())) {
         sentBytes -= getNetworkBytes(previous);
-        if (isMeasured && isCorrectMember(group)) {
+        if (isMeasured && isCorrectMember(shard)) {
           countAllocation(current, 1);
           countAllocation(previous, -1);
         }
@@ -207,40 +207,40 @@ final class HostSampler {
         .append(
             new HostRecord.CellLog(
                 context.index(), log.commitIndex(), log.commitHash().word0(), log.halted()));
-    for (ShardStatus group : status.cell().shards()) {
-      ShardStatus.Local local = group.local();
-      if (isCorrectMember(group) && local.appliedIndex() > 0) {
+    for (ShardStatus shard : status.cell().shards()) {
+      ShardStatus.Local local = shard.local();
+      if (isCorrectMember(shard) && local.appliedIndex() > 0) {
         context
             .journal()
             .append(
                 new HostRecord.Applied(
-                    identifyReplica(group),
+                    identifyReplica(shard),
                     local.appliedIndex(),
                     local.historyDigest().word0(),
-                    isFinal.test(group)));
+                    isFinal.test(shard)));
       }
     }
   }
 
   private List<Long> listMemberPids(WormholeStatus status) {
-    Set<Integer> groups = new HashSet<>();
+    Set<Integer> shards = new HashSet<>();
     status.cell().shards().stream()
         .filter(this::isCorrectMember)
-        .forEach(group -> groups.add(group.shard()));
+        .forEach(shard -> shards.add(shard.shard()));
     return status.replicas().stream()
-        .filter(replica -> replica.pid() != 0 && groups.contains(replica.shard()))
+        .filter(replica -> replica.pid() != 0 && shards.contains(replica.shard()))
         .map(WormholeStatus.ReplicaProcess::pid)
         .toList();
   }
 
-  private boolean isCorrectMember(ShardStatus group) {
-    Member member = group.view().slots().get(context.getSlot());
+  private boolean isCorrectMember(ShardStatus shard) {
+    Member member = shard.view().slots().get(context.getSlot());
     return member.state() == Member.State.MEMBER
-        && member.incarnation() == group.local().incarnation()
-        && !isAttacked.test(identifyReplica(group));
+        && member.incarnation() == shard.local().incarnation()
+        && !isAttacked.test(identifyReplica(shard));
   }
 
-  private IncarnationId identifyReplica(ShardStatus group) {
-    return new IncarnationId(group.shard(), context.getSlot(), group.local().incarnation());
+  private IncarnationId identifyReplica(ShardStatus shard) {
+    return new IncarnationId(shard.shard(), context.getSlot(), shard.local().incarnation());
   }
 }

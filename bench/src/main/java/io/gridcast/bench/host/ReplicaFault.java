@@ -23,7 +23,7 @@ import java.util.TreeSet;
  * rebuild}.
  */
 final class ReplicaFault extends ScheduledFault {
-  private final Set<Integer> remainingGroups = new TreeSet<>();
+  private final Set<Integer> remainingShards = new TreeSet<>();
   private final Map<ProcessHandle, Pause> pausedProcesses = new HashMap<>();
   private final Map<IncarnationId, Path> directories = new HashMap<>();
   private Map<IncarnationId, ProcessHandle> targets = Map.of();
@@ -37,15 +37,17 @@ final class ReplicaFault extends ScheduledFault {
   @Override
   List<Path> listCandidateDirectories() {
     return listOccupantProcesses().stream()
-        .filter(replica -> isCandidate() && fault.groups().contains(replica.shard()))
+        .filter(
+            replica ->
+                isCandidate() && context.workload().listShards(fault).contains(replica.shard()))
         .map(replica -> Path.of(replica.dataDirectory()))
         .toList();
   }
 
   @Override
   boolean selectTargets() {
-    remainingGroups.addAll(context.selectGroups(fault));
-    if (remainingGroups.isEmpty()) {
+    remainingShards.addAll(context.selectShards(fault));
+    if (remainingShards.isEmpty()) {
       return false;
     }
     findTargets();
@@ -60,7 +62,7 @@ final class ReplicaFault extends ScheduledFault {
     }
     strikeProcesses();
     // A slot that is between two incarnations is struck as soon as its process runs.
-    while (!remainingGroups.isEmpty()
+    while (!remainingShards.isEmpty()
         && context.clock().getMicros() < RunClock.toMicros(fault.endSeconds())) {
       Thread.sleep(200);
       findTargets();
@@ -83,20 +85,20 @@ final class ReplicaFault extends ScheduledFault {
   }
 
   private List<WormholeStatus.ReplicaProcess> listOccupantProcesses() {
-    Map<Integer, WormholeStatus.ReplicaProcess> byGroup = new LinkedHashMap<>();
+    Map<Integer, WormholeStatus.ReplicaProcess> byShard = new LinkedHashMap<>();
     context
         .control()
         .findStatus()
         .map(WormholeStatus::replicas)
         .orElse(List.of())
-        .forEach(replica -> byGroup.putIfAbsent(replica.shard(), replica));
-    return List.copyOf(byGroup.values());
+        .forEach(replica -> byShard.putIfAbsent(replica.shard(), replica));
+    return List.copyOf(byShard.values());
   }
 
   private void findTargets() {
     targets = new LinkedHashMap<>();
     for (WormholeStatus.ReplicaProcess replica : listOccupantProcesses()) {
-      if (replica.pid() != 0 && remainingGroups.contains(replica.shard())) {
+      if (replica.pid() != 0 && remainingShards.contains(replica.shard())) {
         IncarnationId id =
             new IncarnationId(replica.shard(), context.getSlot(), replica.incarnation());
         ProcessHandle.of(replica.pid()).ifPresent(process -> targets.put(id, process));
@@ -160,12 +162,12 @@ final class ReplicaFault extends ScheduledFault {
             + state
             + "; "
             + diskEvidence.orElse("no file was replaced"));
-    remainingGroups.remove(replica.group());
+    remainingShards.remove(replica.shard());
   }
 
   private void orderRebuilds() {
     for (IncarnationId replica : context.listReplicas()) {
-      if (remainingGroups.contains(replica.group())) {
+      if (remainingShards.contains(replica.shard())) {
         long startMicros = context.clock().getMicros();
         String failure = null;
         try {
@@ -173,7 +175,7 @@ final class ReplicaFault extends ScheduledFault {
               .control()
               .getHost()
               .getAdminClient()
-              .orderRebuild(replica.group(), replica.slot(), true);
+              .orderRebuild(replica.shard(), replica.slot(), true);
         } catch (IOException | RefusedException e) {
           failure = "the order failed: " + e.getMessage();
         }

@@ -22,10 +22,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Gives orders to the successive incarnations of this host's slot in one group. */
+/** Gives orders to the successive incarnations of this host's slot in one shard. */
 final class SlotAttacker {
   private final HostContext context;
-  private final int group;
+  private final int shard;
 
   private final Set<IncarnationId> attackedReplicas;
 
@@ -47,16 +47,16 @@ final class SlotAttacker {
   private record KeyUse(KeyTheft theft, Impostor impostor) {}
 
   /** It adds each incarnation that runs hostile code to {@code attackedReplicas}. */
-  SlotAttacker(HostContext context, int group, Set<IncarnationId> attackedReplicas) {
+  SlotAttacker(HostContext context, int shard, Set<IncarnationId> attackedReplicas) {
     this.context = context;
-    this.group = group;
+    this.shard = shard;
     this.attackedReplicas = attackedReplicas;
   }
 
   void addFault(Fault fault) {
     pendingFaults.add(fault);
     if (fault.kind().isAttack()) {
-      accompliceSlots.put(fault, context.selectSlots(fault, group));
+      accompliceSlots.put(fault, context.selectSlots(fault, shard));
     }
   }
 
@@ -69,9 +69,9 @@ final class SlotAttacker {
   }
 
   void advanceTime(long nowMicros) throws IOException {
-    Occupant occupant = context.audit().findOccupant(group).orElse(null);
+    Occupant occupant = context.audit().findOccupant(shard).orElse(null);
     if (occupant != null) {
-      List<Occupant> incarnations = context.audit().listIncarnations(group);
+      List<Occupant> incarnations = context.audit().listIncarnations(shard);
       List<IncarnationId> running = incarnations.stream().map(Occupant::replica).toList();
       lastOrders.keySet().retainAll(running);
       followInfections(running, nowMicros);
@@ -106,7 +106,7 @@ final class SlotAttacker {
   private void followInfections(List<IncarnationId> running, long nowMicros) throws IOException {
     for (Infection infection : List.copyOf(infections)) {
       boolean wasIdle = infection.getActionCount() == 0;
-      infection.readProgress(context.listDirectories(group));
+      infection.readProgress(context.listDirectories(shard));
       boolean isRemoved = !running.contains(infection.getReplica());
       if (isRemoved) {
         infection
@@ -138,7 +138,7 @@ final class SlotAttacker {
                 fault,
                 replica,
                 nowMicros,
-                Infection.readReport(context.listDirectories(group), replica));
+                Infection.readReport(context.listDirectories(shard), replica));
         infections.add(infection);
         recordStrike(infection, nowMicros);
         if (isAttack) {
@@ -179,12 +179,12 @@ final class SlotAttacker {
                 .distinct()
                 .sorted()
                 .toList(),
-            context.workload().getGroupRate(group),
-            context.workload().seed() + group);
+            context.workload().getShardRate(shard),
+            context.workload().seed() + shard);
     if (!order.equals(lastOrders.get(replica))) {
       try {
         // The audit log names no endpoint, and the other incarnation ignores the order.
-        for (Path directory : context.listDirectories(group)) {
+        for (Path directory : context.listDirectories(shard)) {
           OrderChannel.writeOrder(directory, order);
         }
         lastOrders.put(replica, order);
@@ -204,7 +204,11 @@ final class SlotAttacker {
         keyUse =
             new KeyUse(
                 unusedTheft,
-                Impostor.start(unusedTheft.keys, context.getBundle().getGroupDescriptor(group)));
+                Impostor.start(
+                    unusedTheft.keys,
+                    context
+                        .getBundle()
+                        .getGroupDescriptor(context.workload().shards().listGroups(shard).get(0))));
       }
       unusedTheft = null;
     }

@@ -240,11 +240,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   private void watchOrderedRebuilds(Fault fault, RunClock clock) throws InterruptedException {
     clock.sleepUntil(RunClock.toMicros(fault.startSeconds()) - ORDER_LEAD_MICROS);
-    for (int group : fault.groups()) {
+    for (int shard : workload.listShards(fault)) {
+      int group = workload.shards().listGroups(shard).get(0);
       GroupDriver driver = drivers.get(group);
       if (driver != null) {
         for (int slot :
-            fault.selectSlots(() -> getRanking(workload.findChoiceOwner(fault, group), group))) {
+            fault.selectSlots(() -> getRanking(workload.findChoiceOwner(fault, shard), group))) {
           orderedRebuilds.add(driver.watchForSuccessor(slot));
         }
       }

@@ -136,7 +136,7 @@ final class FaultAnalysis {
       return fault.groups().size();
     }
     return (long) fault.getTargetCount()
-        * (fault.kind().targetsHosts() ? cellCount : fault.groups().size());
+        * (fault.kind().targetsHosts() ? cellCount : workload.listShards(fault).size());
   }
 
   /** An order has an effect only once a rebuild of its slot has followed. */
@@ -148,7 +148,7 @@ final class FaultAnalysis {
     return membership.listRebuilds().stream()
         .anyMatch(
             rebuild ->
-                rebuild.removed().group() == victim.group()
+                rebuild.removed().shard() == victim.shard()
                     && rebuild.removed().slot() == victim.slot()
                     && rebuild.endMicros() > strike.startMicros());
   }
@@ -191,10 +191,10 @@ final class FaultAnalysis {
   }
 
   private Map<String, Long> countRejections(Fault fault) {
-    Set<Integer> groups = Set.copyOf(fault.groups());
+    Set<Integer> shards = Set.copyOf(workload.listShards(fault));
     Map<String, Long> counts = new TreeMap<>();
     for (Counters replica : counters) {
-      if (!groups.contains(replica.replica().group())) {
+      if (!shards.contains(replica.replica().shard())) {
         continue;
       }
       if (isVictim(replica.replica())) {

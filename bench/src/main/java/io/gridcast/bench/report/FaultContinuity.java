@@ -51,18 +51,18 @@ final class FaultContinuity {
       continuity.checkIncarnations();
     }
     if (fault.kind().needsJoiner()) {
-      fault.groups().forEach(continuity::checkTransfers);
+      workload.listShards(fault).forEach(continuity::checkTransfers);
     }
     return continuity.interruptions;
   }
 
-  /** Many attacks only react to messages, so a group with few of them gets more time. */
+  /** Many attacks only react to messages, so a shard with few of them gets more time. */
   private void checkIdleTime(Strike strike) {
     double maxIdleSeconds = RunClock.toSeconds(MAX_IDLE_MICROS);
     if (!strike.victims().isEmpty()) {
       double share = fault.kind() == FaultKind.CENSOR ? workload.traffic().commandFraction() : 1;
       maxIdleSeconds +=
-          MAX_IDLE_ARRIVALS / (share * workload.getGroupRate(getVictim(strike).group()));
+          MAX_IDLE_ARRIVALS / (share * workload.getShardRate(getVictim(strike).shard()));
     }
     double idleSeconds = RunClock.toSeconds(strike.maxIdleMicros());
     if (idleSeconds > maxIdleSeconds) {
@@ -76,13 +76,13 @@ final class FaultContinuity {
     Set<List<Integer>> dueSlots = new HashSet<>();
     strikesByVictim
         .keySet()
-        .forEach(victim -> dueSlots.add(List.of(victim.group(), victim.slot())));
+        .forEach(victim -> dueSlots.add(List.of(victim.shard(), victim.slot())));
     Map<List<Integer>, List<Strike>> predecessorStrikes = new HashMap<>();
     membership
         .getAdmissionMicros()
         .forEach(
             (replica, admissionMicros) -> {
-              List<Integer> slot = List.of(replica.group(), replica.slot());
+              List<Integer> slot = List.of(replica.shard(), replica.slot());
               List<Strike> own = strikesByVictim.getOrDefault(replica, List.of());
               if (dueSlots.contains(slot)) {
                 checkStart(replica, admissionMicros, own);
@@ -123,12 +123,12 @@ final class FaultContinuity {
     }
   }
 
-  private void checkTransfers(int group) {
+  private void checkTransfers(int shard) {
     List<Strike> own =
-        strikes.stream().filter(strike -> getVictim(strike).group() == group).toList();
+        strikes.stream().filter(strike -> getVictim(strike).shard() == shard).toList();
     long unaffectedCount = 0;
     for (MembershipHistory.Rebuild rebuild : membership.listRebuilds()) {
-      if (rebuild.removed().group() != group) {
+      if (rebuild.removed().shard() != shard) {
         continue;
       }
       List<Strike> sources =
@@ -143,7 +143,7 @@ final class FaultContinuity {
       }
     }
     if (unaffectedCount > MAX_UNAFFECTED_TRANSFERS) {
-      interruptions.add("group " + group + ": no action in " + unaffectedCount + " rebuilds");
+      interruptions.add("shard " + shard + ": no action in " + unaffectedCount + " rebuilds");
     }
   }
 

@@ -42,7 +42,7 @@ final class FaultWindows {
                 ? Long.MAX_VALUE
                 : membership.getRemovalMicros().getOrDefault(victim, Long.MAX_VALUE);
         windows
-            .computeIfAbsent(List.of(victim.group(), victim.slot()), unused -> new ArrayList<>())
+            .computeIfAbsent(List.of(victim.shard(), victim.slot()), unused -> new ArrayList<>())
             .add(
                 new Window(
                     kind,
@@ -58,15 +58,15 @@ final class FaultWindows {
    */
   boolean isIncarnationFaulty(IncarnationId replica, long fromMicros, long toMicros) {
     return hasWindow(
-        replica.group(),
+        replica.shard(),
         replica.slot(),
         window ->
             (window.kind.targetsHosts() || window.incarnation == replica.incarnation())
                 && (window.kind.isAttack() || overlapsInterval(window, fromMicros, toMicros)));
   }
 
-  boolean isSlotFaulty(int group, int slot, long fromMicros, long toMicros) {
-    return hasWindow(group, slot, window -> overlapsInterval(window, fromMicros, toMicros));
+  boolean isSlotFaulty(int shard, int slot, long fromMicros, long toMicros) {
+    return hasWindow(shard, slot, window -> overlapsInterval(window, fromMicros, toMicros));
   }
 
   /**
@@ -74,7 +74,7 @@ final class FaultWindows {
    */
   boolean isSuccessorFaulty(IncarnationId predecessor, long fromMicros, long toMicros) {
     return hasWindow(
-        predecessor.group(),
+        predecessor.shard(),
         predecessor.slot(),
         window ->
             (window.kind.targetsHosts() || window.incarnation > predecessor.incarnation())
@@ -82,20 +82,20 @@ final class FaultWindows {
   }
 
   /** Returns whether faults in the interval left fewer than a quorum beside {@code slot}. */
-  boolean lacksQuorum(int group, int slot, long fromMicros, long toMicros) {
+  boolean lacksQuorum(int shard, int slot, long fromMicros, long toMicros) {
     return IntStream.range(0, Thresholds.SLOT_COUNT)
-            .filter(other -> other != slot && !isSlotFaulty(group, other, fromMicros, toMicros))
+            .filter(other -> other != slot && !isSlotFaulty(shard, other, fromMicros, toMicros))
             .count()
         < Thresholds.QUORUM;
   }
 
-  boolean isOnFailedHost(int group, int slot) {
-    return failedHosts.contains(group % cellCount * Thresholds.SLOT_COUNT + slot);
+  boolean isOnFailedHost(int shard, int slot) {
+    return failedHosts.contains(shard % cellCount * Thresholds.SLOT_COUNT + slot);
   }
 
-  private boolean hasWindow(int group, int slot, Predicate<Window> filter) {
-    return isOnFailedHost(group, slot)
-        || windows.getOrDefault(List.of(group, slot), List.of()).stream().anyMatch(filter);
+  private boolean hasWindow(int shard, int slot, Predicate<Window> filter) {
+    return isOnFailedHost(shard, slot)
+        || windows.getOrDefault(List.of(shard, slot), List.of()).stream().anyMatch(filter);
   }
 
   private static boolean overlapsInterval(Window window, long fromMicros, long toMicros) {

@@ -75,7 +75,7 @@ final class LatencyChart {
     List<RebuildResult> rebuilds =
         report.rebuildList().stream().filter(rebuild -> rebuild.kind().equals(kind)).toList();
     for (RebuildResult rebuild : rebuilds) {
-      String title = "group " + rebuild.group() + " slot " + rebuild.slot();
+      String title = "shard " + rebuild.shard() + " slot " + rebuild.slot();
       drawMark(rebuild.atS(), rebuild.atS() + rebuild.durationS(), "#6a4fb380", title);
     }
     if (!rebuilds.isEmpty()) {
@@ -91,7 +91,7 @@ final class LatencyChart {
       double seconds = RunClock.toSeconds(membership.getRunMicros(view));
       if (seconds >= nextSeconds && plot.containsTime(seconds)) {
         String title =
-            "group "
+            "shard "
                 + view.shard()
                 + " view "
                 + view.viewNumber()

@@ -3,6 +3,7 @@ package io.gridcast.bench.report;
 import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.HostRecord.SlowCommits;
 import io.gridcast.bench.result.SlowMessage;
+import io.gridcast.bench.workload.ShardMap;
 import io.gridcast.replica.process.CommitTrace;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,7 +50,10 @@ public record LatencyTrace(
   }
 
   static LatencyTrace create(
-      List<GroupSummary> groups, List<SlowCommits> commits, double deadlineMillis) {
+      ShardMap shards,
+      List<GroupSummary> groups,
+      List<SlowCommits> commits,
+      double deadlineMillis) {
     Map<List<Number>, List<HostTrace>> traces = new HashMap<>();
     for (SlowCommits host : commits) {
       for (String line : host.lines()) {
@@ -65,7 +69,7 @@ public record LatencyTrace(
     List<Message> messages = new ArrayList<>();
     for (GroupSummary group : groups) {
       for (SlowMessage message : group.slowMessages()) {
-        List<Number> key = List.of(group.group(), message.logIndex());
+        List<Number> key = List.of(shards.getShard(group.group()), message.logIndex());
         messages.add(attributeLatency(group.group(), message, traces.getOrDefault(key, List.of())));
       }
     }

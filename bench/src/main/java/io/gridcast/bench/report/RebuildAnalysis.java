@@ -31,7 +31,7 @@ final class RebuildAnalysis {
   private final long durationMicros;
   private final Map<Integer, Map<Long, LatencyHistogram>> latencyByGroupAndView = new HashMap<>();
   private final List<Rebuild> rebuilds;
-  private final Map<Integer, List<Rebuild>> rebuildsByGroup;
+  private final Map<Integer, List<Rebuild>> rebuildsByShard;
   private final List<RebuildResult> results;
 
   RebuildAnalysis(
@@ -49,17 +49,17 @@ final class RebuildAnalysis {
         membership.listRebuilds().stream()
             .filter(rebuild -> rebuild.endMicros() >= 0 && rebuild.startMicros() <= durationMicros)
             .toList();
-    rebuildsByGroup =
-        rebuilds.stream().collect(Collectors.groupingBy(rebuild -> rebuild.removed().group()));
-    Map<Integer, List<Counters>> countersByGroup =
-        counters.stream().collect(Collectors.groupingBy(replica -> replica.replica().group()));
+    rebuildsByShard =
+        rebuilds.stream().collect(Collectors.groupingBy(rebuild -> rebuild.removed().shard()));
+    Map<Integer, List<Counters>> countersByShard =
+        counters.stream().collect(Collectors.groupingBy(replica -> replica.replica().shard()));
     results =
         rebuilds.stream()
             .map(
                 rebuild ->
                     describeRebuild(
                         rebuild,
-                        countersByGroup.getOrDefault(rebuild.removed().group(), List.of()),
+                        countersByShard.getOrDefault(rebuild.removed().shard(), List.of()),
                         runEndMicros))
             .toList();
   }
@@ -70,7 +70,7 @@ final class RebuildAnalysis {
 
   Report.Rebuilds summarizeRebuilds(FaultWindows faults) {
     return new Report.Rebuilds(
-        results.size(),
+        rebuilds.stream().mapToLong(this::countGroups).sum(),
         results.stream().mapToDouble(RebuildResult::durationS).max().orElse(0),
         countRebuilds(RebuildKind.PLANNED),
         countRebuilds(RebuildKind.REACTIVE),
@@ -110,34 +110,45 @@ final class RebuildAnalysis {
         workload.rebuildIntervalSeconds() > 0 ? RebuildKind.PLANNED : RebuildKind.ORDERED;
     return rebuilds.stream()
         .filter(rebuild -> rebuild.kind() == kind && rebuild.endMicros() <= durationMicros)
-        .count();
+        .mapToLong(this::countGroups)
+        .sum();
   }
 
-  /** Returns the latency of the groups that had a rebuild, during or outside their rebuilds. */
+  /** Returns the latency of the shards that had a rebuild, during or outside their rebuilds. */
   Percentiles computeLatency(boolean isDuring) {
     LatencyHistogram latency = new LatencyHistogram();
-    rebuildsByGroup.forEach((group, own) -> latency.addAll(mergeLatency(group, own, isDuring)));
+    rebuildsByShard.forEach((shard, own) -> latency.addAll(mergeLatency(shard, own, isDuring)));
     return latency.computePercentiles();
   }
 
-  private LatencyHistogram mergeLatency(int group, List<Rebuild> selected, boolean isDuring) {
+  private LatencyHistogram mergeLatency(int shard, List<Rebuild> selected, boolean isDuring) {
     LatencyHistogram latency = new LatencyHistogram();
-    latencyByGroupAndView
-        .getOrDefault(group, Map.of())
-        .forEach(
-            (view, histogram) -> {
-              if (isDuring
-                  == selected.stream()
-                      .anyMatch(
-                          rebuild -> view >= rebuild.startView() && view < rebuild.endView())) {
-                latency.addAll(histogram);
-              }
-            });
+    for (int group : workload.shards().listGroups(shard)) {
+      latencyByGroupAndView
+          .getOrDefault(group, Map.of())
+          .forEach(
+              (view, histogram) -> {
+                if (isDuring
+                    == selected.stream()
+                        .anyMatch(
+                            rebuild -> view >= rebuild.startView() && view < rebuild.endView())) {
+                  latency.addAll(histogram);
+                }
+              });
+    }
     return latency;
   }
 
   private long countRebuilds(RebuildKind kind) {
-    return rebuilds.stream().filter(rebuild -> rebuild.kind() == kind).count();
+    return rebuilds.stream()
+        .filter(rebuild -> rebuild.kind() == kind)
+        .mapToLong(this::countGroups)
+        .sum();
+  }
+
+  /** A shard's rebuild counts once for each of its groups. */
+  private long countGroups(Rebuild rebuild) {
+    return workload.shards().listGroups(rebuild.removed().shard()).size();
   }
 
   private long countAlarms(AuditEvent.Type type) {
@@ -147,10 +158,10 @@ final class RebuildAnalysis {
   }
 
   private RebuildResult describeRebuild(
-      Rebuild rebuild, List<Counters> groupCounters, long runEndMicros) {
+      Rebuild rebuild, List<Counters> shardCounters, long runEndMicros) {
     IncarnationId removed = rebuild.removed();
     long fetchedBytes =
-        groupCounters.stream()
+        shardCounters.stream()
             .filter(counters -> counters.replica().slot() == removed.slot())
             .filter(counters -> counters.replica().incarnation() > removed.incarnation())
             .filter(counters -> counters.replica().incarnation() <= rebuild.lastIncarnation())
@@ -159,7 +170,8 @@ final class RebuildAnalysis {
     boolean isFinished = rebuild.endMicros() != MembershipHistory.UNFINISHED;
     long endMicros = isFinished ? rebuild.endMicros() : runEndMicros;
     return new RebuildResult(
-        removed.group(),
+        removed.shard(),
+        workload.shards().listGroups(removed.shard()),
         removed.slot(),
         rebuild.kind().name().toLowerCase(Locale.ROOT),
         RunClock.toSeconds(rebuild.startMicros()),
@@ -168,9 +180,9 @@ final class RebuildAnalysis {
         fetchedBytes,
         membership.wasSwapped(removed),
         (endMicros - membership.getRemovalMicros().getOrDefault(removed, endMicros)) / 1e3,
-        mergeLatency(removed.group(), List.of(rebuild), true).computePercentiles(),
+        mergeLatency(removed.shard(), List.of(rebuild), true).computePercentiles(),
         mergeLatency(
-                removed.group(), rebuildsByGroup.getOrDefault(removed.group(), List.of()), false)
+                removed.shard(), rebuildsByShard.getOrDefault(removed.shard(), List.of()), false)
             .computePercentiles());
   }
 }

@@ -130,7 +130,7 @@ final class RecoveryChecker {
     return membership.listRebuilds().stream()
         .filter(
             rebuild ->
-                rebuild.removed().group() == join.shard()
+                rebuild.removed().shard() == join.shard()
                     && rebuild.removed().slot() == join.slot())
         .filter(
             rebuild -> rebuild.startMicros() <= joinMicros && evidenceMicros < rebuild.endMicros())
@@ -155,7 +155,7 @@ final class RecoveryChecker {
         membership.listRebuilds().stream()
             .filter(rebuild -> rebuild.startMicros() <= toMicros && toMicros <= rebuild.endMicros())
             .map(MembershipHistory.Rebuild::removed)
-            .filter(removed -> removed.group() == event.shard() && removed.slot() == event.slot())
+            .filter(removed -> removed.shard() == event.shard() && removed.slot() == event.slot())
             .findFirst()
             .orElse(new IncarnationId(event.shard(), event.slot(), 0));
     return faults.isSuccessorFaulty(predecessor, fromMicros, toMicros)

@@ -5,6 +5,7 @@ import io.gridcast.bench.result.HostRecord.Applied;
 import io.gridcast.bench.result.HostRecord.CellLog;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.ShardMap;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +24,7 @@ final class ReplicaChecker {
     for (Applied sample : new LinkedHashSet<>(samples)) {
       Applied first =
           firstSamples.putIfAbsent(
-              List.of((long) sample.replica().group(), sample.index()), sample);
+              List.of((long) sample.replica().shard(), sample.index()), sample);
       if (first != null && !first.replica().equals(sample.replica())) {
         comparisonCount++;
       }
@@ -36,13 +37,13 @@ final class ReplicaChecker {
 
   /** At the end, enough correct members to answer must have applied every answered message. */
   static void checkFinalIndexes(
-      List<Applied> samples, List<GroupSummary> groups, ViolationLog violations) {
+      List<Applied> samples, ShardMap shards, List<GroupSummary> groups, ViolationLog violations) {
     Map<Integer, List<Applied>> finalSamples =
         samples.stream()
             .filter(Applied::atEnd)
-            .collect(Collectors.groupingBy(sample -> sample.replica().group()));
+            .collect(Collectors.groupingBy(sample -> sample.replica().shard()));
     for (GroupSummary group : groups) {
-      List<Applied> members = finalSamples.getOrDefault(group.group(), List.of());
+      List<Applied> members = finalSamples.getOrDefault(shards.getShard(group.group()), List.of());
       long currentCount =
           members.stream().filter(member -> member.index() >= group.lastLogIndex()).count();
       if (currentCount < members.size() || currentCount < Thresholds.MATCHING_COPIES) {

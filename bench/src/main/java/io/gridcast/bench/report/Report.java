@@ -70,11 +70,12 @@ public record Report(
    *
    * @param swapped whether the predecessor stayed until its successor had caught up
    * @param noVoterMs the time from the predecessor's removal to the successor's admission
-   * @param latencyMs the group's latency during this rebuild
-   * @param outsideLatencyMs the group's latency outside all its rebuilds
+   * @param latencyMs the shard's latency during this rebuild
+   * @param outsideLatencyMs the shard's latency outside all its rebuilds
    */
   public record RebuildResult(
-      int group,
+      int shard,
+      List<Integer> groups,
       int slot,
       String kind,
       double atS,
@@ -95,8 +96,8 @@ public record Report(
    * @param peakBudgetShare the busiest second of any host, as a share of its budget
    */
   public record ControlChannel(
-      double meanGroupBytesPerS,
-      double maxGroupBytesPerS,
+      double meanShardBytesPerS,
+      double maxShardBytesPerS,
       double peakBudgetShare,
       double wormholeLatenessMaxMs,
       double wormholeSyncMaxMs) {}
@@ -113,6 +114,7 @@ public record Report(
       double durationS,
       double deadlineMs,
       int groups,
+      int shards,
       int hosts,
       int generators,
       boolean overwriteState) {}

@@ -146,7 +146,8 @@ public final class ReportBuilder {
   private Report buildReport(String name) {
     results.generators().forEach(generator -> violations.addAll(generator.violations()));
     long digestComparisonCount = checkReplicas();
-    long viewComparisonCount = ViewChecker.checkViews(membership, groups, violations);
+    long viewComparisonCount =
+        ViewChecker.checkViews(membership, workload.shards(), groups, violations);
     List<FaultResult> faultResults = judgeFaults();
     Report.Exclusions exclusions = classifyExclusions();
     MessageCounts counts =
@@ -200,6 +201,7 @@ public final class ReportBuilder {
         faultResults,
         resources.listMachineLoads(),
         LatencyTrace.create(
+            workload.shards(),
             groups,
             results.listRecords(HostRecord.SlowCommits.class),
             workload.expectations().deadlineMillis()),
@@ -211,7 +213,7 @@ public final class ReportBuilder {
 
   private long checkReplicas() {
     List<HostRecord.Applied> samples = results.listRecords(HostRecord.Applied.class);
-    ReplicaChecker.checkFinalIndexes(samples, groups, violations);
+    ReplicaChecker.checkFinalIndexes(samples, workload.shards(), groups, violations);
     ReplicaChecker.checkCellLogs(results.listRecords(HostRecord.CellLog.class), violations);
     results
         .listRecords(HostRecord.WormholeExit.class)
@@ -237,7 +239,7 @@ public final class ReportBuilder {
   }
 
   private boolean isOnFailedHost(IncarnationId replica) {
-    return faultWindows.isOnFailedHost(replica.group(), replica.slot());
+    return faultWindows.isOnFailedHost(replica.shard(), replica.slot());
   }
 
   private boolean hasFailed(IncarnationId replica) {
@@ -330,6 +332,7 @@ public final class ReportBuilder {
         workload.durationSeconds(),
         workload.expectations().deadlineMillis(),
         groups.size(),
+        workload.shards().getShardCount(),
         cellCount * Thresholds.SLOT_COUNT,
         results.generators().size(),
         workload.traffic().overwritesState());

@@ -52,13 +52,13 @@ final class ResourceAnalysis {
   }
 
   Report.ControlChannel describeControlChannel() {
-    Map<Integer, Long> groupBytes = new HashMap<>();
-    for (HostRecord.GroupControlBytes host :
-        results.listRecords(HostRecord.GroupControlBytes.class)) {
-      host.bytes().forEach((group, bytes) -> groupBytes.merge(group, bytes, Long::sum));
+    Map<Integer, Long> shardBytes = new HashMap<>();
+    for (HostRecord.ShardControlBytes host :
+        results.listRecords(HostRecord.ShardControlBytes.class)) {
+      host.bytes().forEach((shard, bytes) -> shardBytes.merge(shard, bytes, Long::sum));
     }
     LongSummaryStatistics statistics =
-        groupBytes.values().stream().mapToLong(Long::longValue).summaryStatistics();
+        shardBytes.values().stream().mapToLong(Long::longValue).summaryStatistics();
     return new Report.ControlChannel(
         statistics.getAverage() / sampledSeconds,
         (double) Math.max(0, statistics.getMax()) / sampledSeconds,

@@ -5,6 +5,7 @@ import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.ShardMap;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
@@ -18,14 +19,19 @@ final class ViewChecker {
 
   /** Returns the number of views that it compared. */
   static long checkViews(
-      MembershipHistory membership, List<GroupSummary> groups, ViolationLog violations) {
+      MembershipHistory membership,
+      ShardMap shards,
+      List<GroupSummary> groups,
+      ViolationLog violations) {
     Map<Integer, List<AuditEvent>> events =
         membership.listViews().stream().collect(Collectors.groupingBy(AuditEvent::shard));
     return groups.stream()
         .mapToLong(
             group ->
                 checkGroup(
-                    group.streamViews(), events.getOrDefault(group.group(), List.of()), violations))
+                    group.streamViews(),
+                    events.getOrDefault(shards.getShard(group.group()), List.of()),
+                    violations))
         .sum();
   }
 

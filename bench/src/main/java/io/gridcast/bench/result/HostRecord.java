@@ -11,7 +11,7 @@ import java.util.Map;
 @JsonSubTypes({
   @JsonSubTypes.Type(HostRecord.Start.class),
   @JsonSubTypes.Type(HostRecord.Usage.class),
-  @JsonSubTypes.Type(HostRecord.GroupControlBytes.class),
+  @JsonSubTypes.Type(HostRecord.ShardControlBytes.class),
   @JsonSubTypes.Type(HostRecord.Allocation.class),
   @JsonSubTypes.Type(HostRecord.Resources.class),
   @JsonSubTypes.Type(HostRecord.Applied.class),
@@ -47,8 +47,8 @@ public sealed interface HostRecord {
       double controlBudgetShare)
       implements HostRecord {}
 
-  /** By group, the control bytes that the host sent for it in the measured time. */
-  record GroupControlBytes(Map<Integer, Long> bytes) implements HostRecord {}
+  /** By shard, the control bytes that the host sent for it in the measured time. */
+  record ShardControlBytes(Map<Integer, Long> bytes) implements HostRecord {}
 
   /** What correct members allocated on their ordering threads and applied, in the measured time. */
   record Allocation(long byteCount, long messageCount) implements HostRecord {}
@@ -89,7 +89,7 @@ public sealed interface HostRecord {
   /**
    * What a fault did to one target. A later line for the same target and start replaces it.
    *
-   * @param target names the replica's slot, the host, or the group of hostile clients
+   * @param target names the replica's slot, the host, or the shard of hostile clients
    * @param actionCount frames, signals or orders that had an effect; 0 if there was none
    * @param acceptedCount times that a correct party accepted a stolen key
    * @param maxIdleMicros the longest time without an action, if the fault must act continuously

@@ -1,9 +1,9 @@
 package io.gridcast.bench.result;
 
-/** One start of one slot of one group. */
-public record IncarnationId(int group, int slot, long incarnation) {
+/** One start of one slot of one shard. */
+public record IncarnationId(int shard, int slot, long incarnation) {
   @Override
   public String toString() {
-    return "group " + group + " slot " + slot + " incarnation " + incarnation;
+    return "shard " + shard + " slot " + slot + " incarnation " + incarnation;
   }
 }

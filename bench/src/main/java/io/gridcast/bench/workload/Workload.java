@@ -1,5 +1,7 @@
 package io.gridcast.bench.workload;
 
+import io.gridcast.protocol.Placement;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -7,12 +9,17 @@ import java.util.stream.IntStream;
 /**
  * A deployment, its traffic and its faults, as described in docs/benchmark.md. Times are seconds
  * from the end of the warm-up.
+ *
+ * @param shardsPerCell 0 for the default placement
+ * @param shards one for each group, until {@link #withShards} gives those of the deployment
  */
 public record Workload(
     long seed,
     double durationSeconds,
     double warmupSeconds,
     Topology topology,
+    int shardsPerCell,
+    ShardMap shards,
     Traffic traffic,
     double rebuildIntervalSeconds,
     List<State> states,
@@ -46,6 +53,54 @@ public record Workload(
     }
   }
 
+  public Workload withShards(List<Placement.Shard> placed) {
+    return new Workload(
+        seed,
+        durationSeconds,
+        warmupSeconds,
+        topology,
+        shardsPerCell,
+        ShardMap.createFrom(placed),
+        traffic,
+        rebuildIntervalSeconds,
+        states,
+        faults,
+        expectations);
+  }
+
+  /** Returns the shards whose processes {@code fault} strikes. */
+  public List<Integer> listShards(Fault fault) {
+    return shards.listShards(fault.groups());
+  }
+
+  /** Returns whether a shard has, at some time, more faulty slots than each of its groups names. */
+  public boolean hasAccumulatedFaults() {
+    for (Fault starting : faults) {
+      double seconds = starting.startSeconds();
+      for (int shard : listShards(starting)) {
+        List<Integer> groups = shards.listGroups(shard);
+        long slotCount = countFaultySlots(groups, seconds);
+        if (groups.stream()
+            .allMatch(group -> countFaultySlots(List.of(group), seconds) < slotCount)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** It assumes that {@code worst:N} selects no slot that another fault lists. */
+  private long countFaultySlots(List<Integer> groups, double seconds) {
+    List<Fault> active =
+        faults.stream()
+            .filter(fault -> fault.kind().targetsReplicas())
+            .filter(fault -> fault.startSeconds() <= seconds && seconds < fault.endSeconds())
+            .filter(fault -> !Collections.disjoint(fault.groups(), groups))
+            .toList();
+    return active.stream().flatMap(fault -> fault.slots().stream()).distinct().count()
+        + active.stream().mapToInt(Fault::worstCount).max().orElse(0);
+  }
+
   /** Returns the bytes of state that {@code group} loads before the warm-up. */
   public long getStateBytes(int group) {
     return states.stream()
@@ -66,6 +121,10 @@ public record Workload(
     return traffic.ratePerSecond() * getGroupWeight(group) / totalWeight;
   }
 
+  public double getShardRate(int shard) {
+    return shards.listGroups(shard).stream().mapToDouble(this::getGroupRate).sum();
+  }
+
   private double getGroupWeight(int group) {
     return Math.pow(group + 1.0, -traffic.groupSkew());
   }
@@ -81,15 +140,15 @@ public record Workload(
 
   /**
    * Returns the index of the fault whose {@code worst:N} choice {@code fault} shares in {@code
-   * group}: the earliest of the chain of faults that overlap it, or its own.
+   * shard}: the earliest of the chain of faults that overlap it, or its own.
    */
-  public int findChoiceOwner(Fault fault, int group) {
+  public int findChoiceOwner(Fault fault, int shard) {
     return faults.stream()
         .filter(other -> other.kind().targetsReplicas() && other.selectsWorst())
-        .filter(other -> other.groups().contains(group))
+        .filter(other -> listShards(other).contains(shard))
         .filter(other -> Fault.START_ORDER.compare(other, fault) < 0 && other.overlaps(fault))
         .min(Fault.START_ORDER)
-        .map(earlier -> findChoiceOwner(earlier, group))
+        .map(earlier -> findChoiceOwner(earlier, shard))
         .orElse(fault.index());
   }
 }

@@ -96,6 +96,8 @@ public final class WorkloadReader {
         durationSeconds,
         root.getDouble("warmup_s", 0, MAX_SECONDS, 20),
         topology,
+        root.getInt("shards", 1, topology.groupCount(), 0),
+        ShardMap.createUnshared(topology.listGroups()),
         traffic,
         root.getDouble("rebuild_interval_s", 0, MAX_SECONDS, 180),
         states,
