@@ -29,6 +29,11 @@ public final class TokenBucket {
     tokenCount -= amount;
   }
 
+  /** Puts back tokens that were taken, up to the capacity. */
+  public void returnTokens(double amount) {
+    tokenCount = Math.min(capacity, tokenCount + amount);
+  }
+
   /** Returns the time until the bucket holds {@code amount} tokens, or 0 if it does. */
   public long getWaitNanos(double amount, long nowNanos) {
     refill(nowNanos);

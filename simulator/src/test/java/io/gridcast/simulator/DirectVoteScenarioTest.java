@@ -107,7 +107,7 @@ class DirectVoteScenarioTest {
     scenario.faults.partitionLinks(List.of(3, 4, 5, 6));
     long initialVoteCount = voter.getCounter(ReplicaCounter.DIRECT_VOTES);
     List<Long> voteCounts = new ArrayList<>();
-    for (int index = 0; index < 60; index++) {
+    for (int index = 0; index < 124; index++) {
       RawClient client = scenario.createHostileClient(ClientId.ofSubstation(100 + index));
       for (int session = 1; session <= 6; session++) {
         client.sendRequest(List.of(0), client.signRequest(session, 1));
@@ -127,8 +127,8 @@ class DirectVoteScenarioTest {
             SendOptions.DEFAULT.withUrgent(true));
     scenario.cell.runFor(10 * Nanos.MILLISECOND);
 
-    assertThat(voteCounts).startsWith(4L, 8L).endsWith(224L);
-    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(225);
+    assertThat(voteCounts).startsWith(4L, 8L).endsWith(480L);
+    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(481);
   }
 
   @Test

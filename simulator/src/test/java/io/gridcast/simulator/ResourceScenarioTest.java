@@ -24,7 +24,6 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.storage.Disk;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -208,9 +207,7 @@ class ResourceScenarioTest {
     assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4).isLessThan(1_000_000);
   }
 
-  /** The lower rate stays within the budget for votes, so the higher one costs more. */
   @Test
-  @ExpectedFailure("weakened-fault-tests")
   void floodOfCallsWithSingleVotesDoesNotScaleTheControlChannelsLoad() {
     assertThat(measureControlBytes(100, false)).isLessThan(measureControlBytes(10, false) * 5 / 4);
   }

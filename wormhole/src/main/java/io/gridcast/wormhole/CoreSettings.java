@@ -13,6 +13,7 @@ import java.util.Set;
  * @param host this wormhole's index in its cell, which is also its replicas' slot
  * @param shards the identifiers of the cell's shards
  * @param rebuildInterval the time between a shard's planned rebuilds; zero disables the schedule
+ * @param rebuildDeadline T_D, the time within which a rebuild or restart must finish
  * @param electionTimeout the coordinator's silence that starts an election; heartbeats and
  *     retransmissions are fractions of it, so a WAN needs only this raised, to 3 round trips
  * @param hostTimeout a host's silence after which its replicas are removed from their views
@@ -26,6 +27,7 @@ public record CoreSettings(
     int host,
     List<Integer> shards,
     Duration rebuildInterval,
+    Duration rebuildDeadline,
     Duration electionTimeout,
     Duration hostTimeout,
     Duration coldStartTimeout,
@@ -37,19 +39,23 @@ public record CoreSettings(
   public static final Duration DEFAULT_REBUILD_INTERVAL = Duration.ofMinutes(3);
   public static final int DEFAULT_TRANSFERS_PER_HOST = 8;
 
-  private static final Duration MAX_REBUILD_DEADLINE = Duration.ofSeconds(60);
   private static final long MAX_DURATION_MILLIS = Duration.ofDays(30).toMillis();
 
   public CoreSettings {
     shards = List.copyOf(shards);
     checkRange("host", host, 0, Thresholds.SLOT_COUNT - 1);
-    checkRange("groupCount", shards.size(), 1, MAX_SHARDS);
+    checkRange("shardCount", shards.size(), 1, MAX_SHARDS);
     if (Set.copyOf(shards).size() != shards.size() || Collections.min(shards) < 0) {
-      throw new IllegalArgumentException("groups=" + shards + " must be distinct and not negative");
+      throw new IllegalArgumentException("shards=" + shards + " must be distinct and not negative");
     }
     if (!rebuildInterval.isZero()) {
       checkRange("rebuildIntervalMillis", rebuildInterval.toMillis(), 1000, MAX_DURATION_MILLIS);
     }
+    checkRange(
+        "rebuildDeadlineMillis",
+        rebuildDeadline.toMillis(),
+        100,
+        rebuildInterval.isZero() ? MAX_DURATION_MILLIS : rebuildInterval.toMillis());
     checkRange("electionTimeoutMillis", electionTimeout.toMillis(), 10, 60_000);
     checkRange(
         "hostTimeoutMillis",
@@ -70,6 +76,7 @@ public record CoreSettings(
         host,
         shards,
         rebuildInterval,
+        computeBudgetPeriod(rebuildInterval).dividedBy(3),
         Duration.ofMillis(50),
         Duration.ofSeconds(3),
         Duration.ofSeconds(30),
@@ -79,12 +86,13 @@ public record CoreSettings(
         (2 << 20) + shards.size() * (128 << 10));
   }
 
-  /** Returns T_D, the time within which a slot that left its view must be a member again. */
-  public Duration getRebuildDeadline() {
-    Duration third = rebuildInterval.dividedBy(3);
-    return third.isZero() || third.compareTo(MAX_REBUILD_DEADLINE) > 0
-        ? MAX_REBUILD_DEADLINE
-        : third;
+  /**
+   * Returns the period of the budgets for reactive rebuilds, which also work without a schedule.
+   */
+  public static Duration computeBudgetPeriod(Duration rebuildInterval) {
+    return rebuildInterval.isZero() || rebuildInterval.compareTo(DEFAULT_REBUILD_INTERVAL) > 0
+        ? DEFAULT_REBUILD_INTERVAL
+        : rebuildInterval;
   }
 
   /** Returns for how long an order to force a cold start stays in effect. */
@@ -95,7 +103,7 @@ public record CoreSettings(
   /** Returns the least time between the view that names a successor and its swap. */
   public Duration getSwapDelay() {
     return Duration.ofNanos(
-        Math.min(2 * Budgets.SUCCESSOR_DIAL_NANOS, getRebuildDeadline().toNanos() / 4));
+        Math.min(2 * Budgets.SUCCESSOR_DIAL_NANOS, rebuildDeadline.toNanos() / 4));
   }
 
   /** Returns the longest that a compromise lasts, or zero if the schedule is disabled. */
@@ -104,7 +112,7 @@ public record CoreSettings(
         ? Duration.ZERO
         : rebuildInterval
             .multipliedBy(Thresholds.SLOT_COUNT)
-            .plus(getRebuildDeadline())
+            .plus(rebuildDeadline)
             .plusNanos(Budgets.LEASE_NANOS);
   }
 

@@ -150,7 +150,7 @@ final class RecoveryChecker {
   /** A fault of the predecessor explains nothing: the deadline must hold without it. */
   private boolean isDelayExplained(AuditEvent event) {
     long toMicros = membership.getRunMicros(event);
-    long fromMicros = toMicros - settings.getRebuildDeadline().toMillis() * 1000;
+    long fromMicros = toMicros - settings.rebuildDeadline().toMillis() * 1000;
     IncarnationId predecessor =
         membership.listRebuilds().stream()
             .filter(rebuild -> rebuild.startMicros() <= toMicros && toMicros <= rebuild.endMicros())

@@ -277,6 +277,7 @@ public record Inventory(
         lan.host(),
         lan.shards(),
         lan.rebuildInterval(),
+        lan.rebuildDeadline(),
         Duration.ofMillis(electionMillis),
         Duration.ofMillis(Math.max(lan.hostTimeout().toMillis(), 10 * electionMillis)),
         lan.coldStartTimeout(),

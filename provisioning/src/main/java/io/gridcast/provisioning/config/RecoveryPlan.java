@@ -77,7 +77,7 @@ public record RecoveryPlan(
     double intervalSeconds = spec.rebuildIntervalSeconds();
     checkInterval(intervalSeconds);
     CoreSettings settings = CoreSettings.createDefault(0, List.of(0), spec.getRebuildInterval());
-    double deadlineSeconds = settings.getRebuildDeadline().toMillis() / 1e3;
+    double deadlineSeconds = settings.rebuildDeadline().toMillis() / 1e3;
     double usableMbitPerSecond = transferBytesPerSecond * 8 / 1e6;
     double transferSeconds = groupsPerShard * spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
     // A wormhole admits what its host transfers in a third of the deadline, or one state.

@@ -53,7 +53,7 @@ public record RecoverySpec(
   }
 
   public Duration getRebuildDeadline() {
-    return CoreSettings.createDefault(0, List.of(0), getRebuildInterval()).getRebuildDeadline();
+    return CoreSettings.createDefault(0, List.of(0), getRebuildInterval()).rebuildDeadline();
   }
 
   public long getLinkBytesPerSecond() {

@@ -83,6 +83,7 @@ public record CellSettings(
         host,
         defaults.shards(),
         defaults.rebuildInterval(),
+        defaults.rebuildDeadline(),
         Duration.ofMillis(electionTimeoutMillis),
         defaults.hostTimeout(),
         Duration.ofMillis(coldStartTimeoutMillis),

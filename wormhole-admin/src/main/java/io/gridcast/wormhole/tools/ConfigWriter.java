@@ -33,8 +33,9 @@ public final class ConfigWriter {
     values.put("cell_id", config.cellId());
     values.put("host", core.host());
     values.put(
-        "groups", core.shards().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        "shards", core.shards().stream().map(String::valueOf).collect(Collectors.joining(",")));
     values.put("rebuild_interval_ms", core.rebuildInterval().toMillis());
+    values.put("rebuild_deadline_ms", core.rebuildDeadline().toMillis());
     values.put("election_timeout_ms", core.electionTimeout().toMillis());
     values.put("host_timeout_ms", core.hostTimeout().toMillis());
     values.put("cold_start_timeout_ms", core.coldStartTimeout().toMillis());

@@ -60,7 +60,7 @@ class WormholeProcessTest {
                 Files.getPosixFilePermissions(cell.configs.get(0).getAdminSocket())))
         .isEqualTo("rw-------");
     assertThatThrownBy(() -> cell.getClient(0).orderRebuild(4, 0, false))
-        .hasMessage("group=4 is not in this cell");
+        .hasMessage("shard=4 is not in this cell");
   }
 
   @Test

@@ -50,7 +50,7 @@ public record AuditEvent(
   public String formatLine() {
     return String.format(
         Locale.ROOT,
-        "%s index=%d time_us=%d event=%s group=%d slot=%d incarnation=%d view=%d kind=%s reason=%s",
+        "%s index=%d time_us=%d event=%s shard=%d slot=%d incarnation=%d view=%d kind=%s reason=%s",
         VERSION,
         cellIndex,
         timestampMicros,

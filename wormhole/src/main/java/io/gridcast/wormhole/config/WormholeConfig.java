@@ -75,7 +75,7 @@ public record WormholeConfig(
 
   /** Returns the captured output of the shard's replicas. Older output has the suffix ".1". */
   public Path getReplicaOutputFile(int shard) {
-    return logDirectory.resolve("group-" + shard + ".log");
+    return logDirectory.resolve("shard-" + shard + ".log");
   }
 
   /** Returns the file of {@code AuditEvent} lines. Older lines are in a file with suffix ".1". */
@@ -122,7 +122,7 @@ public record WormholeConfig(
         CoreSettings.createDefault(
             file.getValue("host", Integer::parseInt),
             file.getValue(
-                "groups",
+                "shards",
                 text ->
                     Arrays.stream(text.split(",", -1))
                         .map(String::strip)
@@ -133,6 +133,7 @@ public record WormholeConfig(
         defaults.host(),
         defaults.shards(),
         defaults.rebuildInterval(),
+        file.getValue("rebuild_deadline_ms", millis, defaults.rebuildDeadline()),
         file.getValue("election_timeout_ms", millis, defaults.electionTimeout()),
         file.getValue("host_timeout_ms", millis, defaults.hostTimeout()),
         file.getValue("cold_start_timeout_ms", millis, defaults.coldStartTimeout()),

@@ -32,6 +32,10 @@ final class OpenVotes {
 
   private final ReportOutbox outbox;
   private final TokenBucket voteBudget;
+
+  /** Each commit returns a token. A void or a new coordinator returns those of the open votes. */
+  private final TokenBucket uncommittedBudget;
+
   private final TokenBucket repeatBudget;
   private final Map<Digest, OpenVote> votes = new LinkedHashMap<>();
 
@@ -43,6 +47,8 @@ final class OpenVotes {
   OpenVotes(ReportOutbox outbox, long nowNanos) {
     this.outbox = outbox;
     voteBudget = new TokenBucket(outbox.votesPerSecond, Budgets.VOTE_BURST, nowNanos);
+    uncommittedBudget =
+        new TokenBucket(Budgets.UNCOMMITTED_VOTES_PER_SECOND, Budgets.MAX_OPEN_VOTES, nowNanos);
     repeatBudget = new TokenBucket(REPEATS_PER_SECOND, REPEAT_BURST, nowNanos);
     for (int sendCount = 0; sendCount <= BACKOFF_FACTORS.length; sendCount++) {
       queues.add(new ArrayDeque<>());
@@ -55,6 +61,7 @@ final class OpenVotes {
     if (previous != null && previous.dueAtNanos == Long.MIN_VALUE && previous.batch.equals(batch)) {
       return;
     }
+    uncommittedBudget.returnTokens(previous == null || previous.batch.equals(batch) ? 0 : 1);
     removeVote(batch.digest());
     if (votes.size() == Budgets.MAX_OPEN_VOTES) {
       removeVote(votes.keySet().iterator().next());
@@ -64,7 +71,12 @@ final class OpenVotes {
     queues.get(0).add(vote);
   }
 
-  void removeVote(Digest digest) {
+  void onCommitted(Digest digest) {
+    removeVote(digest);
+    uncommittedBudget.returnTokens(1);
+  }
+
+  private void removeVote(Digest digest) {
     OpenVote vote = votes.remove(digest);
     if (vote != null) {
       vote.removed = true;
@@ -76,6 +88,7 @@ final class OpenVotes {
     for (Deque<OpenVote> queue : queues) {
       queue.clear();
     }
+    uncommittedBudget.returnTokens(votes.size());
     queues.get(0).addAll(votes.values());
     for (OpenVote vote : votes.values()) {
       vote.dueAtNanos = Long.MIN_VALUE;
@@ -110,16 +123,20 @@ final class OpenVotes {
       }
       if (!shard.history.isOpen(vote.batch)) {
         removeVote(vote.batch.digest());
+        uncommittedBudget.returnTokens(1);
       } else if (nowNanos < vote.dueAtNanos) {
         return vote.dueAtNanos;
       } else {
         boolean sent =
-            budget.getWaitNanos(requiredTokens, nowNanos) == 0 && outbox.trySend(vote.batch);
+            budget.getWaitNanos(requiredTokens, nowNanos) == 0
+                && (sendCount > 0 || uncommittedBudget.getWaitNanos(1, nowNanos) == 0)
+                && outbox.trySend(vote.batch);
         if (!sent && (sendCount == 0 || isLastQueue)) {
           return nowNanos + (isLastQueue ? outbox.retransmitNanos * 8 : outbox.retransmitNanos / 8);
         }
         // An early repetition over budget loses its turn, so that no backlog delays a newer vote's.
         budget.take(sent ? 1 : 0, nowNanos);
+        uncommittedBudget.take(sendCount == 0 ? 1 : 0, nowNanos);
         vote.dueAtNanos = nowNanos + outbox.retransmitNanos * BACKOFF_FACTORS[backoffIndex];
         queues.get(backoffIndex + 1).add(vote);
         repeatAtNanos = Math.min(repeatAtNanos, vote.dueAtNanos);

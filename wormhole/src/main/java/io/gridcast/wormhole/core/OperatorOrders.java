@@ -25,8 +25,7 @@ final class OperatorOrders {
   OperatorOrders(HostContext context, CoreSettings settings) {
     this.context = context;
     maxJoinMicros =
-        (settings.getRebuildDeadline().toMillis() * 1000)
-            << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
+        (settings.rebuildDeadline().toMillis() * 1000) << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
     addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 
@@ -42,7 +41,7 @@ final class OperatorOrders {
       throw new RefusedException(
           "rebuilding slot="
               + slot
-              + " of group="
+              + " of shard="
               + shard.id
               + " would leave memberCount="
               + otherCount
@@ -78,7 +77,7 @@ final class OperatorOrders {
     Command.Replay replay = new Command.Replay(shard.id, shard.checkpoint.index(), version);
     if (!rollout.canReplay(shard, replay)) {
       throw new RefusedException(
-          "group=" + shard.id + " already runs version=" + version + "; pin a corrected image");
+          "shard=" + shard.id + " already runs version=" + version + "; pin a corrected image");
     }
     addOrder(replay);
   }

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 final class RebuildScheduler {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** Reactive rebuilds of one shard: a burst, then f in every 3 deadlines (one interval). */
+  /** Reactive rebuilds of one shard: a burst, then f in every budget period. */
   private static final int SHARD_REACTIVE_BURST = Thresholds.MAX_HOSTILE + 1;
 
   private static final int CELL_REACTIVE_BURST = Thresholds.SLOT_COUNT;
@@ -95,7 +95,7 @@ final class RebuildScheduler {
     this.state = state;
     this.queue = queue;
     this.getTally = getTally;
-    deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
+    deadlineMicros = settings.rebuildDeadline().toMillis() * 1000;
     long intervalMicros = settings.rebuildInterval().toMillis() * 1000;
     dueAgeMicros =
         intervalMicros == 0 ? Long.MAX_VALUE / 2 : Thresholds.SLOT_COUNT * intervalMicros;
@@ -103,8 +103,10 @@ final class RebuildScheduler {
         dueAgeMicros
             + deadlineMicros
             - Math.min(deadlineMicros / 8, settings.electionTimeout().toMillis() * 4000);
-    shardTokenMicros = 3 * deadlineMicros / Thresholds.MAX_HOSTILE;
-    cellTokenMicros = Math.min(shardTokenMicros, 3 * deadlineMicros / settings.shards().size());
+    long periodMicros =
+        CoreSettings.computeBudgetPeriod(settings.rebuildInterval()).toMillis() * 1000;
+    shardTokenMicros = periodMicros / Thresholds.MAX_HOSTILE;
+    cellTokenMicros = Math.min(shardTokenMicros, periodMicros / settings.shards().size());
   }
 
   void onApplied(Command command) {
@@ -329,8 +331,9 @@ final class RebuildScheduler {
   /** Returns the oldest slot that matches, or -1. Ties rotate, to spread the hosts. */
   private int findOldestSlot(ShardState shard, IntPredicate filter) {
     int oldest = -1;
+    int shardIndex = settings.shards().indexOf(shard.id);
     for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
-      int index = Math.floorMod(shard.id - 1 - offset, Thresholds.SLOT_COUNT);
+      int index = Math.floorMod(shardIndex - 1 - offset, Thresholds.SLOT_COUNT);
       if (filter.test(index)
           && (oldest < 0
               || shard.slots[index].current.createdAtMicros

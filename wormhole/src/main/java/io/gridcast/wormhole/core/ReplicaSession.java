@@ -260,7 +260,7 @@ final class ReplicaSession {
         && nextIndex <= shard.history.getLastIndex()) {
       LogEntry entry = shard.history.getEntry(nextIndex);
       if (entry instanceof LogEntry.BatchCommitted batch) {
-        votes.removeVote(batch.digest());
+        votes.onCommitted(batch.digest());
       } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
         entry =
             new LogEntry.ApplicationActivated(

@@ -121,7 +121,7 @@ final class Rollout implements Encodable {
       failure =
           "image="
               + pinnedImage.digest()
-              + " failed in group="
+              + " failed in shard="
               + shard.id
               + " slot="
               + slotIndex
@@ -199,7 +199,7 @@ final class Rollout implements Encodable {
     for (ShardState shard : shards) {
       for (Digest version : shard.applications.values()) {
         if (!proposedImage.hasApplication(version)) {
-          return "the image lacks an application version that the log of group="
+          return "the image lacks an application version that the log of shard="
               + shard.id
               + " needs; build one with `gridcast image build --keep "
               + version

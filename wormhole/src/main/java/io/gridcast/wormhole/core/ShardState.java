@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 /** What the cell has agreed about one shard. */
 final class ShardState implements Encodable {
   /** Entries past the last checkpoint at which batches are held back, bounding the history. */
-  static final int MAX_UNCHECKPOINTED_ENTRIES = 8 * Budgets.CHECKPOINT_INTERVAL_ENTRIES;
+  static final int MAX_UNCHECKPOINTED_ENTRIES =
+      (Budgets.CHECKPOINT_WINDOW + 2) * Budgets.CHECKPOINT_INTERVAL_ENTRIES;
 
   private static final int ENTRIES_PER_DOUBLING = 128;
   private static final int MAX_DOUBLING_COUNT = 32;

@@ -48,7 +48,7 @@ final class StatusBuilder {
     return new CellStatus(
         log.getStatus(),
         settings.rebuildInterval().toMillis(),
-        settings.getRebuildDeadline().toMillis(),
+        settings.rebuildDeadline().toMillis(),
         settings.getExposureBound().toMillis(),
         new RolloutStatus(
             rollout.pinnedImage.digest(),

@@ -43,10 +43,10 @@ final class TransferAdmission {
       firstRefusalMicros = previousScan.firstRefusalMicros;
       lastRefusalMicros = previousScan.lastRefusalMicros;
     }
-    deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
+    deadlineMicros = settings.rebuildDeadline().toMillis() * 1000;
     bytesPerSecond = measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
     maxJoinerCount = settings.maxTransfersPerHost();
-    maxBytes = bytesPerSecond * settings.getRebuildDeadline().toMillis() / 3000;
+    maxBytes = bytesPerSecond * settings.rebuildDeadline().toMillis() / 3000;
   }
 
   /**

@@ -269,7 +269,7 @@ public final class WormholeCore {
   private LocalReplica getReplica(int shard) {
     LocalReplica replica = replicas.get(shard);
     if (replica == null) {
-      throw new RefusedException("group=" + shard + " is not in this cell");
+      throw new RefusedException("shard=" + shard + " is not in this cell");
     }
     return replica;
   }

@@ -176,7 +176,7 @@ final class ReplicaSocket {
     } catch (IOException e) {
       return false;
     } catch (MalformedDataException e) {
-      String caller = "group=" + endpoint.shard() + " incarnation=" + incarnation;
+      String caller = "shard=" + endpoint.shard() + " incarnation=" + incarnation;
       SystemPorts.enqueueLogLine("malformed call from " + caller + ": " + e.getMessage());
       core.onMalformedCall(endpoint.shard(), incarnation);
       return false;

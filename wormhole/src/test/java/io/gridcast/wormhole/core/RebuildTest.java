@@ -385,7 +385,7 @@ class RebuildTest {
     cell.runFor(100);
     WormholeCore core = cell.hosts.get(5).core;
     assertThatThrownBy(() -> core.orderRebuild(0, 6, false))
-        .hasMessage("rebuilding slot=6 of group=0 would leave memberCount=3, below quorum=4");
+        .hasMessage("rebuilding slot=6 of shard=0 would leave memberCount=3, below quorum=4");
     core.orderRebuild(0, 6, true);
     cell.runFor(1500);
     assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();

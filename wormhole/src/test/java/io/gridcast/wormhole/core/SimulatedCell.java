@@ -78,6 +78,7 @@ final class SimulatedCell {
         host,
         base.shards(),
         base.rebuildInterval(),
+        base.rebuildDeadline(),
         Duration.ofMillis(timeoutMillis),
         base.hostTimeout(),
         base.coldStartTimeout(),
@@ -90,6 +91,15 @@ final class SimulatedCell {
   static SimulatedCell startCell(long seed, int shardCount, int intervalSeconds) {
     return new SimulatedCell(
             seed, host -> createSettings(host, shardCount, intervalSeconds, 50_000_000, 50))
+        .startAllHosts();
+  }
+
+  /**
+   * For histories of megabytes, which small segments would copy to a snapshot every few records.
+   */
+  static SimulatedCell startWithDefaultSegments(int shardCount) {
+    List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
+    return new SimulatedCell(1, host -> CoreSettings.createDefault(host, shards, Duration.ZERO))
         .startAllHosts();
   }
 

@@ -20,7 +20,7 @@ class VotingTest {
   private static final Digest DIGEST_A = new Digest(1, 0, 0, 0);
   private static final Digest DIGEST_B = new Digest(2, 0, 0, 0);
 
-  private final SimulatedCell cell = SimulatedCell.startCell(1, 2, 0);
+  private SimulatedCell cell = SimulatedCell.startCell(1, 2, 0);
 
   @Test
   void commitsAtFourMatchingVotes() {
@@ -92,16 +92,19 @@ class VotingTest {
   @Test
   void limitsVotesToVoteBudgetAndKeepsNewest() {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
-    for (int count = 1; count <= 16_000; count++) {
+    int voteCount = 2 * Budgets.VOTES_PER_SECOND;
+    for (int count = 1; count <= voteCount; count++) {
       for (int slot = 0; slot < 4; slot++) {
         cell.getReplica(0, slot).sendCall(createVote(0, new Digest(count, 9, 9, 9)));
       }
-      cell.runFor(count % 16 == 0 ? 1 : 0);
+      cell.runFor(count % (voteCount / 1000) == 0 ? 1 : 0);
     }
     assertThat(cell.countBatches(0))
-        .isBetween(6000L, (long) Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
+        .isBetween(
+            Budgets.VOTES_PER_SECOND * 3L / 4,
+            (long) Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
     cell.runFor(100);
-    assertThat(getCommittedDigests()).contains(new Digest(16_000, 9, 9, 9));
+    assertThat(getCommittedDigests()).contains(new Digest(voteCount, 9, 9, 9));
   }
 
   @Test
@@ -300,6 +303,7 @@ class VotingTest {
   }
 
   private void runUntilThrottled() {
+    cell = SimulatedCell.startWithDefaultSegments(2);
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     while (!cell.getShard(0).throttled()) {
       for (int count = 0; count < 200; count++) {
