@@ -106,6 +106,7 @@ final class ReplicaScript implements Network {
     stateService =
         LsmService.createService(
             OWN_SLOT,
+            List.of(1),
             StoreOptions.TINY,
             LsmOptions.TINY,
             new StatePorts(

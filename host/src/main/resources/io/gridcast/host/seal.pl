@@ -17,7 +17,7 @@ use POSIX qw(WNOHANG);
 my ($previous_directory, $directory, $max_file_count, $max_bytes, @command) = @ARGV;
 my ($f_setlease, $f_getlease) = (1024, 1025);
 my $sealed_mode = 0444;
-my $name_pattern = qr/\Astate-[0-9]{1,9}-[0-9a-f]{64}\z/;
+my $name_pattern = qr/\Astate-[0-9a-z]{1,9}-[0-9a-f]{64}\z/;
 
 # The largest block file: 64 MiB of content, and its digests.
 my $max_file_bytes = 65 << 20;

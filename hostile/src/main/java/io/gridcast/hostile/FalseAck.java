@@ -54,7 +54,7 @@ final class FalseAck implements Behaviour {
   @Override
   public void onEntry(LogEntry entry) {
     // Admitted without its state, the product's core would crash, and end the attack.
-    if (entry instanceof LogEntry.ViewCommitted && attacker.ports.stateStore().isRestored()) {
+    if (entry instanceof LogEntry.ViewCommitted && attacker.ports.shardStore().isRestored()) {
       attacker.injectCall(AttackKind.FALSE_ACK, new WormholeCall.Synced(entry.index()));
     }
   }

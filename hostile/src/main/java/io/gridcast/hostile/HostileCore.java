@@ -56,7 +56,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 interceptor.wrapNetwork(ports.network()),
                 this::handleCall,
                 ports.batchLog(),
-                ports.stateStore(),
+                ports.shardStore(),
                 ports.verifier(),
                 ports.spareThread(),
                 ports.clock(),

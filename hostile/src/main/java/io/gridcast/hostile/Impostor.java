@@ -97,7 +97,7 @@ public final class Impostor implements AutoCloseable {
               new PeerFrame.Proposal(new Batch(0, 0, List.of()).encode()).encode(),
               new PeerFrame.Fetch(Digest.ZERO).encode());
       List<byte[]> transferFrames =
-          List.of(new PieceRequest(0, 0, Digest.ZERO, BlockFile.DIGEST_LIST_INDEX).encode());
+          List.of(new PieceRequest(0, Digest.ZERO, BlockFile.DIGEST_LIST_INDEX).encode());
       long totalCount = actionCount;
       for (int index = 0; index < Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT; index++) {
         totalCount += peerProbes.openProbe(index, peerFrames, nowNanos) ? 1 : 0;

@@ -1,7 +1,7 @@
 package io.gridcast.replica;
 
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ final class HeartbeatSender {
   private static final long JOINER_BLOCKED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ReplicaContext context;
-  private StateStore.@Nullable Statistics lastStatistics;
+  private ShardStore.@Nullable Statistics lastStatistics;
   private long appliedMessageCount;
   private long lastProgressNanos;
 
@@ -31,7 +31,7 @@ final class HeartbeatSender {
   void sendHeartbeat(
       boolean hearsQuorum, boolean awaitsCommit, long backlogStartNanos, long nowNanos) {
     long messageCount = context.getCounters().get(ReplicaCounter.APPLIED_MESSAGES);
-    StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
+    ShardStore.Statistics statistics = context.getPorts().shardStore().getStatistics();
     boolean isWorking =
         context.isMember()
             ? hearsQuorum && !awaitsCommit

@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import io.gridcast.storage.StateStore;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.View;
 
@@ -7,6 +8,7 @@ import io.gridcast.wormhole.api.View;
 public final class ReplicaContext {
   private final ReplicaSettings settings;
   private final ReplicaPorts ports;
+  private final StateStore groupStore;
   private final Counters counters;
   private View view = View.INITIAL;
   private boolean isMember;
@@ -16,6 +18,7 @@ public final class ReplicaContext {
   ReplicaContext(ReplicaSettings settings, ReplicaPorts ports) {
     this.settings = settings;
     this.ports = ports;
+    this.groupStore = ports.shardStore().getGroupStore(ports.shardStore().listGroups().get(0));
     this.counters = new Counters(ports.clock().getAsLong());
   }
 
@@ -25,6 +28,11 @@ public final class ReplicaContext {
 
   public ReplicaPorts getPorts() {
     return ports;
+  }
+
+  /** Returns the store of the shard's first group. */
+  public StateStore getGroupStore() {
+    return groupStore;
   }
 
   public Counters getCounters() {
@@ -47,7 +55,7 @@ public final class ReplicaContext {
 
   public void updateLease(ViewLease newLease) {
     lease = newLease;
-    ports.stateStore().updateLease(newLease);
+    ports.shardStore().updateLease(newLease);
   }
 
   /** Returns whether this incarnation is admitted. It implies that the state is restored. */

@@ -22,7 +22,7 @@ import io.gridcast.replica.ordering.GroupStatus;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.replica.rounds.RoundDriver;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
@@ -78,7 +78,7 @@ public final class ReplicaCore implements ReplicaHandler {
     loadMeter = new LoadMeter(ports.coreWait());
     executor =
         new Executor(
-            ports.stateStore(),
+            context.getGroupStore(),
             null,
             settings.listGroups().get(0),
             settings.checkpointIntervalMicros());
@@ -221,7 +221,7 @@ public final class ReplicaCore implements ReplicaHandler {
     markFaultySources(); // Afterwards their slots may hold other incarnations.
     boolean wasMember = context.isMember();
     context.setView(view);
-    ports.stateStore().updateView(view);
+    ports.shardStore().updateView(view);
     peers.updateView(nowNanos);
 
     acceptedLinks.adoptWaitingPeers(nowNanos);
@@ -258,13 +258,13 @@ public final class ReplicaCore implements ReplicaHandler {
   }
 
   private void markFaultySources() {
-    for (int slot; (slot = ports.stateStore().pollFaultySlot()) >= 0; ) {
+    for (int slot; (slot = ports.shardStore().pollFaultySlot()) >= 0; ) {
       peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
     }
   }
 
   private void reportCounters(long nowNanos) {
-    StateStore.Statistics statistics = ports.stateStore().getStatistics();
+    ShardStore.Statistics statistics = ports.shardStore().getStatistics();
     Counters counters = context.getCounters();
     counters.set(ReplicaCounter.STATE_BYTES, statistics.stateBytes());
     counters.set(ReplicaCounter.TRANSFER_FETCHED_BYTES, statistics.fetchedBytes());
@@ -351,10 +351,12 @@ public final class ReplicaCore implements ReplicaHandler {
 
     @Override
     public Backpressure getBackpressure() {
-      if (executor.getRounds().isQueueFull() || ports.stateStore().isWriteReserveExhausted()) {
+      if (executor.getRounds().isQueueFull() || context.getGroupStore().isWriteReserveExhausted()) {
         return Backpressure.FULL;
       }
-      return ports.stateStore().isWriteThrottled() ? Backpressure.PRIORITY_ONLY : Backpressure.NONE;
+      return context.getGroupStore().isWriteThrottled()
+          ? Backpressure.PRIORITY_ONLY
+          : Backpressure.NONE;
     }
 
     @Override
@@ -364,7 +366,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
     @Override
     public byte @Nullable [] pollCompactionRecord() {
-      return ports.stateStore().pollCompactionRecord();
+      return context.getGroupStore().pollCompactionRecord();
     }
   }
 }

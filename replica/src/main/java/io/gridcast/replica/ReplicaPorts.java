@@ -3,7 +3,7 @@ package io.gridcast.replica;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.List;
@@ -28,7 +28,7 @@ public record ReplicaPorts(
     Network network,
     WormholePort wormhole,
     BatchLog batchLog,
-    StateStore stateStore,
+    ShardStore shardStore,
     Verifier verifier,
     Executor spareThread,
     LongSupplier clock,
@@ -43,7 +43,7 @@ public record ReplicaPorts(
         network,
         port,
         batchLog,
-        stateStore,
+        shardStore,
         verifier,
         spareThread,
         clock,

@@ -22,6 +22,7 @@ import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.UnusedNetwork;
@@ -114,6 +115,7 @@ class DeliveryTest {
     stateService =
         LsmService.createService(
             0,
+            List.of(0),
             StoreOptions.TINY,
             LsmOptions.TINY,
             new StatePorts(stateDisk, null, network, workerTasks::add, () -> {}, () -> {}, 1));
@@ -176,7 +178,7 @@ class DeliveryTest {
     List<Integer> keys = IntStream.range(0, KEY_COUNT).boxed().toList();
     keys.forEach(key -> commitOperation(Operation.Kind.QUERY, key, CHECKPOINT_INTERVAL_MICROS));
 
-    StateStore store = stateService.getStore();
+    StateStore store = stateService.getStore().getGroupStore(0);
     long orderingReadCount = 0;
     int maxTaskCount = 0;
     for (int round = 0; round < KEY_COUNT && core.getAppliedIndex() < lastIndex; round++) {
@@ -289,7 +291,9 @@ class DeliveryTest {
     for (int period = 2; period <= 8; period++) {
       commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
       stepCount += commitVotedRecords(period * CHECKPOINT_INTERVAL_MICROS);
-      assertThat(stateService.getStore().getRetainedBytes()).isLessThan(3 * stateBytes);
+      long shardManifestBytes = period * (LsmOptions.TINY.blockBytes() + (long) Digest.BYTES);
+      assertThat(stateService.getStore().getRetainedBytes() - shardManifestBytes)
+          .isLessThan(3 * stateBytes);
     }
 
     assertThat(stepCount).as("a merge of all runs").isGreaterThanOrEqualTo(10);
@@ -380,9 +384,9 @@ class DeliveryTest {
     return link;
   }
 
-  private StateStore observeStore(StateStore store) {
+  private ShardStore observeStore(ShardStore store) {
     return createProxy(
-        StateStore.class,
+        ShardStore.class,
         (proxy, method, arguments) -> {
           if (method.getName().equals("releaseCheckpoint")) {
             releasedIndexes.add((Long) arguments[0]);

@@ -138,7 +138,7 @@ class HostRosterScenarioTest {
         ports.network(),
         ports.wormhole(),
         ports.batchLog(),
-        ports.stateStore(),
+        ports.shardStore(),
         ports.verifier(),
         ports.spareThread(),
         ports.clock(),

@@ -1,32 +1,21 @@
 package io.gridcast.storage;
 
-import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated key-value state, its checkpoints and their transfer, as the ordering thread sees
- * them. Background work wakes that thread when it has a result to poll. Keys sort as unsigned
- * bytes. Arrays are shared, not copied, and nobody changes them.
+ * One group's replicated rows in a {@link ShardStore}, as the ordering thread sees them.
  *
- * <p>Equal writes with checkpoints and compaction records at equal positions give equal roots, also
- * after a restore. A method that meets data that does not match its digest throws {@link
- * DamagedStateException}.
+ * <p>Every replica computes the open step of the group's compaction in the background. Its result
+ * enters the state when the log commits its record. So equal writes, checkpoints and records in
+ * equal order give equal roots, also after a restore. A method that meets data that does not match
+ * its digest throws {@link DamagedStateException}.
  */
-public interface StateStore extends RowStore, StateCompaction {
+public interface StateStore extends RowStore {
   int MAX_KEY_BYTES = 320;
   int MAX_VALUE_BYTES = 544 * 1024;
-
-  /**
-   * The progress of a restore, and the size of the state.
-   *
-   * @param fetchedBytes verified bytes that came over the network
-   * @param rejectedCount responses that were malformed or did not match their digest
-   */
-  record Statistics(long stateBytes, long fetchedBytes, long remainingBytes, long rejectedCount) {}
 
   /** Returns the smallest key that is greater than {@code key}. */
   static byte[] getNextKey(byte[] key) {
@@ -45,31 +34,6 @@ public interface StateStore extends RowStore, StateCompaction {
     }
   }
 
-  /** Sets whom state is served to and fetched from: the members and joiners of {@code view}. */
-  void updateView(View view);
-
-  /** Requests for state wait while the last {@code lease} does not cover the view. */
-  void updateLease(ViewLease lease);
-
-  /** Returns a time at or after which a lease must begin for all requests to be served. */
-  long getRequiredLeaseStartNanos();
-
-  /**
-   * Starts to make {@code checkpoint} the state, from what can be verified locally and from peers.
-   * Whatever is verified is served to peers in the meantime. Until {@link #isRestored} has returned
-   * true, another call moves the restore to a newer checkpoint, and keeps the files that it shares.
-   */
-  void startRestore(Checkpoint checkpoint);
-
-  /** Returns whether the restored checkpoint is complete and synced. Reads and writes need that. */
-  boolean isRestored();
-
-  /** Returns whether the restore needs a file that the peers and the replaced directory lack. */
-  boolean isRestoreBlocked();
-
-  /** Returns, once each, the slots that have served wrong data, or -1. */
-  int pollFaultySlot();
-
   /** Returns how many reads of the state, by any thread, have waited for the device. */
   long getDeviceReadCount();
 
@@ -78,9 +42,9 @@ public interface StateStore extends RowStore, StateCompaction {
 
   /**
    * Starts to load {@code keys} into the cache, in the background. Returns a condition that holds
-   * once that has ended.
+   * once that has ended. Groups take turns, and those that wait for a command go first.
    */
-  BooleanSupplier startPrefetch(List<byte[]> keys);
+  BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand);
 
   /**
    * Returns the size of the writes that the next checkpoint would take. It depends on the state and
@@ -92,24 +56,33 @@ public interface StateStore extends RowStore, StateCompaction {
   /** Returns false while so much is waiting to be written that the caller must not write more. */
   boolean canStartCheckpoint();
 
-  /** Freezes the writes so far, in constant time, and builds their checkpoint in the background. */
+  /** Freezes the writes so far, in constant time, as this group's part of a shard's checkpoint. */
   void startCheckpoint(long index);
 
-  /** Permits skipping the checkpoints before {@code index}, which the group has committed. */
-  void setCommittedCheckpointIndex(long index);
+  /** Returns the size of the files of the newest manifest. */
+  long getStateBytes();
 
   /**
-   * Returns, once each and in order, the started checkpoints that are synced, or null. It skips one
-   * before the committed checkpoint that still lacks the output of a compaction when a newer one is
-   * complete. A skipped checkpoint needs no release.
+   * Returns, once, the record of a step whose output this replica has computed and synced, or null.
+   * A member votes only for records from here, until one for that step commits. A newer record
+   * replaces all earlier ones.
    */
-  @Nullable Checkpoint pollSyncedCheckpoint();
+  byte @Nullable [] pollCompactionRecord();
 
-  /** Frees a synced or restored checkpoint, which is never the newest. Until then it is served. */
-  void releaseCheckpoint(long index);
+  /**
+   * Applies a committed record, in log order, and ignores it unless it names the open step. It
+   * never waits: reads use the step's inputs until its output has been fetched or computed.
+   *
+   * @throws MalformedDataException with nothing changed, if {@code record} is no record
+   */
+  void applyCompactionRecord(byte[] record);
 
-  Statistics getStatistics();
+  /**
+   * Returns whether writes have outrun compaction, so that members should delay their votes for the
+   * group's requests. Committed writes are still taken, and each committed step admits more.
+   */
+  boolean isWriteThrottled();
 
-  /** Returns the disk space of all retained checkpoints together. */
-  long getRetainedBytes();
+  /** Returns whether the backlog has reached twice its limit, so that commands must wait too. */
+  boolean isWriteReserveExhausted();
 }

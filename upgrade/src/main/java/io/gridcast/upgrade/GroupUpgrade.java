@@ -6,13 +6,15 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.lsm.BulkLoader;
-import io.gridcast.storage.transfer.LsmService;
+import io.gridcast.storage.lsm.ShardManifest;
 import io.gridcast.upgrade.tree.StateFile;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Converts one group on the first of {@code hosts}. */
@@ -62,12 +64,13 @@ record GroupUpgrade(
       migrateRows(state, convertsGrid);
       checkFreeSpace(directory, state.getTreeBytes()); // The scratch file has grown.
       try (BulkLoader loader =
-          new BulkLoader(
-              FileSystemDisk.openWritable(directory),
-              LsmService.SINGLE_GROUP_NUMBER,
-              LsmOptions.DEFAULT)) {
+          new BulkLoader(FileSystemDisk.openWritable(directory), group.id(), LsmOptions.DEFAULT)) {
         state.visitFlushedRows(loader::addRow);
-        return new Checkpoint(group.tail().getLastIndex(), loader.finishLoad());
+        ShardManifest manifest =
+            new ShardManifest(new TreeMap<>(Map.of(group.id(), loader.finishLoad())), new byte[0]);
+        return new Checkpoint(
+            group.tail().getLastIndex(),
+            manifest.publishFile(FileSystemDisk.openWritable(directory), LsmOptions.DEFAULT));
       }
     } catch (DamagedStateException e) {
       throw new ConfigurationException(

@@ -29,7 +29,8 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private static final String MOVED_PREFIX = "moved";
   private static final String REPLICA_DIRECTORIES = "group-\\d+(_1)?|previous";
 
-  private static final String STAGED_FILES = "state-\\d+-\\p{XDigit}+|" + RosterExporter.FILE_NAME;
+  private static final String STAGED_FILES =
+      "state-[0-9a-z]+-\\p{XDigit}+|" + RosterExporter.FILE_NAME;
 
   /** Without its clock file the cell begins an epoch, which expires the pending commands. */
   private static final List<String> LOG_FILES =

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** Faults of a host's processes and disk. */
 final class HostFaults {
   private static final String DATA_FILE_PATTERN =
-      ".*/(segment-[01]|snapshot|batches-[0-9]+|state-[0-9]+-[0-9a-f]{64})";
+      ".*/(segment-[01]|snapshot|batches-[0-9]+|state-[0-9a-z]+-[0-9a-f]{64})";
 
   private static final long THROTTLE_PAUSE_MILLIS = 20;
 

@@ -88,7 +88,7 @@ public final class Clients {
             context::pollBy,
             executor.getStreams(),
             roundDriver::checkAccess,
-            context.getPorts().stateStore()::getDeviceReadCount);
+            context.getGroupStore()::getDeviceReadCount);
   }
 
   /** Adopts an accepted link if {@code credential} is valid for its key. */

@@ -78,7 +78,7 @@ final class LeaseBroker {
       requestBy(nowNanos);
     }
     long ownRenewalNanos = ownNonceNanos + OWN_RENEWAL_AGE_NANOS;
-    long requiredStartNanos = context.getPorts().stateStore().getRequiredLeaseStartNanos();
+    long requiredStartNanos = context.getPorts().shardStore().getRequiredLeaseStartNanos();
     if (ownNonceNanos < requiredStartNanos) {
       requestBy(requiredStartNanos);
     }

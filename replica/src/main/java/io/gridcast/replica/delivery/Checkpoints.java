@@ -2,7 +2,7 @@ package io.gridcast.replica.delivery;
 
 import io.gridcast.base.Digest;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -15,7 +15,7 @@ import java.util.TreeSet;
 public final class Checkpoints {
 
   private final ReplicaContext context;
-  private final StateStore store;
+  private final ShardStore store;
 
   /** The checkpoints that the store holds. */
   private final TreeMap<Long, Digest> syncedRoots = new TreeMap<>();
@@ -36,7 +36,7 @@ public final class Checkpoints {
 
   public Checkpoints(ReplicaContext context, Checkpoint restored) {
     this.context = context;
-    this.store = context.getPorts().stateStore();
+    this.store = context.getPorts().shardStore();
     startFrom(restored);
   }
 
@@ -66,13 +66,14 @@ public final class Checkpoints {
    * after a power failure there would be nobody to make them.
    */
   boolean canStart() {
-    return store.canStartCheckpoint()
+    return context.getGroupStore().canStartCheckpoint()
         && (!context.isMember()
             || startedIndexes.tailSet(committedIndex, false).size() < Budgets.CHECKPOINT_WINDOW);
   }
 
   void start(long index) {
-    store.startCheckpoint(index);
+    store.startCheckpoint(index, new byte[0]);
+    context.getGroupStore().startCheckpoint(index);
     startedIndexes.add(index);
   }
 

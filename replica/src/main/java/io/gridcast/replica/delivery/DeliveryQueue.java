@@ -12,7 +12,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.Ordering;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -82,7 +82,7 @@ public final class DeliveryQueue {
   private long restoreIndex;
 
   private int cachedBytes;
-  private StateStore.@Nullable Statistics restoreStatistics;
+  private ShardStore.@Nullable Statistics restoreStatistics;
   private int stalledRestoreTickCount;
   private long fetchIndex;
   private int stalledFetchTickCount;
@@ -126,7 +126,7 @@ public final class DeliveryQueue {
     this.appliedReporter = new AppliedReporter(context, executor);
     ordering.startFrom(welcome.checkpoint());
     versionActivator.accept(welcome.application());
-    context.getPorts().stateStore().startRestore(welcome.checkpoint());
+    context.getPorts().shardStore().startRestore(welcome.checkpoint());
   }
 
   /** Returns whether {@code entry} comes after the view that named this incarnation. */
@@ -205,7 +205,7 @@ public final class DeliveryQueue {
       }
     }
     checkpoints.startFrom(checkpoint);
-    context.getPorts().stateStore().startRestore(checkpoint);
+    context.getPorts().shardStore().startRestore(checkpoint);
   }
 
   /**
@@ -215,7 +215,7 @@ public final class DeliveryQueue {
    */
   public void applyEntries(Executor.Listener listener, boolean isReadyToJoin, long nowNanos) {
     if (!isRestored) {
-      if (!context.getPorts().stateStore().isRestored()) {
+      if (!context.getPorts().shardStore().isRestored()) {
         return;
       }
       isRestored = true;
@@ -286,7 +286,7 @@ public final class DeliveryQueue {
     if (!isRestored) {
       boolean isMissing =
           stalledRestoreTickCount >= MISSING_CHECKPOINT_TICKS
-              && context.getPorts().stateStore().isRestoreBlocked();
+              && context.getPorts().shardStore().isRestoreBlocked();
       return isMissing ? restoreIndex : 0;
     }
     Digest awaited = loaded.isEmpty() ? findAwaitedDigest() : recordLoader.findMissingChunk();
@@ -296,7 +296,7 @@ public final class DeliveryQueue {
 
   /** The last incarnation's report holds until this one has one, or makes progress in a restore. */
   private void reportMissingData(long missingIndex) {
-    long fetchedBytes = context.getPorts().stateStore().getStatistics().fetchedBytes();
+    long fetchedBytes = context.getPorts().shardStore().getStatistics().fetchedBytes();
     boolean isTransferring = !isRestored && fetchedBytes != fetchedStateBytes;
     fetchedStateBytes = fetchedBytes;
     if (missingIndex != reportedMissingIndex
@@ -318,7 +318,7 @@ public final class DeliveryQueue {
   }
 
   private void countStalledRestoreTicks(boolean hearsQuorum) {
-    StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
+    ShardStore.Statistics statistics = context.getPorts().shardStore().getStatistics();
     stalledRestoreTickCount =
         hearsQuorum && statistics.equals(restoreStatistics) ? stalledRestoreTickCount + 1 : 0;
     restoreStatistics = statistics;

@@ -45,7 +45,7 @@ final class Prefetcher {
 
   Prefetcher(ReplicaContext context, Executor executor) {
     this.context = context;
-    this.store = context.getPorts().stateStore();
+    this.store = context.getGroupStore();
     this.executor = executor;
   }
 
@@ -68,7 +68,7 @@ final class Prefetcher {
     keys = keys.subList(0, Math.min(keys.size(), 2 * MAX_PENDING_KEYS));
     pendingKeyCount += keys.size();
     long deadlineNanos = nowNanos + TIMEOUT_NANOS + pendingKeyCount * TIMEOUT_NANOS_PER_KEY;
-    pending.add(new Pending(keys.size(), deadlineNanos, store.startPrefetch(keys)));
+    pending.add(new Pending(keys.size(), deadlineNanos, store.startPrefetch(keys, false)));
   }
 
   /** Returns false while the oldest unapplied entry is being loaded. The store wakes the caller. */

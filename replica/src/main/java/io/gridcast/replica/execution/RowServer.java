@@ -35,7 +35,7 @@ public final class RowServer {
   public WorkerMessages.Rows answerRead(WorkerMessages.Read read) {
     List<WorkerMessages.Row> rows = new ArrayList<>();
     if (read.isPrefetch() && hasReadDeviceSinceLastCheck()) {
-      store.startPrefetch(read.keys()); // In parallel, and not on the ordering thread.
+      store.startPrefetch(read.keys(), false); // In parallel, and not on the ordering thread.
     } else {
       for (int byteCount = 0; byteCount < MAX_ANSWER_BYTES && rows.size() < read.keys().size(); ) {
         byte[] key = read.keys().get(rows.size());

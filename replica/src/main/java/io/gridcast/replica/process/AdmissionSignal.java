@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -40,7 +40,7 @@ final class AdmissionSignal {
   }
 
   /** A long transfer cannot spend its first seconds on a fraction of a share. */
-  void checkTransfer(StateStore store) {
+  void checkTransfer(ShardStore store) {
     if (!hasSignalled && store.getStatistics().remainingBytes() > MAX_BACKGROUND_BYTES) {
       signalOnce();
     }

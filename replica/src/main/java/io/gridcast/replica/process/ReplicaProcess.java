@@ -15,7 +15,7 @@ import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.transfer.StateRuntime;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
@@ -96,8 +96,14 @@ public final class ReplicaProcess {
     int addressIndex = Member.getAddressIndex(launch.slot(), launch.endpoint());
     StateRuntime.Settings stateSettings =
         new StateRuntime.Settings(
-            addressIndex, addresses, tls, disk, predecessorDisk, orderingHandle::wake);
-    StateStore stateStore = StateRuntime.start(stateSettings, assembly).getStore();
+            addressIndex,
+            config.createSettings(launch.slot()).listGroups(),
+            addresses,
+            tls,
+            disk,
+            predecessorDisk,
+            orderingHandle::wake);
+    ShardStore shardStore = StateRuntime.start(stateSettings, assembly).getStore();
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
     ReplicaPorts ports =
@@ -106,7 +112,7 @@ public final class ReplicaProcess {
             network,
             wormhole,
             new SegmentedBatchLog(disk, predecessorDisk, SegmentedBatchLog.DEFAULT_SEGMENT_BYTES),
-            stateStore,
+            shardStore,
             new Ed25519Verifier(),
             new SpareThread(),
             BootClock::getNanos,
@@ -134,7 +140,7 @@ public final class ReplicaProcess {
           long deadlineNanos = core.poll(nowNanos);
           // A pause would delay each of a worker's reads.
           orderingLoop.pauseUntil(workers.isExecuting() ? nowNanos : nextRoundNanos);
-          runPeriodicTasks(counters, stateStore, nowNanos);
+          runPeriodicTasks(counters, shardStore, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
@@ -177,13 +183,13 @@ public final class ReplicaProcess {
     orderingHandle.wake();
   }
 
-  private void runPeriodicTasks(ProcessCounters counters, StateStore stateStore, long nowNanos) {
+  private void runPeriodicTasks(ProcessCounters counters, ShardStore shardStore, long nowNanos) {
     if (nowNanos < nextReportNanos) {
       return;
     }
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
     heapGovernor.collectIfDue(nowNanos);
-    admissionSignal.checkTransfer(stateStore);
+    admissionSignal.checkTransfer(shardStore);
     counters.reportChanges(nowNanos);
   }
 }

@@ -2,9 +2,6 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.ViewLease;
-import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,43 +51,8 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   @Override
-  public void updateView(View view) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long getRequiredLeaseStartNanos() {
-    return Long.MIN_VALUE;
-  }
-
-  @Override
-  public void updateLease(ViewLease lease) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void startRestore(Checkpoint checkpoint) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean isRestored() {
-    return true;
-  }
-
-  @Override
-  public boolean isRestoreBlocked() {
-    return false;
-  }
-
-  @Override
-  public long getRetainedBytes() {
+  public long getStateBytes() {
     return 0;
-  }
-
-  @Override
-  public int pollFaultySlot() {
-    return -1;
   }
 
   @Override
@@ -109,12 +71,9 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   @Override
-  public BooleanSupplier startPrefetch(List<byte[]> keys) {
+  public BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand) {
     return () -> true;
   }
-
-  @Override
-  public void setCommittedCheckpointIndex(long index) {}
 
   @Override
   public byte[] pollCompactionRecord() {
@@ -143,21 +102,6 @@ public final class InMemoryStateStore implements StateStore {
 
   @Override
   public void startCheckpoint(long index) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Checkpoint pollSyncedCheckpoint() {
-    return null;
-  }
-
-  @Override
-  public void releaseCheckpoint(long index) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Statistics getStatistics() {
     throw new UnsupportedOperationException();
   }
 }

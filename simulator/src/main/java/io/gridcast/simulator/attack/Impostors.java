@@ -107,7 +107,7 @@ public final class Impostors {
         peerLink.send(new PeerFrame.Ping(1).encode());
         peerLink.send(new PeerFrame.Fetch(lastBatch).encode());
         Link transferLink = sources.connect(shard.getAddressIndex(slot), FrameSink.DISCARD);
-        transferLink.send(new PieceRequest(0, 0, Digest.ZERO, 0).encode());
+        transferLink.send(new PieceRequest(0, Digest.ZERO, 0).encode());
         process.sendEvent(
             process, 2 * Nanos.SECOND, () -> List.of(peerLink, transferLink).forEach(Link::close));
       }

@@ -93,6 +93,7 @@ final class DiskAuditor {
     LsmService service =
         LsmService.createService(
             replica.getSlot(),
+            replica.listGroups(),
             StoreOptions.TINY,
             LsmOptions.TINY,
             new StatePorts(disk, null, new NoNetwork(), tasks::add, () -> {}, () -> {}, 0));

@@ -23,6 +23,7 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.transfer.LsmService;
@@ -160,7 +161,7 @@ public final class SimulatedReplica {
     return workerThread;
   }
 
-  public StateStore.Statistics getStoreStatistics() {
+  public ShardStore.Statistics getStoreStatistics() {
     return Objects.requireNonNull(stateService, "the replica has not started")
         .getStore()
         .getStatistics();
@@ -171,8 +172,15 @@ public final class SimulatedReplica {
     return core == null ? 0 : core.getCounter(counter);
   }
 
+  List<Integer> listGroups() {
+    return shard.createReplicaSettings(getSlot()).listGroups();
+  }
+
   public boolean isWriteThrottled() {
-    return stateService != null && stateService.getStore().isWriteThrottled();
+    return stateService != null
+        && listGroups().stream()
+            .map(stateService.getStore()::getGroupStore)
+            .anyMatch(StateStore::isWriteThrottled);
   }
 
   public boolean isQueueFull() {
@@ -290,7 +298,11 @@ public final class SimulatedReplica {
             ports ->
                 stateService =
                     LsmService.createService(
-                        addressIndex, StoreOptions.TINY, environment.getLsmOptions(), ports));
+                        addressIndex,
+                        listGroups(),
+                        StoreOptions.TINY,
+                        environment.getLsmOptions(),
+                        ports));
     ReplicaSettings settings = shard.createReplicaSettings(getSlot());
     batchLog = new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES);
     ReplicaPorts replicaPorts =

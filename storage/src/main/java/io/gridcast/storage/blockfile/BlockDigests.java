@@ -53,6 +53,10 @@ public final class BlockDigests {
     return getContentBytes() + bytes.length;
   }
 
+  boolean fitsOnePiece() {
+    return getFileBytes() <= options.pieceBytes();
+  }
+
   int getPieceCount() {
     return (getContentBytes() - 1) / options.pieceBytes() + 1;
   }

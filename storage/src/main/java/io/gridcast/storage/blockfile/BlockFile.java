@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * the disk returns other bytes than were stored. Thread-safe.
  */
 public final class BlockFile implements AutoCloseable {
-  /** The piece index that stands for the file's {@link BlockDigests}. */
+  /**
+   * The piece index that stands for the file's {@link BlockDigests}. A file that is no larger than
+   * a piece is sent whole instead, which saves a round trip.
+   */
   public static final int DIGEST_LIST_INDEX = -1;
 
   private final Digest digest;
@@ -123,19 +126,24 @@ public final class BlockFile implements AutoCloseable {
   /** Returns the length of a piece, or 0 if this file does not hold it. The index is untrusted. */
   public int getStoredPieceBytes(int pieceIndex) {
     if (pieceIndex == DIGEST_LIST_INDEX) {
-      return blockDigests.getBytes().length;
+      return blockDigests.fitsOnePiece() && isComplete()
+          ? getFileBytes()
+          : blockDigests.getBytes().length;
     }
     return pieceIndex >= 0 && checksums.hasPiece(pieceIndex)
         ? blockDigests.getPieceBytes(pieceIndex)
         : 0;
   }
 
-  /** Copies a stored piece without hashing it. Returns false if the file was closed meanwhile. */
-  public boolean tryExportPiece(int pieceIndex, byte[] target, int offset) {
-    int length = getStoredPieceBytes(pieceIndex);
+  /**
+   * Copies a piece, whose {@code length} is from {@link #getStoredPieceBytes}, without hashing it.
+   * Returns false if the file was closed meanwhile.
+   */
+  public boolean tryExportPiece(int pieceIndex, byte[] target, int offset, int length) {
     if (pieceIndex == DIGEST_LIST_INDEX) {
-      System.arraycopy(blockDigests.getBytes(), 0, target, offset, length);
-      return true;
+      byte[] list = blockDigests.getBytes();
+      System.arraycopy(list, 0, target, offset + length - list.length, list.length);
+      return length == list.length || tryExportPiece(0, target, offset, getContentBytes());
     }
     int position = blockDigests.getPiecePosition(pieceIndex);
     try {

@@ -1,6 +1,8 @@
 package io.gridcast.storage.blockfile;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +35,18 @@ public final class FileCatalog implements AutoCloseable {
   public record NewFile(FileCatalog catalog, BlockFile file) {}
 
   public FileCatalog(Disk disk, int group, LsmOptions options) {
+    this(disk, Integer.toString(group), options);
+  }
+
+  private FileCatalog(Disk disk, String owner, LsmOptions options) {
     this.disk = disk;
     this.options = options;
-    namePrefix = "state-" + group + "-";
+    namePrefix = "state-" + owner + "-";
+  }
+
+  /** Returns the catalog of the files that belong to no group: the shard's manifests. */
+  public static FileCatalog createShardCatalog(Disk disk, LsmOptions options) {
+    return new FileCatalog(disk, "shard", options);
   }
 
   /**
@@ -70,6 +82,19 @@ public final class FileCatalog implements AutoCloseable {
 
   public @Nullable BlockFile findFile(Digest digest) {
     return files.get(digest);
+  }
+
+  /** Decodes a file of {@link #writeDocument}, or returns null if this catalog lacks it. */
+  public <T> @Nullable T findDocument(Digest digest, Function<Decoder, T> reader) {
+    BlockFile file = files.get(digest);
+    return file == null ? null : Decoder.decode(file.getTrailer(), reader);
+  }
+
+  /** Writes a file that has only a trailer, adds it to {@code newFiles}, and returns its digest. */
+  public Digest writeDocument(Encodable document, List<BlockFile> newFiles) {
+    BlockFile file = new BlockFileWriter(this, () -> false).finishFile(document.encode());
+    newFiles.add(file);
+    return file.getDigest();
   }
 
   /** Returns a file that a retained manifest lists. */

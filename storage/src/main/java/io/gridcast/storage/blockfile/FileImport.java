@@ -78,13 +78,13 @@ public final class FileImport {
   }
 
   /**
-   * Verifies and writes the digest list, or a content piece once the list is known. Returns false,
-   * with nothing changed, if the bytes are wrong.
+   * Verifies and writes the digest list or a whole small file, or a content piece once the list is
+   * known. Returns false, with nothing changed, if the bytes are wrong.
    */
   public boolean addPiece(int pieceIndex, byte[] buffer, int offset, int length) {
     if (pieceIndex == BlockFile.DIGEST_LIST_INDEX) {
       if (!Digest.compute(buffer, offset, length).equals(digest)) {
-        return false;
+        return addWholeFile(buffer, offset, length);
       }
       byte[] list = Arrays.copyOfRange(buffer, offset, offset + length);
       runUnlessEnded(() -> createTarget(new BlockDigests(catalog.getOptions(), list)));
@@ -96,9 +96,7 @@ public final class FileImport {
         || !digests.matchesBlocks(digests.getPiecePosition(pieceIndex), buffer, offset, length)) {
       return false;
     }
-    if (!hasPiece(pieceIndex)) {
-      runUnlessEnded(() -> file.writePiece(pieceIndex, buffer, offset));
-    }
+    writeUnlessStored(pieceIndex, buffer, offset);
     return true;
   }
 
@@ -121,6 +119,30 @@ public final class FileImport {
   public void discardImport() {
     closePartialFile();
     catalog.getDisk().deleteFile(catalog.getPartialName(digest));
+  }
+
+  private boolean addWholeFile(byte[] buffer, int offset, int length) {
+    int blockBytes = catalog.getOptions().blockBytes();
+    int contentBytes = length / (blockBytes + Digest.BYTES) * blockBytes;
+    byte[] list = Arrays.copyOfRange(buffer, offset + contentBytes, offset + length);
+    if (!Digest.compute(list).equals(digest)) {
+      return false;
+    }
+    BlockDigests digests = new BlockDigests(catalog.getOptions(), list);
+    if (digests.getFileBytes() != length
+        || !digests.fitsOnePiece()
+        || !digests.matchesBlocks(0, buffer, offset, contentBytes)) {
+      return false;
+    }
+    runUnlessEnded(() -> createTarget(digests));
+    writeUnlessStored(0, buffer, offset);
+    return true;
+  }
+
+  private void writeUnlessStored(int pieceIndex, byte[] buffer, int offset) {
+    if (!hasPiece(pieceIndex)) {
+      runUnlessEnded(() -> Objects.requireNonNull(target).writePiece(pieceIndex, buffer, offset));
+    }
   }
 
   private void stopWrites() {
@@ -190,8 +212,7 @@ public final class FileImport {
         source.readIntactPieces(
             digests,
             index -> !hasEnded && !hasPiece(index),
-            (piece, index) ->
-                runUnlessEnded(() -> Objects.requireNonNull(target).writePiece(index, piece, 0)));
+            (piece, index) -> writeUnlessStored(index, piece, 0));
       }
     }
   }

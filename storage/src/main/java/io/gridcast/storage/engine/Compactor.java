@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Has workers compute one step of a group at a time. It belongs to the transfer thread. */
 final class Compactor {
-  private final Executor workers;
+  private final EngineContext context;
   private final Executor groupActions;
-  private final GroupDirectory directory;
+  private final ManagedCatalog files;
   private final ManifestHistory history;
   private final Consumer<CompactionRecord> onOpenStepSynced;
   private @Nullable RunningStep running;
@@ -26,14 +26,14 @@ final class Compactor {
   private @Nullable CompactionRecord uncommittedRecord;
 
   Compactor(
-      Executor workers,
+      EngineContext context,
       Executor groupActions,
-      GroupDirectory directory,
+      ManagedCatalog files,
       ManifestHistory history,
       Consumer<CompactionRecord> onOpenStepSynced) {
-    this.workers = workers;
+    this.context = context;
     this.groupActions = groupActions;
-    this.directory = directory;
+    this.files = files;
     this.history = history;
     this.onOpenStepSynced = onOpenStepSynced;
   }
@@ -47,7 +47,7 @@ final class Compactor {
     }
     boolean isUrgent =
         MergePolicy.isCompactionUrgent(
-            history.getNewestManifest(), directory.getCatalog().getOptions());
+            history.getNewestManifest(), files.getCatalog().getOptions());
     List<ManifestHistory.CommittedStep> incompleteSteps = history.listIncompleteSteps();
     if (running != null) {
       boolean isOpen = running.step.id().equals(openId);
@@ -57,7 +57,7 @@ final class Compactor {
       startStep(incompleteSteps.get(0).step(), false);
     } else if (openStep != null
         && uncommittedRecord == null
-        && directory.getCatalog().hasAllFiles(openStep.input().listFiles())) {
+        && files.getCatalog().hasAllFiles(openStep.input().listFiles())) {
       startStep(openStep, !isUrgent);
     }
   }
@@ -68,12 +68,12 @@ final class Compactor {
     return committed == null ? List.of() : committed.listOutputFiles();
   }
 
-  void addRetainedFiles(Set<Digest> files) {
+  void addRetainedFiles(Set<Digest> digests) {
     if (running != null) {
-      files.addAll(running.step.input().listFiles());
+      digests.addAll(running.step.input().listFiles());
     }
     if (uncommittedRecord != null) {
-      files.addAll(uncommittedRecord.listOutputFiles());
+      digests.addAll(uncommittedRecord.listOutputFiles());
     }
   }
 
@@ -87,7 +87,7 @@ final class Compactor {
 
   private void startStep(CompactionStep step, boolean isPaced) {
     running = new RunningStep(step, isPaced);
-    workers.execute(running::computeSlice);
+    running.scheduleSlice();
   }
 
   private void finishStep(CompactionRecord record) {
@@ -117,9 +117,14 @@ final class Compactor {
       this.isPaced = isPaced;
     }
 
-    void computeSlice() {
+    void scheduleSlice() {
+      (isPaced ? context.pacedCompaction() : context.urgentCompaction())
+          .execute(this::computeSlice);
+    }
+
+    private void computeSlice() {
       if (computation == null) {
-        computation = new StepComputation(step, directory.getCatalog(), () -> isPaced);
+        computation = new StepComputation(step, files.getCatalog(), () -> isPaced);
       }
       if (isAbandoned) {
         computation.discardFiles();
@@ -128,10 +133,10 @@ final class Compactor {
       }
       CompactionRecord record = computation.computeSlice();
       if (record == null) {
-        workers.execute(this::computeSlice);
+        scheduleSlice();
       } else {
-        List<BlockFile> files = computation.takeNewFiles();
-        groupActions.execute(() -> directory.publishFiles(() -> files, () -> finishStep(record)));
+        List<BlockFile> newFiles = computation.takeNewFiles();
+        groupActions.execute(() -> files.publishFiles(() -> newFiles, () -> finishStep(record)));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 /**
  * What the stores of a process share.
  *
+ * @param urgentCompaction runs the slices that must not wait behind the pauses of paced ones
  * @param transferThread runs an action in the transfer thread's next poll; called from any thread
  */
 public record EngineContext(
@@ -18,7 +19,9 @@ public record EngineContext(
     BlockCache cache,
     BackgroundTasks tasks,
     FilePublisher publisher,
-    Executor compactionWorkers,
+    ReadScheduler reads,
+    Executor pacedCompaction,
+    Executor urgentCompaction,
     Executor transferThread,
     Runnable wakeOrdering) {
   /** Groups take turns by the slice, so compaction's load does not grow with their number. */
@@ -37,6 +40,8 @@ public record EngineContext(
         new BlockCache(cacheBytes),
         tasks,
         new FilePublisher(disk, tasks),
+        new ReadScheduler(tasks, wakeOrdering),
+        new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),
         new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),
         transferThread,
         wakeOrdering);

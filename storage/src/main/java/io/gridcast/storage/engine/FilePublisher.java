@@ -19,28 +19,31 @@ import java.util.function.Supplier;
 public final class FilePublisher {
   private final Disk disk;
   private final Executor rounds;
-  private final Queue<Job> waitingJobs = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Job>> waitingJobs = new ConcurrentLinkedQueue<>();
 
-  private record Job(FileCatalog catalog, Supplier<List<BlockFile>> work, Runnable onDurable) {}
+  /**
+   * A worker runs {@code work}, publishes the files that it returns, and runs {@code onDurable}.
+   */
+  record Job(FileCatalog catalog, Supplier<List<BlockFile>> work, Runnable onDurable) {}
 
   FilePublisher(Disk disk, Executor workers) {
     this.disk = disk;
     rounds = new BoundedExecutor(workers, 1);
   }
 
-  /**
-   * A worker runs {@code work}, publishes the files that it returns, and runs {@code onDurable}.
-   */
-  void submitJob(FileCatalog catalog, Supplier<List<BlockFile>> work, Runnable onDurable) {
-    waitingJobs.add(new Job(catalog, work, onDurable));
+  /** Runs {@code jobs} in their order, and in one round. */
+  void submitJobs(List<Job> jobs) {
+    waitingJobs.add(jobs);
     rounds.execute(this::runRound);
   }
 
   private void runRound() {
     List<Job> jobs = new ArrayList<>();
     List<FileCatalog.NewFile> newFiles = new ArrayList<>();
-    for (Job job = waitingJobs.poll(); job != null; job = waitingJobs.poll()) {
-      jobs.add(job);
+    for (List<Job> submitted; (submitted = waitingJobs.poll()) != null; ) {
+      jobs.addAll(submitted);
+    }
+    for (Job job : jobs) {
       for (BlockFile file : job.work.get()) {
         newFiles.add(new FileCatalog.NewFile(job.catalog, file));
       }

@@ -3,7 +3,6 @@ package io.gridcast.storage.engine;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
-import io.gridcast.storage.lsm.MergePolicy;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.LinkedHashSet;
@@ -13,18 +12,20 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The background half of one group's store. The transfer thread owns its state. The ordering
  * thread's calls only pass messages.
  */
-public final class GroupEngine {
+public final class GroupEngine implements ImportTarget {
   private final EngineContext context;
   private final int group;
-  private final GroupDirectory directory;
-  private final Queue<Consumer<StoreListener>> reports = new ConcurrentLinkedQueue<>();
-  private @Nullable Checkpoint restoreTarget;
+  private final IntConsumer onReport;
+  private final ManagedCatalog files;
+  private final Queue<Consumer<LsmStateStore>> reports = new ConcurrentLinkedQueue<>();
+  private @Nullable Digest restoreRoot;
   private @Nullable LiveGroup liveGroup;
   private Set<Digest> missingFiles = Set.of();
   private boolean hasChanged;
@@ -32,41 +33,47 @@ public final class GroupEngine {
   private volatile long stateBytes;
   private volatile long remainingBytes;
 
-  public GroupEngine(EngineContext context, int group) {
+  GroupEngine(EngineContext context, int group, IntConsumer onReport) {
+    this.onReport = onReport;
     this.context = context;
     this.group = group;
-    directory = new GroupDirectory(context, group, this::postAction);
+    files =
+        new ManagedCatalog(
+            context, new FileCatalog(context.disk(), group, context.options()), this::postAction);
   }
 
   public int getGroup() {
     return group;
   }
 
-  public GroupDirectory getDirectory() {
-    return directory;
+  @Override
+  public ManagedCatalog getFiles() {
+    return files;
   }
 
-  /** Returns whether local directories may hold missing files. Nothing is deleted until then. */
+  @Override
   public boolean isRestoring() {
     return liveGroup == null;
   }
 
+  @Override
   public Set<Digest> getMissingFiles() {
     return missingFiles;
   }
 
   /** Returns when {@link #pollChanges} is due if nothing happens before. */
-  public long getDeadlineNanos() {
+  long getDeadlineNanos() {
     return deadlineNanos;
   }
 
+  @Override
   public void onFileImported() {
     if (liveGroup != null) {
       liveGroup.restartFetchTimeout();
     }
   }
 
-  /** Records that the peers lack one of the missing files. */
+  @Override
   public void onFileUnsupplied() {
     if (liveGroup != null) {
       postToLiveGroup(LiveGroup::expireFetchTimeout);
@@ -74,7 +81,7 @@ public final class GroupEngine {
   }
 
   /** Does the work that is due. Returns whether {@link #getMissingFiles} may have changed. */
-  public boolean pollChanges(long nowNanos) {
+  boolean pollChanges(long nowNanos) {
     if (!hasChanged && nowNanos < deadlineNanos) {
       return false;
     }
@@ -83,36 +90,49 @@ public final class GroupEngine {
       missingFiles = liveGroup.advanceState(nowNanos);
       long fetchDeadlineNanos = liveGroup.getFetchDeadlineNanos();
       deadlineNanos = fetchDeadlineNanos > nowNanos ? fetchDeadlineNanos : Long.MAX_VALUE;
-    } else if (restoreTarget != null) {
-      advanceRestore(restoreTarget);
+    } else if (restoreRoot != null) {
+      advanceRestore(restoreRoot);
     }
     return true;
   }
 
-  /** Any thread may call this. */
-  public void setRestoreTarget(Checkpoint checkpoint) {
-    postAction(() -> restoreTarget = checkpoint);
+  void setRestoreRoot(Digest root) {
+    restoreRoot = root;
+    hasChanged = true;
   }
 
-  /** The ordering thread ends the restore, since it may have named a newer target meanwhile. */
-  void confirmRestore(Checkpoint checkpoint) {
-    postAction(
-        () -> {
-          FileCatalog catalog = directory.getCatalog();
-          Manifest manifest =
-              Objects.requireNonNull(Manifest.findManifest(catalog, checkpoint.root()));
-          ManifestHistory history = new ManifestHistory(catalog, checkpoint, manifest);
-          liveGroup = new LiveGroup(context, directory, this::postAction, this::addReport, history);
-        });
+  /** No file of the restored root may be missing. */
+  ShardEngine.RestoredGroup openRestoredGroup() {
+    FileCatalog catalog = files.getCatalog();
+    Manifest manifest =
+        Objects.requireNonNull(Manifest.findManifest(catalog, Objects.requireNonNull(restoreRoot)));
+    return new ShardEngine.RestoredGroup(
+        manifest, new Snapshot(manifest.runs(), catalog, context.cache()));
+  }
+
+  void startLiveGroup(
+      Checkpoint checkpoint, Manifest manifest, Consumer<CheckpointWrite> writeQueue) {
+    ManifestHistory history = new ManifestHistory(files.getCatalog(), checkpoint, manifest);
+    liveGroup =
+        new LiveGroup(context, files, this::postAction, this::addReport, writeQueue, history);
+    hasChanged = true;
+  }
+
+  ManifestHistory getHistory() {
+    return Objects.requireNonNull(liveGroup).getHistory();
+  }
+
+  EngineContext getContext() {
+    return context;
   }
 
   void postToLiveGroup(Consumer<LiveGroup> action) {
     postAction(() -> action.accept(Objects.requireNonNull(liveGroup)));
   }
 
-  void deliverReports(StoreListener listener) {
-    for (Consumer<StoreListener> report; (report = reports.poll()) != null; ) {
-      report.accept(listener);
+  void deliverReports(LsmStateStore store) {
+    for (Consumer<LsmStateStore> report; (report = reports.poll()) != null; ) {
+      report.accept(store);
     }
   }
 
@@ -126,26 +146,19 @@ public final class GroupEngine {
     return remainingBytes;
   }
 
-  private void advanceRestore(Checkpoint target) {
-    FileCatalog catalog = directory.getCatalog();
-    Manifest manifest = Manifest.findManifest(catalog, target.root());
+  private void advanceRestore(Digest root) {
+    FileCatalog catalog = files.getCatalog();
+    Manifest manifest = Manifest.findManifest(catalog, root);
     // Most files of an earlier target are still needed, so their imports go on meanwhile.
-    Set<Digest> files = new LinkedHashSet<>(manifest == null ? missingFiles : manifest.listFiles());
-    files.removeIf(catalog::hasFile);
-    missingFiles = files;
+    missingFiles = new LinkedHashSet<>(manifest == null ? missingFiles : manifest.listFiles());
+    missingFiles.removeIf(catalog::hasFile);
     if (manifest == null) {
-      files.add(target.root());
+      missingFiles.add(root);
       return;
     }
     Map<Digest, Integer> fileSizes = manifest.getFileSizes();
     stateBytes = manifest.getTotalBytes();
-    remainingBytes = files.stream().mapToLong(file -> fileSizes.getOrDefault(file, 0)).sum();
-    if (files.isEmpty()) {
-      restoreTarget = null;
-      Snapshot snapshot = new Snapshot(manifest.runs(), catalog, context.cache());
-      long budgetBytes = MergePolicy.getWriteBudgetBytes(manifest, context.options());
-      addReport(listener -> listener.onRestored(target, snapshot, budgetBytes));
-    }
+    remainingBytes = missingFiles.stream().mapToLong(file -> fileSizes.getOrDefault(file, 0)).sum();
   }
 
   private void postAction(Runnable action) {
@@ -158,11 +171,12 @@ public final class GroupEngine {
             });
   }
 
-  private void addReport(Consumer<StoreListener> report) {
+  private void addReport(Consumer<LsmStateStore> report) {
     if (liveGroup != null) {
       stateBytes = liveGroup.getHistory().getNewestManifest().getTotalBytes();
     }
     reports.add(report);
+    onReport.accept(group);
     context.wakeOrdering().run();
   }
 }

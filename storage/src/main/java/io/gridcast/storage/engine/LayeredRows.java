@@ -1,6 +1,5 @@
 package io.gridcast.storage.engine;
 
-import io.gridcast.storage.BackgroundTasks;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.EmptyRanges;
 import io.gridcast.storage.RowStore;
@@ -29,6 +28,8 @@ final class LayeredRows implements RowStore {
 
   /** Tombstones outlive checkpoints, so what scans have learned of them is kept up to this size. */
   private static final int MAX_EMPTY_RANGE_COUNT = 4096;
+
+  private static final Memtable UNUSED_MEMTABLE = new Memtable(0);
 
   private final long hashSeed;
   private final ArrayList<Memtable> frozenNewestFirst = new ArrayList<>();
@@ -83,12 +84,14 @@ final class LayeredRows implements RowStore {
     return skippedKeyCount;
   }
 
-  BooleanSupplier startPrefetch(List<byte[]> keys, BackgroundTasks tasks) {
+  BooleanSupplier startPrefetch(
+      List<byte[]> keys, boolean hasCommand, ReadScheduler.GroupQueue readQueue) {
     Snapshot reader = snapshot;
     List<byte[]> uncachedKeys =
         keys.stream().filter(key -> memtable.get(key) == null && !reader.isCached(key)).toList();
-    return tasks.executeForEach(
+    return readQueue.startReads(
         uncachedKeys,
+        hasCommand,
         key -> {
           try {
             reader.prefetchKey(key);
@@ -110,7 +113,7 @@ final class LayeredRows implements RowStore {
   }
 
   boolean canFreezeMemtable() {
-    return frozenNewestFirst.size() < MAX_FROZEN_MEMTABLES;
+    return memtable.isUnused() || frozenNewestFirst.size() < MAX_FROZEN_MEMTABLES;
   }
 
   long getAllMemtableBytes() {
@@ -136,8 +139,11 @@ final class LayeredRows implements RowStore {
     return value == null ? snapshot.containsKey(key) : !Memtable.isTombstone(value);
   }
 
-  /** Starts a new memtable, and returns the old one. */
+  /** Starts a new memtable, and returns the old one. An unused one does not become a layer. */
   Memtable freezeMemtable() {
+    if (memtable.isUnused()) {
+      return UNUSED_MEMTABLE;
+    }
     frozenNewestFirst.add(0, memtable);
     memtable = new Memtable(hashSeed);
     return frozenNewestFirst.get(0);

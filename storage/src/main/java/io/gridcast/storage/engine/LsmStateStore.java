@@ -1,67 +1,61 @@
 package io.gridcast.storage.engine;
 
 import io.gridcast.base.Decoder;
-import io.gridcast.storage.BackgroundTasks;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StateTransfer;
-import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.CompactionRecord;
+import io.gridcast.storage.lsm.MergePolicy;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.storage.memtable.Memtable;
-import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.View;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One group's {@link StateStore} on a deterministic LSM tree. */
 public final class LsmStateStore implements StateStore {
-  private final BackgroundTasks tasks;
-  private final StateTransfer transfer;
-  private final long hashSeed;
   private final GroupEngine engine;
+  private final long hashSeed;
   private final FileCatalog catalog;
-  private final StoreListener listener = new Listener();
-  private final Queue<Checkpoint> syncedCheckpoints = new ArrayDeque<>();
-  private @Nullable Checkpoint restoreTarget;
+  private final ReadScheduler.GroupQueue readQueue;
   private @Nullable LayeredRows rows;
   private @Nullable CompactionRecord unpolledRecord;
   private long writeBudgetBytes = Long.MAX_VALUE;
   private long lastStartedIndex;
-  private long newestSyncedIndex;
 
   /** {@code hashSeed} is a value that clients cannot predict. */
-  public LsmStateStore(
-      GroupEngine engine, BackgroundTasks tasks, StateTransfer transfer, long hashSeed) {
-    this.tasks = tasks;
-    this.transfer = transfer;
-    this.hashSeed = hashSeed;
+  public LsmStateStore(GroupEngine engine, long hashSeed) {
     this.engine = engine;
-    catalog = engine.getDirectory().getCatalog();
+    this.hashSeed = hashSeed;
+    catalog = engine.getFiles().getCatalog();
+    readQueue = engine.getContext().reads().addGroupQueue();
   }
 
-  @Override
-  public void startRestore(Checkpoint checkpoint) {
-    if (rows != null) {
+  /** Throws {@link IllegalStateException} unless a checkpoint may start at {@code index}. */
+  public static void checkCheckpointIndex(long index, boolean isRestored, long lastStartedIndex) {
+    if (!isRestored || index <= lastStartedIndex) {
       throw new IllegalStateException(
-          "a restored state cannot restore index=" + checkpoint.index());
+          "checkpoint index=%d needs a restored state and lastStartedIndex=%d below it"
+              .formatted(index, lastStartedIndex));
     }
-    restoreTarget = checkpoint;
-    lastStartedIndex = checkpoint.index();
-    transfer.startRestore(checkpoint);
   }
 
-  @Override
-  public boolean isRestored() {
-    if (rows == null) {
-      receiveReports();
-    }
-    return rows != null;
+  /** Makes the restored checkpoint at {@code index} the state. */
+  public void openRows(long index, ShardEngine.RestoredGroup restored) {
+    lastStartedIndex = index;
+    rows = new LayeredRows(restored.snapshot(), hashSeed);
+    writeBudgetBytes = MergePolicy.getWriteBudgetBytes(restored.manifest(), catalog.getOptions());
+  }
+
+  /**
+   * Takes the results of background work, or throws its failure. Returns whether a compaction
+   * record can be polled.
+   */
+  public boolean receiveReports() {
+    engine.getContext().tasks().throwIfFailed();
+    engine.deliverReports(this);
+    return unpolledRecord != null;
   }
 
   @Override
@@ -85,8 +79,8 @@ public final class LsmStateStore implements StateStore {
   }
 
   @Override
-  public BooleanSupplier startPrefetch(List<byte[]> keys) {
-    return getRows().startPrefetch(keys, tasks);
+  public BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand) {
+    return getRows().startPrefetch(keys, hasCommand, readQueue);
   }
 
   @Override
@@ -106,43 +100,15 @@ public final class LsmStateStore implements StateStore {
 
   @Override
   public void startCheckpoint(long index) {
-    if (!isRestored() || index <= lastStartedIndex) {
-      throw new IllegalStateException(
-          "checkpoint index=%d needs a restored state and lastStartedIndex=%d below it"
-              .formatted(index, lastStartedIndex));
-    }
+    checkCheckpointIndex(index, rows != null, lastStartedIndex);
     lastStartedIndex = index;
     Memtable frozen = getRows().freezeMemtable();
     engine.postToLiveGroup(group -> group.queueCheckpoint(index, frozen));
   }
 
   @Override
-  public void setCommittedCheckpointIndex(long index) {
-    engine.postToLiveGroup(group -> group.getHistory().setCommittedIndex(index));
-  }
-
-  @Override
-  public @Nullable Checkpoint pollSyncedCheckpoint() {
-    receiveReportsIfRestored();
-    Checkpoint checkpoint = syncedCheckpoints.poll();
-    if (checkpoint != null) {
-      newestSyncedIndex = checkpoint.index();
-    }
-    return checkpoint;
-  }
-
-  @Override
-  public void releaseCheckpoint(long index) {
-    if (index >= newestSyncedIndex) {
-      throw new IllegalStateException(
-          "released index=" + index + " is not below newestSyncedIndex=" + newestSyncedIndex);
-    }
-    engine.postToLiveGroup(group -> group.getHistory().releaseCheckpoint(index));
-  }
-
-  @Override
   public byte @Nullable [] pollCompactionRecord() {
-    receiveReportsIfRestored();
+    receiveReports();
     CompactionRecord record = unpolledRecord;
     unpolledRecord = null;
     return record == null ? null : record.encode();
@@ -170,13 +136,19 @@ public final class LsmStateStore implements StateStore {
   }
 
   @Override
-  public long getRetainedBytes() {
-    return catalog.getStoredBytes();
+  public long getStateBytes() {
+    return engine.getStateBytes();
   }
 
-  /** Returns the heap that block digests, indexes, filters and manifests take. */
-  public long getResidentBytes() {
-    return catalog.getResidentBytes();
+  /** Reads switch to {@code snapshot}, which holds the oldest {@code memtableCount} too. */
+  void onSnapshot(Snapshot snapshot, int memtableCount, long newBudgetBytes) {
+    getRows().replaceSnapshot(snapshot, memtableCount);
+    writeBudgetBytes = newBudgetBytes;
+    engine.postToLiveGroup(LiveGroup::releaseOldestSnapshot);
+  }
+
+  void onOpenStepSynced(CompactionRecord record) {
+    unpolledRecord = record;
   }
 
   private LayeredRows getRows() {
@@ -185,76 +157,5 @@ public final class LsmStateStore implements StateStore {
 
   private long getAllMemtableBytes() {
     return rows == null ? 0 : rows.getAllMemtableBytes();
-  }
-
-  private void receiveReportsIfRestored() {
-    if (rows != null) {
-      receiveReports();
-    }
-  }
-
-  private void receiveReports() {
-    tasks.throwIfFailed();
-    engine.deliverReports(listener);
-  }
-
-  private final class Listener implements StoreListener {
-    @Override
-    public void onRestored(Checkpoint checkpoint, Snapshot restored, long newBudgetBytes) {
-      if (checkpoint.equals(restoreTarget)) {
-        restoreTarget = null;
-        rows = new LayeredRows(restored, hashSeed);
-        writeBudgetBytes = newBudgetBytes;
-        newestSyncedIndex = checkpoint.index();
-        engine.confirmRestore(checkpoint);
-      }
-    }
-
-    @Override
-    public void onSnapshot(Snapshot newSnapshot, int memtableCount, long newBudgetBytes) {
-      getRows().replaceSnapshot(newSnapshot, memtableCount);
-      writeBudgetBytes = newBudgetBytes;
-      engine.postToLiveGroup(LiveGroup::releaseOldestSnapshot);
-    }
-
-    @Override
-    public void onCheckpointSynced(Checkpoint checkpoint) {
-      syncedCheckpoints.add(checkpoint);
-    }
-
-    @Override
-    public void onOpenStepSynced(CompactionRecord record) {
-      unpolledRecord = record;
-    }
-  }
-
-  @Override
-  public void updateView(View view) {
-    transfer.updateView(view);
-  }
-
-  @Override
-  public long getRequiredLeaseStartNanos() {
-    return transfer.getRequiredLeaseStartNanos();
-  }
-
-  @Override
-  public void updateLease(ViewLease lease) {
-    transfer.updateLease(lease);
-  }
-
-  @Override
-  public boolean isRestoreBlocked() {
-    return transfer.isRestoreBlocked();
-  }
-
-  @Override
-  public int pollFaultySlot() {
-    return transfer.pollFaultySlot();
-  }
-
-  @Override
-  public Statistics getStatistics() {
-    return transfer.getStatistics();
   }
 }

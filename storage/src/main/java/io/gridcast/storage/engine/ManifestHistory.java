@@ -8,6 +8,7 @@ import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableInfo;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,30 +80,34 @@ final class ManifestHistory {
   }
 
   void releaseCheckpoint(long index) {
-    if (syncedCheckpoints.remove(index) == null) {
-      throw new IllegalStateException("checkpoint index=" + index + " is not retained");
-    }
+    syncedCheckpoints.remove(index);
+  }
+
+  boolean isSynced(long index) {
+    return syncedCheckpoints.containsKey(index);
+  }
+
+  /** Returns whether the checkpoint at {@code index} is written, and waits for a step's output. */
+  boolean isUnsynced(long index) {
+    return unsyncedCheckpoints.stream().anyMatch(retained -> retained.checkpoint.index() == index);
   }
 
   /**
-   * Returns the checkpoints whose last file has arrived. Older incomplete ones are dropped, so that
-   * a replica that lags does not rebuild files that the group has already merged again. The
-   * committed checkpoint and later ones are never dropped: a restart needs the first, and members
-   * that dropped different ones of the others might have no checkpoint in common to vote for.
+   * Marks the checkpoints whose last file has arrived. Older incomplete ones are dropped, so that a
+   * replica that lags does not rebuild files that the group has already merged again. The committed
+   * checkpoint and later ones are never dropped: a restart needs the first, and members that
+   * dropped different ones of the others might have no checkpoint in common to vote for.
    */
-  List<Checkpoint> takeSyncedCheckpoints() {
-    List<Checkpoint> synced = new ArrayList<>();
+  void markSyncedCheckpoints() {
     for (RetainedCheckpoint retained : List.copyOf(unsyncedCheckpoints)) {
       if (catalog.hasAllFiles(retained.manifest.listFiles())) {
         long index = retained.checkpoint.index();
         unsyncedCheckpoints.removeIf(older -> older.checkpoint.index() <= index);
         syncedCheckpoints.put(index, retained);
-        synced.add(retained.checkpoint);
       } else if (retained.checkpoint.index() >= committedIndex) {
         break;
       }
     }
-    return synced;
   }
 
   /**
@@ -138,7 +143,9 @@ final class ManifestHistory {
 
   void addRetainedFiles(Set<Digest> files) {
     manifests.forEach(manifest -> files.addAll(manifest.listFiles()));
-    Stream.concat(unsyncedCheckpoints.stream(), syncedCheckpoints.values().stream())
+    // The next checkpoint reuses the newest one's root if the group has not changed.
+    Stream.of(unsyncedCheckpoints, syncedCheckpoints.values(), List.of(newestCheckpoint))
+        .flatMap(Collection::stream)
         .forEach(
             retained -> {
               files.add(retained.checkpoint.root());

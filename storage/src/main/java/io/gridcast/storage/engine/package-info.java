@@ -1,7 +1,6 @@
 /**
- * Runs the LSM trees of a process's groups behind {@link io.gridcast.storage.StateStore} and {@link
- * io.gridcast.storage.StateCompaction}. {@link io.gridcast.storage.transfer.LsmService} assembles
- * it.
+ * Runs the LSM trees of a shard's groups behind {@link io.gridcast.storage.ShardStore}. {@link
+ * io.gridcast.storage.transfer.LsmService} assembles it.
  *
  * <p>The ordering thread owns the memtables and reads an immutable snapshot. The transfer thread
  * owns the manifests, and decides what to write, merge, fetch and delete. Workers do that I/O. The

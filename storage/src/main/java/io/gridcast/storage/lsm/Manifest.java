@@ -6,7 +6,6 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.blockfile.BlockFile;
-import io.gridcast.storage.blockfile.BlockFileWriter;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.table.TableInfo;
 import java.util.ArrayList;
@@ -44,21 +43,12 @@ public record Manifest(List<Run> runs, List<ValueFile> valueFiles, long backlogB
 
   /** Returns the manifest of {@code root}, or null if {@code catalog} lacks its file. */
   public static @Nullable Manifest findManifest(FileCatalog catalog, Digest root) {
-    if (root.equals(Digest.ZERO)) {
-      return EMPTY;
-    }
-    BlockFile file = catalog.findFile(root);
-    return file == null ? null : Decoder.decode(file.getTrailer(), Manifest::readFrom);
+    return root.equals(Digest.ZERO) ? EMPTY : catalog.findDocument(root, Manifest::readFrom);
   }
 
   /** Writes this manifest, adds its unpublished file to {@code newFiles}, and returns the root. */
   public Digest writeFile(FileCatalog catalog, List<BlockFile> newFiles) {
-    if (runs.isEmpty()) {
-      return Digest.ZERO;
-    }
-    BlockFile file = new BlockFileWriter(catalog, () -> false).finishFile(encode());
-    newFiles.add(file);
-    return file.getDigest();
+    return runs.isEmpty() ? Digest.ZERO : catalog.writeDocument(this, newFiles);
   }
 
   /** Returns the size of each listed file, newest first. */

@@ -35,9 +35,7 @@ public final class OfflineCheckpoint implements AutoCloseable {
       Disk target, int group, Digest root, List<Disk> sources, LsmOptions options) {
     FileCatalog catalog = new FileCatalog(target, group, options);
     try {
-      if (!root.equals(Digest.ZERO)) {
-        importFile(catalog, root, sources);
-      }
+      importFile(catalog, root, sources);
       Manifest manifest = Objects.requireNonNull(Manifest.findManifest(catalog, root));
       manifest.listFiles().forEach(digest -> importFile(catalog, digest, sources));
       return new OfflineCheckpoint(catalog, manifest);
@@ -61,7 +59,10 @@ public final class OfflineCheckpoint implements AutoCloseable {
     catalog.close();
   }
 
-  private static void importFile(FileCatalog catalog, Digest digest, List<Disk> sources) {
+  static void importFile(FileCatalog catalog, Digest digest, List<Disk> sources) {
+    if (digest.equals(Digest.ZERO)) {
+      return; // An empty manifest has no file.
+    }
     FileImport fileImport = new FileImport(catalog, digest);
     try {
       fileImport.recoverStoredPieces();

@@ -104,6 +104,11 @@ public final class Memtable {
     return byteCount;
   }
 
+  /** Returns whether nothing has been written. */
+  public boolean isUnused() {
+    return keyCount == 0;
+  }
+
   /** Iterates over the values and tombstones with {@code fromKey <= key < toKey}. */
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
     sortSections(getSection(fromKey), getSection(toKey));

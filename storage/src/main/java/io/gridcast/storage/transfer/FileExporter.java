@@ -3,12 +3,12 @@ package io.gridcast.storage.transfer;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.storage.blockfile.BlockFile;
-import io.gridcast.storage.engine.GroupEngine;
-import java.util.Map;
+import io.gridcast.storage.engine.ImportTarget;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Serves every verified piece of the groups' files, also of those that are being imported. */
-record FileExporter(Map<Integer, GroupEngine> groups, FileImporter importer) {
+/** Serves every verified piece of a shard's files, also of those that are being imported. */
+record FileExporter(List<ImportTarget> targets, FileImporter importer) {
   /** A decoded request. */
   interface Request {
     /** Runs on a worker. */
@@ -28,17 +28,22 @@ record FileExporter(Map<Integer, GroupEngine> groups, FileImporter importer) {
       boolean isRead =
           file != null
               && pieceBytes > 0
-              && file.tryExportPiece(request.pieceIndex(), buffer, PieceResponse.HEADER_BYTES);
+              && file.tryExportPiece(
+                  request.pieceIndex(), buffer, PieceResponse.HEADER_BYTES, pieceBytes);
       return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0));
     };
   }
 
   private @Nullable BlockFile findFile(PieceRequest request) {
-    GroupEngine group = groups.get(request.group());
-    if (group == null) {
-      return null;
+    BlockFile partialFile = null;
+    for (ImportTarget target : targets) {
+      BlockFile file = target.getFiles().getCatalog().findFile(request.file());
+      if (file != null) {
+        return file;
+      }
+      partialFile =
+          partialFile == null ? importer.findPartialFile(target, request.file()) : partialFile;
     }
-    BlockFile file = group.getDirectory().getCatalog().findFile(request.file());
-    return file != null ? file : importer.findPartialFile(group, request.file());
+    return partialFile;
   }
 }

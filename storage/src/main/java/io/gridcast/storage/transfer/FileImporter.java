@@ -5,7 +5,7 @@ import io.gridcast.storage.BoundedExecutor;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileImport;
-import io.gridcast.storage.engine.GroupEngine;
+import io.gridcast.storage.engine.ImportTarget;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,7 +34,7 @@ final class FileImporter {
   private final PieceQueue queue = new PieceQueue();
   private final PeerFetcher peers;
   private final Executor verifiers;
-  private final Map<GroupEngine, Map<Digest, PendingFile>> pendingFiles = new LinkedHashMap<>();
+  private final Map<ImportTarget, Map<Digest, PendingFile>> pendingFiles = new LinkedHashMap<>();
 
   /** Copied from the end, while the peers supply the start. */
   private final Deque<PendingFile> uncopiedFiles = new ArrayDeque<>();
@@ -55,18 +55,18 @@ final class FileImporter {
     peers.updateView(view, nowNanos);
   }
 
-  @Nullable BlockFile findPartialFile(GroupEngine group, Digest digest) {
-    PendingFile pending = getPendingFiles(group).get(digest);
+  @Nullable BlockFile findPartialFile(ImportTarget target, Digest digest) {
+    PendingFile pending = getPendingFiles(target).get(digest);
     return pending == null ? null : pending.file.getPartialFile();
   }
 
-  /** Starts and ends imports to match {@link GroupEngine#getMissingFiles}. */
-  void updateImports(GroupEngine group) {
-    Map<Digest, PendingFile> files = getPendingFiles(group);
+  /** Starts and ends imports to match {@link ImportTarget#getMissingFiles}. */
+  void updateImports(ImportTarget target) {
+    Map<Digest, PendingFile> files = getPendingFiles(target);
     files.values().forEach(PendingFile::discardIfUnneeded);
-    for (Digest digest : group.getMissingFiles()) {
+    for (Digest digest : target.getMissingFiles()) {
       if (!files.containsKey(digest)) {
-        PendingFile pending = new PendingFile(group, digest);
+        PendingFile pending = new PendingFile(target, digest);
         files.put(digest, pending);
         pending.startImport();
       }
@@ -83,7 +83,7 @@ final class FileImporter {
             !isCopying && streamPendingFiles().anyMatch(PendingFile::blocksRestore);
         streamPendingFiles()
             .filter(PendingFile::isUnsupplied)
-            .forEach(pending -> pending.group.onFileUnsupplied());
+            .forEach(pending -> pending.target.onFileUnsupplied());
       }
       return nowNanos + PeerFetcher.TICK_NANOS;
     }
@@ -103,8 +103,8 @@ final class FileImporter {
     return pendingFiles.values().stream().flatMap(files -> files.values().stream());
   }
 
-  private Map<Digest, PendingFile> getPendingFiles(GroupEngine group) {
-    return pendingFiles.computeIfAbsent(group, unused -> new LinkedHashMap<>());
+  private Map<Digest, PendingFile> getPendingFiles(ImportTarget target) {
+    return pendingFiles.computeIfAbsent(target, unused -> new LinkedHashMap<>());
   }
 
   private void startNextCopy() {
@@ -142,17 +142,17 @@ final class FileImporter {
   private final class PendingFile {
     final FileImport file;
     Stage stage = Stage.VERIFYING;
-    private final GroupEngine group;
+    private final ImportTarget target;
     private final Map<Integer, MissingPiece> missingPieces = new HashMap<>();
 
-    PendingFile(GroupEngine group, Digest digest) {
-      this.group = group;
-      file = new FileImport(group.getDirectory().getCatalog(), digest);
+    PendingFile(ImportTarget target, Digest digest) {
+      this.target = target;
+      file = new FileImport(target.getFiles().getCatalog(), digest);
     }
 
     void startImport() {
-      group.getDirectory().beginImport();
-      if (group.isRestoring()) {
+      target.getFiles().beginImport();
+      if (target.isRestoring()) {
         runTask(verifiers, file::recoverStoredPieces, this::startFetching);
       } else {
         startFetching();
@@ -160,7 +160,7 @@ final class FileImporter {
     }
 
     boolean blocksRestore() {
-      return group.isRestoring() && isUnsupplied();
+      return target.isRestoring() && isUnsupplied();
     }
 
     boolean isUnsupplied() {
@@ -168,7 +168,7 @@ final class FileImporter {
     }
 
     void discardIfUnneeded() {
-      if (stage == Stage.FETCHING && !group.getMissingFiles().contains(file.getDigest())) {
+      if (stage == Stage.FETCHING && !target.getMissingFiles().contains(file.getDigest())) {
         stopFetching();
         runTask(context.tasks(), file::discardImport, this::endImport);
       }
@@ -188,12 +188,12 @@ final class FileImporter {
       }
       if (file.isComplete()) {
         stopFetching();
-        group
-            .getDirectory()
+        target
+            .getFiles()
             .publishFiles(
                 () -> List.of(file.finishImport()),
                 () -> {
-                  group.onFileImported();
+                  target.onFileImported();
                   endImport();
                 });
       }
@@ -203,13 +203,13 @@ final class FileImporter {
       stage = Stage.FETCHING;
       updatePieces();
       discardIfUnneeded();
-      if (group.isRestoring() && context.ports().predecessorDisk() != null) {
+      if (target.isRestoring() && context.ports().predecessorDisk() != null) {
         uncopiedFiles.add(this);
       }
     }
 
     private void addPiece(int index) {
-      MissingPiece piece = new MissingPiece(group.getGroup(), file, index, this::updatePieces);
+      MissingPiece piece = new MissingPiece(file, index, this::updatePieces);
       missingPieces.put(index, piece);
       queue.addPiece(piece);
     }
@@ -227,8 +227,8 @@ final class FileImporter {
     }
 
     private void endImport() {
-      getPendingFiles(group).remove(file.getDigest());
-      group.getDirectory().endImport();
+      getPendingFiles(target).remove(file.getDigest());
+      target.getFiles().endImport();
     }
   }
 }

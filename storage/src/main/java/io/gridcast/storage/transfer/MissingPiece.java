@@ -13,7 +13,6 @@ final class MissingPiece {
   /** A source that lacks a piece may be a joiner that gets it soon, so it is asked again. */
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final int group;
   private final FileImport file;
   private final int pieceIndex;
   private final Runnable onStored;
@@ -37,8 +36,7 @@ final class MissingPiece {
   private long firstLackingNanos;
   private boolean unsupplied;
 
-  MissingPiece(int group, FileImport file, int pieceIndex, Runnable onStored) {
-    this.group = group;
+  MissingPiece(FileImport file, int pieceIndex, Runnable onStored) {
     this.file = file;
     this.pieceIndex = pieceIndex;
     this.onStored = onStored;
@@ -49,7 +47,7 @@ final class MissingPiece {
   }
 
   byte[] encodeRequest(int requestId) {
-    return new PieceRequest(requestId, group, file.getDigest(), pieceIndex).encode();
+    return new PieceRequest(requestId, file.getDigest(), pieceIndex).encode();
   }
 
   /** Runs on a worker. Returns false, with nothing written, if the source sent wrong bytes. */

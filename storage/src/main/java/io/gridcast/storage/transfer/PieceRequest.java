@@ -10,22 +10,20 @@ import io.gridcast.storage.blockfile.BlockFile;
  * Asks for one piece of a file, or with {@link BlockFile#DIGEST_LIST_INDEX} for its digest list.
  * See {@link PieceResponse} for the answer.
  */
-public record PieceRequest(int requestId, int group, Digest file, int pieceIndex)
-    implements Encodable {
+public record PieceRequest(int requestId, Digest file, int pieceIndex) implements Encodable {
   /** The unanswered requests that one link may have. */
   public static final int WINDOW = RequestWindow.MAX_SIZE;
 
   static final int VERSION = 3;
-  static final int FRAME_BYTES = 1 + 3 * Integer.BYTES + Digest.BYTES;
+  static final int FRAME_BYTES = 1 + 2 * Integer.BYTES + Digest.BYTES;
 
   public static PieceRequest readFrom(Decoder decoder) {
     decoder.expectVersion("piece request", VERSION);
-    return new PieceRequest(
-        decoder.getInt(), decoder.getInt(), Digest.readFrom(decoder), decoder.getInt());
+    return new PieceRequest(decoder.getInt(), Digest.readFrom(decoder), decoder.getInt());
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putByte(VERSION).putInt(requestId).putInt(group).put(file).putInt(pieceIndex);
+    encoder.putByte(VERSION).putInt(requestId).put(file).putInt(pieceIndex);
   }
 }

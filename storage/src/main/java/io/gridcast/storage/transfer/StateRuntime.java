@@ -7,7 +7,7 @@ import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StoreOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,6 +34,7 @@ public final class StateRuntime implements AutoCloseable {
    */
   public record Settings(
       int addressIndex,
+      List<Integer> groups,
       List<InetSocketAddress> replicaAddresses,
       TlsContext tls,
       Disk disk,
@@ -85,7 +86,11 @@ public final class StateRuntime implements AutoCloseable {
         decorator,
         ports ->
             LsmService.createService(
-                settings.addressIndex(), StoreOptions.DEFAULT, LsmOptions.DEFAULT, ports));
+                settings.addressIndex(),
+                settings.groups(),
+                StoreOptions.DEFAULT,
+                LsmOptions.DEFAULT,
+                ports));
   }
 
   /** The same with another store, or other options. */
@@ -104,7 +109,7 @@ public final class StateRuntime implements AutoCloseable {
   }
 
   /** Returns the store, for the ordering thread. */
-  public StateStore getStore() {
+  public ShardStore getStore() {
     return service.getStore();
   }
 

@@ -49,7 +49,7 @@ class FileTransferTest {
   @Test
   void fetchesAndWritesEachByteOnceFromAllPeers() {
     Replica joiner = restoreJoiner(new MemoryDisk(), null);
-    assertThat(joiner.store.getStatistics().fetchedBytes()).isEqualTo(stateBytes);
+    assertThat(joiner.shard.getStatistics().fetchedBytes()).isEqualTo(stateBytes);
     assertThat(joiner.disk.getWrittenBytes()).isEqualTo(stateBytes);
     assertThat(sources).allMatch(source -> source.servedBytes > stateBytes / 10);
     assertThat(sources.stream().mapToLong(source -> source.servedBytes).sum())
@@ -64,7 +64,7 @@ class FileTransferTest {
         .subList(0, 2)
         .forEach(source -> source.responseFilter = frame -> corruptFrame(frame, corruption));
     Replica joiner = restoreJoiner(new MemoryDisk(), null);
-    assertThat(IntStream.generate(joiner.store::pollFaultySlot).limit(3)).containsExactly(0, 1, -1);
+    assertThat(IntStream.generate(joiner.shard::pollFaultySlot).limit(3)).containsExactly(0, 1, -1);
     assertThat(joiner.disk.getWrittenBytes()).isEqualTo(stateBytes);
   }
 
@@ -76,7 +76,7 @@ class FileTransferTest {
     long startNanos = cluster.getNowNanos();
     Replica joiner = restoreJoiner(new MemoryDisk(), null);
     assertThat(cluster.getNowNanos() - startNanos).isLessThan(400 * MILLISECOND);
-    assertThat(joiner.store.pollFaultySlot()).isEqualTo(-1);
+    assertThat(joiner.shard.pollFaultySlot()).isEqualTo(-1);
   }
 
   @Test
@@ -88,7 +88,7 @@ class FileTransferTest {
         .as("of the linked files")
         .isGreaterThanOrEqualTo(stateBytes);
     assertThat(disk.getWrittenBytes()).isZero();
-    assertThat(joiner.store.getStatistics().fetchedBytes()).isZero();
+    assertThat(joiner.shard.getStatistics().fetchedBytes()).isZero();
 
     sources.forEach(Replica::kill);
     disk.losePower(cluster.random);
@@ -102,7 +102,7 @@ class FileTransferTest {
     predecessor.disk.corruptByte(listTables(predecessor.disk).get(0), 0);
     MemoryDisk disk = new MemoryDisk();
     disk.linkFilesOf(predecessor.disk);
-    assertThat(restoreJoiner(disk, null).store.getStatistics().fetchedBytes())
+    assertThat(restoreJoiner(disk, null).shard.getStatistics().fetchedBytes())
         .isEqualTo(LsmOptions.TINY.pieceBytes());
   }
 
@@ -129,7 +129,7 @@ class FileTransferTest {
       hostileDisk.deleteFile(names.next());
       cluster.runFor(MILLISECOND);
     }
-    cluster.runUntil(joiner.store::isRestored);
+    cluster.runUntil(joiner.shard::isRestored);
     model.assertStateMatches(joiner.store);
   }
 
@@ -143,7 +143,7 @@ class FileTransferTest {
       restarted.add(cluster.startReplica(source.slot, source.disk, null, checkpoint));
     }
     for (Replica replica : restarted) {
-      cluster.runUntil(replica.store::isRestored);
+      cluster.runUntil(replica.shard::isRestored);
       model.assertStateMatches(replica.store);
     }
   }
@@ -152,8 +152,8 @@ class FileTransferTest {
   void sourceWithDamageEndsInsteadOfSendingIt() {
     Replica damaged = sources.get(0);
     listTables(damaged.disk).forEach(name -> damaged.disk.corruptByte(name, 0));
-    assertThat(restoreJoiner(new MemoryDisk(), null).store.pollFaultySlot()).isEqualTo(-1);
-    assertThatThrownBy(damaged.store::pollSyncedCheckpoint)
+    assertThat(restoreJoiner(new MemoryDisk(), null).shard.pollFaultySlot()).isEqualTo(-1);
+    assertThatThrownBy(damaged.shard::pollSyncedCheckpoint)
         .isInstanceOf(DamagedStateException.class);
   }
 
@@ -163,14 +163,14 @@ class FileTransferTest {
     Replica joiner = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
     for (int index = 2; index < 6; index++) {
       cluster.runFor(100 * MILLISECOND);
-      assertThat(joiner.store.isRestored()).isFalse();
-      assertThat(joiner.store.getStatistics().remainingBytes()).isPositive();
+      assertThat(joiner.shard.isRestored()).isFalse();
+      assertThat(joiner.shard.getStatistics().remainingBytes()).isPositive();
       writeCheckpoint(index, 50);
-      joiner.store.startRestore(checkpoint);
+      joiner.shard.startRestore(checkpoint);
     }
-    cluster.runUntil(joiner.store::isRestored);
+    cluster.runUntil(joiner.shard::isRestored);
     model.assertStateMatches(joiner.store);
-    assertThat(joiner.store.getStatistics().fetchedBytes()).isLessThan(stateBytes * 115 / 100);
+    assertThat(joiner.shard.getStatistics().fetchedBytes()).isLessThan(stateBytes * 115 / 100);
   }
 
   @Test
@@ -178,8 +178,8 @@ class FileTransferTest {
     Replica joiner = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
     cluster.runFor(SECOND);
     writeCheckpoint(2, 500);
-    joiner.store.startRestore(checkpoint);
-    cluster.runUntil(joiner.store::isRestored);
+    joiner.shard.startRestore(checkpoint);
+    cluster.runUntil(joiner.shard::isRestored);
     model.assertStateMatches(joiner.store);
   }
 
@@ -190,9 +190,9 @@ class FileTransferTest {
     Replica joiner =
         cluster.startReplica(
             0, stale.disk, new MemoryDisk(), new Checkpoint(9, new Digest(1, 2, 3, 4)));
-    cluster.runUntil(joiner.store::isRestoreBlocked);
+    cluster.runUntil(joiner.shard::isRestoreBlocked);
     cluster.runFor(30 * SECOND);
-    assertThat(joiner.store.isRestored()).isFalse();
+    assertThat(joiner.shard.isRestored()).isFalse();
     assertThat(stale.disk.listFiles()).isEqualTo(names);
   }
 
@@ -202,10 +202,10 @@ class FileTransferTest {
     cluster.changeView(JOINER_SLOT, Member.State.JOINING, key);
     List<PieceRequest> requests =
         List.of(
-            new PieceRequest(0, 1, checkpoint.root(), 0),
-            new PieceRequest(1, 0, Digest.ZERO, -1),
-            new PieceRequest(2, 0, checkpoint.root(), Integer.MIN_VALUE),
-            new PieceRequest(3, 0, checkpoint.root(), Integer.MAX_VALUE));
+            new PieceRequest(0, new Digest(1, 2, 3, 4), 0),
+            new PieceRequest(1, Digest.ZERO, -1),
+            new PieceRequest(2, checkpoint.root(), Integer.MIN_VALUE),
+            new PieceRequest(3, checkpoint.root(), Integer.MAX_VALUE));
     List<byte[]> responses = new ArrayList<>();
     cluster.connectAs(
         key,
@@ -233,20 +233,21 @@ class FileTransferTest {
         rowCount, sources.stream().map(source -> source.store).toArray(StateStore[]::new));
     for (Replica source : sources) {
       checkpoint = cluster.writeCheckpoint(source, index);
-      source.store.releaseCheckpoint(index - 1);
+      source.shard.releaseCheckpoint(index - 1);
     }
   }
 
   private Replica restoreJoiner(MemoryDisk disk, Disk predecessorDisk) {
     Replica joiner = cluster.startReplica(JOINER_SLOT, disk, predecessorDisk, checkpoint);
-    cluster.runUntil(joiner.store::isRestored);
+    cluster.runUntil(joiner.shard::isRestored);
     model.assertStateMatches(joiner.store);
     return joiner;
   }
 
   private List<String> listTables(MemoryDisk disk) {
+    Digest groupRoot = sources.get(0).service.findManifest(checkpoint.root()).getGroupRoot(0);
     return disk.listFiles().stream()
-        .filter(name -> !name.endsWith(checkpoint.root().toString()))
+        .filter(name -> name.startsWith("state-0-") && !name.endsWith(groupRoot.toString()))
         .toList();
   }
 

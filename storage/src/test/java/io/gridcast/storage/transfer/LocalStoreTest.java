@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +31,9 @@ class LocalStoreTest {
   @MethodSource("listSeeds")
   void matchesModelAndTwinWhateverTheTimingOfCheckpoints(long seed) {
     TestCluster cluster = TestCluster.createLsmCluster(seed, 1);
-    StateStore store = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL).store;
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    ShardStore shard = replica.shard;
+    StateStore store = replica.store;
     TestCluster.Replica twin = cluster.restoreReplica(1, new MemoryDisk(), Checkpoint.INITIAL);
     StateModel model = new StateModel(cluster.random, 5 << cluster.random.nextInt(10));
     Deque<Checkpoint> expectedCheckpoints = new ArrayDeque<>();
@@ -38,21 +41,21 @@ class LocalStoreTest {
       model.writeEntries(300, store, twin.store);
       model.assertRandomReadsMatch(store);
       while (!store.canStartCheckpoint()) {
-        Checkpoint synced = store.pollSyncedCheckpoint();
+        Checkpoint synced = shard.pollSyncedCheckpoint();
         if (synced == null) {
           cluster.runFor(100_000);
         } else {
           assertThat(synced).isEqualTo(expectedCheckpoints.remove());
-          store.releaseCheckpoint(synced.index() - 1);
+          shard.releaseCheckpoint(synced.index() - 1);
         }
       }
-      store.startCheckpoint(index);
+      replica.startCheckpoint(index);
       Checkpoint checkpoint = cluster.writeCheckpoint(twin, index);
       expectedCheckpoints.add(checkpoint);
       model.assertStateMatches(store);
       if (cluster.random.nextInt(4) == 0) {
         twin = cluster.restoreReplica(1, twin.disk, checkpoint);
-        assertThat(twin.store.getStatistics().fetchedBytes()).isZero();
+        assertThat(twin.shard.getStatistics().fetchedBytes()).isZero();
       }
     }
     model.assertStateMatches(twin.store);
@@ -112,11 +115,11 @@ class LocalStoreTest {
       if (retained.isEmpty() || random.nextInt(6) > 0) {
         retained.add(Map.entry(cluster.writeCheckpoint(replica, index), model.copyModel()));
         if (retained.size() > 3) {
-          replica.store.releaseCheckpoint(retained.remove(random.nextInt(3)).getKey().index());
+          replica.shard.releaseCheckpoint(retained.remove(random.nextInt(3)).getKey().index());
         }
         continue;
       }
-      replica.store.startCheckpoint(index);
+      replica.startCheckpoint(index);
       cluster.runFor(random.nextInt(400_000));
       replica.disk.losePower(random);
       Map.Entry<Checkpoint, StateModel> chosen = retained.get(random.nextInt(retained.size()));
@@ -145,8 +148,8 @@ class LocalStoreTest {
 
     replica.store.put(key, key);
     assertThat(cluster.writeCheckpoint(replica, 3).root()).isNotEqualTo(root);
-    assertThat(replica.disk.getWrittenBytes() - writtenBytes).isBetween(1L, 13L * 1024);
-    assertThat(replica.disk.getSyncCount()).isEqualTo(syncCount + 2);
+    assertThat(replica.disk.getWrittenBytes() - writtenBytes).isBetween(1L, 17L * 1024);
+    assertThat(replica.disk.getSyncCount()).isEqualTo(syncCount + 3);
   }
 
   @Test
@@ -171,11 +174,13 @@ class LocalStoreTest {
   @Test
   void refusesOversizedEntriesAndReleaseOfNewestCheckpoint() {
     TestCluster cluster = TestCluster.createLsmCluster(1, 1);
-    StateStore store = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL).store;
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    ShardStore shard = replica.shard;
+    StateStore store = replica.store;
     assertThatThrownBy(() -> store.put(new byte[StateStore.MAX_KEY_BYTES + 1], new byte[0]))
         .hasMessageContaining("keyBytes=321");
     assertThatThrownBy(() -> store.put(new byte[0], new byte[StateStore.MAX_VALUE_BYTES + 1]))
         .hasMessageContaining("valueBytes=");
-    assertThatThrownBy(() -> store.releaseCheckpoint(0)).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> shard.releaseCheckpoint(0)).isInstanceOf(IllegalStateException.class);
   }
 }

@@ -48,7 +48,7 @@ class LsmCrashTest {
       log.getModel().assertStateMatches(restarted.store);
       if (!hasFailed) {
         assertThat(changeCount).isGreaterThan(10);
-        assertThat(restarted.store.getStatistics().fetchedBytes()).isZero();
+        assertThat(restarted.shard.getStatistics().fetchedBytes()).isZero();
       }
     }
   }

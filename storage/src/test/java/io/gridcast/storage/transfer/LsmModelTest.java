@@ -8,7 +8,7 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
-import io.gridcast.storage.lsm.OfflineCheckpoint;
+import io.gridcast.storage.lsm.OfflineShard;
 import io.gridcast.storage.transfer.TestLog.Follower;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.io.UncheckedIOException;
@@ -164,10 +164,10 @@ class LsmModelTest {
   private void assertHoldsOnlyCheckpoint(Follower follower, Checkpoint checkpoint) {
     cluster.runFor(SECOND);
     MemoryDisk copy = new MemoryDisk();
-    OfflineCheckpoint.importCheckpoint(
-            copy, 0, checkpoint.root(), List.of(follower.replica.disk), LsmOptions.TINY)
+    OfflineShard.importCheckpoint(
+            copy, checkpoint.root(), List.of(follower.replica.disk), LsmOptions.TINY)
         .close();
     assertThat(follower.replica.disk.listFiles()).isEqualTo(copy.listFiles());
-    assertThat(follower.store.getRetainedBytes()).isEqualTo(copy.getTotalBytes());
+    assertThat(follower.shard.getRetainedBytes()).isEqualTo(copy.getTotalBytes());
   }
 }

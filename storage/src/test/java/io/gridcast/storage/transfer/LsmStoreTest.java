@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.engine.LsmStateStore;
 import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.nio.ByteBuffer;
@@ -25,12 +26,13 @@ import org.junit.jupiter.api.Test;
 
 /** What checkpoints and compaction cost, and how they behave at their limits. */
 class LsmStoreTest {
-  private static final int GROUP_COUNT = 12;
+  private static final int SHARD_MANIFEST_BYTES = LsmOptions.TINY.blockBytes() + Digest.BYTES;
 
-  private final TestCluster cluster = TestCluster.createLsmCluster(1, GROUP_COUNT);
+  private final TestCluster cluster = TestCluster.createLsmCluster(1, 1);
   private final MemoryDisk disk = new MemoryDisk();
   private final Replica replica = cluster.restoreReplica(0, disk, Checkpoint.INITIAL);
-  private final LsmStateStore store = replica.getLsmStore(0);
+  private final ShardStore shard = replica.shard;
+  private final StateStore store = replica.store;
   private final Set<Digest> roots = new HashSet<>();
   private long manifestBytes;
   private long checkpointIndex;
@@ -44,41 +46,14 @@ class LsmStoreTest {
     IntStream.range(0, 10).forEach(index -> putRows(200 * index, 1, 20));
     Digest root = writeCheckpoint();
     assertThat(disk.getReadBytes()).isEqualTo(readBytes);
-    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(3000);
+    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(3000 + SHARD_MANIFEST_BYTES);
 
     long changeCount = disk.getChangeCount();
     assertThat(writeCheckpoint()).isEqualTo(root);
-    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(3000);
+    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(3000 + SHARD_MANIFEST_BYTES);
     assertThat(disk.getChangeCount() - changeCount)
-        .as("deletions of the older manifest")
-        .isLessThanOrEqualTo(1);
-  }
-
-  @Test
-  void groupsShareOneDirectorySyncAndKeepTheirRowsApart() {
-    List<LsmStateStore> stores =
-        IntStream.range(0, GROUP_COUNT).mapToObj(replica::getLsmStore).toList();
-    stores.stream().skip(1).forEach(each -> each.startRestore(Checkpoint.INITIAL));
-    cluster.runUntil(() -> stores.stream().allMatch(StateStore::isRestored));
-    cluster.runFor(SECOND);
-    for (int group = 0; group < GROUP_COUNT; group++) {
-      stores.get(group).put(createKey(0), new byte[group / 2]); // Pairs of groups have equal files.
-      stores.get(group).startCheckpoint(1);
-    }
-    cluster.runFor(SECOND);
-    assertThat(disk.getDirectorySyncCount()).isOne();
-    List<Checkpoint> checkpoints = stores.stream().map(StateStore::pollSyncedCheckpoint).toList();
-
-    Replica joiner = cluster.restoreReplica(1, new MemoryDisk(), checkpoints.get(0));
-    for (int group = 1; group < GROUP_COUNT; group++) {
-      joiner.getLsmStore(group).startRestore(checkpoints.get(group));
-    }
-    for (int group = 0; group < GROUP_COUNT; group++) {
-      cluster.runUntil(joiner.getLsmStore(group)::isRestored);
-      assertThat(joiner.getLsmStore(group).get(createKey(0))).hasSize(group / 2);
-    }
-    cluster.runFor(SECOND);
-    assertThat(joiner.disk.listFiles()).isEqualTo(disk.listFiles());
+        .as("deletions of the older manifests of the group and the shard")
+        .isLessThanOrEqualTo(2);
   }
 
   @Test
@@ -108,7 +83,7 @@ class LsmStoreTest {
     StateModel model = new StateModel(cluster.random, 2000);
     model.putEntries(10_000, store);
     checkpointAndCompact();
-    long stateBytes = store.getStatistics().stateBytes();
+    long stateBytes = shard.getStatistics().stateBytes();
     for (int round = 0; round < 1500; round++) {
       model.putEntries(20, store);
       checkpointAndCompact();
@@ -176,7 +151,7 @@ class LsmStoreTest {
   void writerAtTheThrottleKeepsSpaceBoundedAndIsNeverStoppedForAWholeMerge() {
     putRows(0, 20_000, 20);
     checkpointAndCompact();
-    long loadedBytes = store.getStatistics().stateBytes();
+    long loadedBytes = shard.getStatistics().stateBytes();
     for (int round = 0; round < 300; round++) {
       cluster.random.ints(60, 0, 20_000).forEach(number -> putRows(number, 1, 20));
       writeCheckpoint();
@@ -185,14 +160,14 @@ class LsmStoreTest {
         assertThat(commitStep()).isTrue();
       }
       assertThat(stepCount).as("of about 150 in a full merge").isLessThan(20);
-      assertThat(store.getStatistics().stateBytes()).isLessThan(loadedBytes * 3 / 2);
+      assertThat(shard.getStatistics().stateBytes()).isLessThan(loadedBytes * 3 / 2);
     }
   }
 
   @Test
   void appliesRecordWithoutItsOutputAndWithholdsTheCheckpointUntilItIsFetched() {
     Replica peer = cluster.restoreReplica(1, new MemoryDisk(), Checkpoint.INITIAL);
-    LsmStateStore leader = peer.getLsmStore(0);
+    StateStore leader = peer.store;
     for (int index = 1; index <= 3; index++) {
       leader.put(createKey(index), new byte[index]);
       cluster.writeCheckpoint(peer, index);
@@ -205,17 +180,17 @@ class LsmStoreTest {
     peer.responseDelayNanos = SECOND / 2;
     for (int index = 1; index <= 3; index++) {
       store.put(createKey(index), new byte[index]);
-      store.startCheckpoint(index);
+      replica.startCheckpoint(index);
     }
     store.applyCompactionRecord(record);
-    store.startCheckpoint(4);
+    replica.startCheckpoint(4);
     cluster.runFor(SECOND / 4);
-    assertThat(Stream.generate(store::pollSyncedCheckpoint).takeWhile(Objects::nonNull)).hasSize(3);
+    assertThat(Stream.generate(shard::pollSyncedCheckpoint).takeWhile(Objects::nonNull)).hasSize(3);
     assertThat(store.canStartCheckpoint()).isTrue();
     assertThat(store.get(createKey(1))).hasSize(1);
     cluster.runFor(SECOND);
-    assertThat(store.pollSyncedCheckpoint()).isEqualTo(expected);
-    assertThat(store.getStatistics().fetchedBytes()).isPositive();
+    assertThat(shard.pollSyncedCheckpoint()).isEqualTo(expected);
+    assertThat(shard.getStatistics().fetchedBytes()).isPositive();
     assertThat(store.pollCompactionRecord()).isNull();
   }
 
@@ -261,12 +236,12 @@ class LsmStoreTest {
     putRows(1000, 1, 900);
     checkpointAndCompact();
     List<byte[]> keys = List.of(createKey(5), createKey(500), createKey(1000));
-    cluster.runUntil(store.startPrefetch(keys));
+    cluster.runUntil(store.startPrefetch(keys, false));
     long readCount = store.getDeviceReadCount();
     assertThat(readCount).isEqualTo(4);
     assertThat(keys).allMatch(key -> store.get(key) != null);
     assertThat(store.getDeviceReadCount()).isEqualTo(readCount);
-    assertThat(store.startPrefetch(keys).getAsBoolean()).isTrue();
+    assertThat(store.startPrefetch(keys, false).getAsBoolean()).isTrue();
   }
 
   @Test
@@ -276,7 +251,7 @@ class LsmStoreTest {
     disk.listFiles().forEach(name -> disk.corruptByte(name, 10));
     assertThatThrownBy(() -> store.get(createKey(0))).isInstanceOf(DamagedStateException.class);
     cluster.runFor(11 * SECOND);
-    assertThatThrownBy(store::pollSyncedCheckpoint).isInstanceOf(DamagedStateException.class);
+    assertThatThrownBy(shard::pollSyncedCheckpoint).isInstanceOf(DamagedStateException.class);
   }
 
   private void putRows(int firstNumber, int rowCount, int valueBytes) {
@@ -287,11 +262,14 @@ class LsmStoreTest {
     }
   }
 
+  /** Returns the group's root. */
   private Digest writeCheckpoint() {
-    Digest root = cluster.writeCheckpoint(replica, ++checkpointIndex).root();
-    store.releaseCheckpoint(checkpointIndex - 1);
+    Digest shardRoot = cluster.writeCheckpoint(replica, ++checkpointIndex).root();
+    Digest root = replica.service.findManifest(shardRoot).getGroupRoot(0);
+    shard.releaseCheckpoint(checkpointIndex - 1);
     if (!root.equals(Digest.ZERO) && roots.add(root)) {
       manifestBytes += disk.openImmutableFile("state-0-" + root).getSize();
+      manifestBytes += disk.openImmutableFile("state-shard-" + shardRoot).getSize();
     }
     return root;
   }
@@ -302,7 +280,7 @@ class LsmStoreTest {
     if (record != null) {
       store.applyCompactionRecord(record);
       cluster.runFor(1);
-      assertThat(store.pollSyncedCheckpoint()).isNull();
+      assertThat(shard.pollSyncedCheckpoint()).isNull();
     }
     return record != null;
   }

@@ -6,6 +6,7 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -56,38 +57,39 @@ class StateRuntimeTest {
 
   @Test
   void transfersStateOverTlsAndReusesItAfterRestart() throws Exception {
-    StateStore first = restoreStore(0, Checkpoint.INITIAL);
-    StateStore second = restoreStore(1, Checkpoint.INITIAL);
+    ShardStore first = restoreStore(0, Checkpoint.INITIAL);
+    ShardStore second = restoreStore(1, Checkpoint.INITIAL);
     Random random = new Random(1);
     StateModel model = new StateModel(random, 20_000);
-    model.putEntries(20_000, first, second);
+    model.putEntries(20_000, first.getGroupStore(0), second.getGroupStore(0));
     byte[] largestValue = new byte[StateStore.MAX_VALUE_BYTES];
     random.nextBytes(largestValue);
     for (int index = 0; index < 150; index++) { // More than one table.
       byte[] key = {-1, -1, -1, -1, (byte) index};
-      first.put(key, largestValue);
-      second.put(key, largestValue);
+      first.getGroupStore(0).put(key, largestValue);
+      second.getGroupStore(0).put(key, largestValue);
     }
     Checkpoint checkpoint = writeCheckpoint(first);
     assertThat(writeCheckpoint(second)).isEqualTo(checkpoint);
 
-    StateStore joiner = restoreStore(2, checkpoint);
-    model.assertStateMatches(joiner);
+    ShardStore joiner = restoreStore(2, checkpoint);
+    model.assertStateMatches(joiner.getGroupStore(0));
     assertThat(joiner.getStatistics().fetchedBytes()).isEqualTo(first.getRetainedBytes());
 
     closeRuntimes();
     runtimes.clear();
-    StateStore restarted = restoreStore(2, checkpoint);
-    model.assertStateMatches(restarted);
-    assertThat(restarted.get(new byte[] {-1, -1, -1, -1, 99})).isEqualTo(largestValue);
+    ShardStore restarted = restoreStore(2, checkpoint);
+    model.assertStateMatches(restarted.getGroupStore(0));
+    assertThat(restarted.getGroupStore(0).get(new byte[] {-1, -1, -1, -1, 99}))
+        .isEqualTo(largestValue);
   }
 
   /** A running predecessor can make an open or a read of its files block for ever. */
   @Test
   void restoresFromPeersWhileThePredecessorsDirectoryBlocksOneWorker() throws Exception {
-    StateStore source = restoreStore(0, Checkpoint.INITIAL);
+    ShardStore source = restoreStore(0, Checkpoint.INITIAL);
     StateModel model = new StateModel(new Random(1), 60_000);
-    model.putEntries(60_000, source);
+    model.putEntries(60_000, source.getGroupStore(0));
     Checkpoint checkpoint = writeCheckpoint(source);
     Semaphore directoryPermits = new Semaphore(0);
     InvocationHandler handler =
@@ -100,7 +102,7 @@ class StateRuntimeTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Disk.class}, handler);
 
-    model.assertStateMatches(restoreStore(1, checkpoint));
+    model.assertStateMatches(restoreStore(1, checkpoint).getGroupStore(0));
 
     assertThat(directoryPermits.getQueueLength()).as("blocked workers").isOne();
     directoryPermits.release(Integer.MAX_VALUE);
@@ -111,20 +113,26 @@ class StateRuntimeTest {
     Path target = Files.writeString(directory.resolve("target"), "unchanged");
     Path link = Files.createDirectory(directory.resolve("0")).resolve("state-0-0.new");
     Files.createSymbolicLink(link, target);
-    StateStore store = restoreStore(0, Checkpoint.INITIAL);
-    store.put(new byte[1], new byte[1]);
+    ShardStore store = restoreStore(0, Checkpoint.INITIAL);
+    store.getGroupStore(0).put(new byte[1], new byte[1]);
     writeCheckpoint(store);
     assertThat(link).doesNotExist();
     assertThat(target).hasContent("unchanged");
   }
 
-  private StateStore restoreStore(int slot, Checkpoint checkpoint) throws Exception {
+  private ShardStore restoreStore(int slot, Checkpoint checkpoint) throws Exception {
     Identity identity = Identity.generate();
     Disk disk = FileSystemDisk.openWritable(directory.resolve(Integer.toString(slot)));
     StateRuntime runtime =
         StateRuntime.start(
             new StateRuntime.Settings(
-                slot, addresses, new TlsContext(identity), disk, predecessorDisk, wakeups::release),
+                slot,
+                List.of(0),
+                addresses,
+                new TlsContext(identity),
+                disk,
+                predecessorDisk,
+                wakeups::release),
             TransferDecorator.NONE);
     runtimes.add(runtime);
     view =
@@ -139,10 +147,11 @@ class StateRuntimeTest {
     return runtime.getStore();
   }
 
-  private Checkpoint writeCheckpoint(StateStore store) throws InterruptedException {
-    store.startCheckpoint(1);
+  private Checkpoint writeCheckpoint(ShardStore shard) throws InterruptedException {
+    shard.startCheckpoint(1, new byte[0]);
+    shard.getGroupStore(0).startCheckpoint(1);
     Checkpoint checkpoint;
-    while ((checkpoint = store.pollSyncedCheckpoint()) == null) {
+    while ((checkpoint = shard.pollSyncedCheckpoint()) == null) {
       wakeups.acquire();
     }
     return checkpoint;

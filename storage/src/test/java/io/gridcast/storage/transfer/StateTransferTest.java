@@ -9,6 +9,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -42,10 +43,10 @@ class StateTransferTest {
   void fetchesFromAllSourcesAndThenComputesEqualRoots(long seed) {
     startSources(seed, 4);
     Replica joiner = restoreJoiner(new MemoryDisk());
-    assertThat(joiner.store.getStatistics())
+    assertThat(joiner.shard.getStatistics())
         .isEqualTo(
-            new StateStore.Statistics(
-                sources.get(0).store.getStatistics().stateBytes(), stateBytes, 0, 0));
+            new ShardStore.Statistics(
+                sources.get(0).shard.getStatistics().stateBytes(), stateBytes, 0, 0));
     assertThat(sources).allMatch(source -> source.servedBytes > stateBytes / 8);
 
     model.writeEntries(500, joiner.store, sources.get(0).store);
@@ -64,10 +65,10 @@ class StateTransferTest {
         };
     sources.get(2).responseFilter =
         frame -> Arrays.copyOf(frame, cluster.random.nextInt(frame.length));
-    StateStore store = restoreJoiner(new MemoryDisk()).store;
-    assertThat(IntStream.range(0, 3).map(unused -> store.pollFaultySlot()))
+    ShardStore shard = restoreJoiner(new MemoryDisk()).shard;
+    assertThat(IntStream.range(0, 3).map(unused -> shard.pollFaultySlot()))
         .containsExactly(0, 2, -1);
-    assertThat(store.getStatistics().rejectedCount()).isEqualTo(2);
+    assertThat(shard.getStatistics().rejectedCount()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -83,7 +84,7 @@ class StateTransferTest {
     long startNanos = cluster.getNowNanos();
     Replica joiner = restoreJoiner(new MemoryDisk());
     assertThat(cluster.getNowNanos() - startNanos).as("simulated time").isLessThan(2 * SECOND);
-    assertThat(joiner.store.pollFaultySlot()).isEqualTo(-1);
+    assertThat(joiner.shard.pollFaultySlot()).isEqualTo(-1);
   }
 
   @ParameterizedTest
@@ -91,12 +92,12 @@ class StateTransferTest {
   void resumesInterruptedRestoreAndSyncsIt(long seed) {
     startSources(seed, 2);
     Replica first = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
-    cluster.runUntil(() -> first.store.getStatistics().fetchedBytes() > stateBytes / 2);
+    cluster.runUntil(() -> first.shard.getStatistics().fetchedBytes() > stateBytes / 2);
     Replica second = restoreJoiner(first.disk);
-    assertThat(second.store.getStatistics().fetchedBytes()).isBetween(1L, stateBytes / 2);
+    assertThat(second.shard.getStatistics().fetchedBytes()).isBetween(1L, stateBytes / 2);
 
     second.disk.losePower(cluster.random);
-    assertThat(restoreJoiner(second.disk).store.getStatistics().fetchedBytes()).isZero();
+    assertThat(restoreJoiner(second.disk).shard.getStatistics().fetchedBytes()).isZero();
   }
 
   @ParameterizedTest
@@ -107,11 +108,11 @@ class StateTransferTest {
     MemoryDisk disk = new MemoryDisk();
     for (long index = 2; index < 6; index++) {
       Replica joiner = cluster.startReplica(JOINER_SLOT, disk, null, checkpoint);
-      cluster.runUntil(() -> joiner.store.getStatistics().fetchedBytes() > stateBytes / 5);
+      cluster.runUntil(() -> joiner.shard.getStatistics().fetchedBytes() > stateBytes / 5);
       joiner.kill();
       model.putEntries(1, source.store);
       checkpoint = cluster.writeCheckpoint(source, index);
-      source.store.releaseCheckpoint(index - 1);
+      source.shard.releaseCheckpoint(index - 1);
     }
 
     restoreJoiner(disk);
@@ -131,14 +132,14 @@ class StateTransferTest {
     Replica joiner = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
 
     long withheldFromBytes = stateBytes - LsmOptions.TINY.pieceBytes();
-    cluster.runUntil(() -> joiner.store.getStatistics().fetchedBytes() >= withheldFromBytes);
+    cluster.runUntil(() -> joiner.shard.getStatistics().fetchedBytes() >= withheldFromBytes);
     attackers.forEach(source -> source.responseFilter = frame -> null);
     for (int round = 0; round < 20; round++) {
       cluster.runFor(600 * MILLISECOND);
       sources.get(round % 2).closeLinks();
     }
 
-    assertThat(joiner.store.isRestored()).isTrue();
+    assertThat(joiner.shard.isRestored()).isTrue();
     model.assertStateMatches(joiner.store);
   }
 
@@ -168,10 +169,10 @@ class StateTransferTest {
         sources.stream()
             .map(old -> cluster.startReplica(old.slot, old.disk, null, checkpoint))
             .toList();
-    cluster.runUntil(() -> joiners.stream().allMatch(joiner -> joiner.store.isRestored()));
+    cluster.runUntil(() -> joiners.stream().allMatch(joiner -> joiner.shard.isRestored()));
     for (Replica joiner : joiners) {
       model.assertStateMatches(joiner.store);
-      assertThat(joiner.store.pollFaultySlot()).isEqualTo(-1);
+      assertThat(joiner.shard.pollFaultySlot()).isEqualTo(-1);
     }
   }
 
@@ -184,9 +185,9 @@ class StateTransferTest {
     corruptPieces(damaged.disk, number -> number == damagedNumber);
 
     cluster.runFor(11 * SECOND);
-    assertThatThrownBy(damaged.store::pollSyncedCheckpoint)
+    assertThatThrownBy(damaged.shard::pollSyncedCheckpoint)
         .isInstanceOf(DamagedStateException.class);
-    assertThat(restoreJoiner(damaged.disk).store.getStatistics().fetchedBytes())
+    assertThat(restoreJoiner(damaged.disk).shard.getStatistics().fetchedBytes())
         .isBetween(1L, 1100L);
   }
 
@@ -198,8 +199,8 @@ class StateTransferTest {
 
     assertThatThrownBy(() -> model.assertStateMatches(damaged.store))
         .isInstanceOf(DamagedStateException.class);
-    assertThat(restoreJoiner(new MemoryDisk()).store.pollFaultySlot()).isEqualTo(-1);
-    assertThatThrownBy(damaged.store::pollSyncedCheckpoint)
+    assertThat(restoreJoiner(new MemoryDisk()).shard.pollFaultySlot()).isEqualTo(-1);
+    assertThatThrownBy(damaged.shard::pollSyncedCheckpoint)
         .isInstanceOf(DamagedStateException.class);
   }
 
@@ -220,7 +221,7 @@ class StateTransferTest {
     sources.subList(1, 5).forEach(source -> source.responseDelayNanos = peerDelayNanos);
 
     Replica successor = cluster.startSuccessor(0, checkpoint);
-    cluster.runUntil(successor.store::isRestored);
+    cluster.runUntil(successor.shard::isRestored);
 
     model.assertStateMatches(successor.store);
     return (double) sources.get(0).servedBytes / stateBytes;
@@ -232,11 +233,11 @@ class StateTransferTest {
     sources.get(0).responseFilter = frame -> Arrays.copyOf(frame, frame.length + 1);
 
     Replica successor = cluster.startSuccessor(0, checkpoint);
-    cluster.runUntil(successor.store::isRestored);
+    cluster.runUntil(successor.shard::isRestored);
 
     model.assertStateMatches(successor.store);
-    assertThat(successor.store.getStatistics().rejectedCount()).isEqualTo(1);
-    assertThat(successor.store.pollFaultySlot()).isEqualTo(-1);
+    assertThat(successor.shard.getStatistics().rejectedCount()).isEqualTo(1);
+    assertThat(successor.shard.pollFaultySlot()).isEqualTo(-1);
   }
 
   @Test
@@ -248,9 +249,9 @@ class StateTransferTest {
     cluster.startReplica(1, peer.disk, null, checkpoint);
     cluster.runFor(SECOND);
     Replica joiner = cluster.startReplica(0, new MemoryDisk(), sources.get(0).disk, checkpoint);
-    cluster.runUntil(joiner.store::isRestored);
+    cluster.runUntil(joiner.shard::isRestored);
     model.assertStateMatches(joiner.store);
-    assertThat(joiner.store.getStatistics().fetchedBytes()).isBetween(1L, stateBytes - 1);
+    assertThat(joiner.shard.getStatistics().fetchedBytes()).isBetween(1L, stateBytes - 1);
   }
 
   @Test
@@ -260,7 +261,7 @@ class StateTransferTest {
     Replica joiner = cluster.startReplica(0, new MemoryDisk(), sources.get(0).disk, checkpoint);
     cluster.runFor(SECOND);
 
-    assertThat(joiner.store.isRestored()).isTrue();
+    assertThat(joiner.shard.isRestored()).isTrue();
     model.assertStateMatches(joiner.store);
   }
 
@@ -270,9 +271,9 @@ class StateTransferTest {
     sources.get(0).kill();
     Replica joiner = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
     cluster.runFor(30 * SECOND);
-    assertThat(joiner.store.isRestored()).isFalse();
+    assertThat(joiner.shard.isRestored()).isFalse();
     cluster.startReplica(0, sources.get(0).disk, null, checkpoint);
-    cluster.runUntil(joiner.store::isRestored);
+    cluster.runUntil(joiner.shard::isRestored);
     model.assertStateMatches(joiner.store);
   }
 
@@ -289,7 +290,7 @@ class StateTransferTest {
     model.putEntries(
         rowCount, sources.stream().map(source -> source.store).toArray(StateStore[]::new));
     sources.forEach(source -> checkpoint = cluster.writeCheckpoint(source, 1));
-    stateBytes = sources.get(0).store.getRetainedBytes();
+    stateBytes = sources.get(0).shard.getRetainedBytes();
   }
 
   private Replica restoreJoiner(MemoryDisk disk) {

@@ -10,10 +10,10 @@ import io.gridcast.protocol.link.Network;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
-import io.gridcast.storage.engine.LsmStateStore;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -55,6 +55,9 @@ final class TestCluster {
     final VerificationKey key = createKey();
     final MemoryDisk disk;
     final LsmService service;
+    final ShardStore shard;
+
+    /** The store of group 0. */
     final StateStore store;
 
     /** Replaces each served frame, or drops it by returning null. */
@@ -89,11 +92,13 @@ final class TestCluster {
               () -> schedulePoll(nowNanos),
               random.nextLong());
       service = serviceFactory.apply(addressIndex, ports);
-      store = service.getStore();
+      shard = service.getStore();
+      store = shard.getGroupStore(0);
     }
 
-    LsmStateStore getLsmStore(int group) {
-      return service.getStore(group);
+    void startCheckpoint(long index) {
+      shard.startCheckpoint(index, new byte[0]);
+      shard.listGroups().forEach(group -> shard.getGroupStore(group).startCheckpoint(index));
     }
 
     /** Ends the process at once: queued tasks never run. */
@@ -165,8 +170,8 @@ final class TestCluster {
     Replica replica = new Replica(slot, disk, predecessorDisk);
     replicas[slot] = replica;
     changeView(slot, Member.State.JOINING, replica.key);
-    replica.store.updateLease(new ViewLease(0, Long.MAX_VALUE));
-    replica.store.startRestore(checkpoint);
+    replica.shard.updateLease(new ViewLease(0, Long.MAX_VALUE));
+    replica.shard.startRestore(checkpoint);
     return replica;
   }
 
@@ -178,13 +183,13 @@ final class TestCluster {
     publishView(
         view.replaceSuccessor(
             slot, new Member(Member.State.JOINING, view.number() + 1, replica.key, 1)));
-    replica.store.startRestore(checkpoint);
+    replica.shard.startRestore(checkpoint);
     return replica;
   }
 
   Replica restoreReplica(int slot, MemoryDisk disk, Checkpoint checkpoint) {
     Replica replica = startReplica(slot, disk, null, checkpoint);
-    runUntil(replica.store::isRestored);
+    runUntil(replica.shard::isRestored);
     return replica;
   }
 
@@ -196,13 +201,13 @@ final class TestCluster {
     view = newView;
     Arrays.stream(replicas)
         .filter(Objects::nonNull)
-        .forEach(replica -> replica.store.updateView(view));
+        .forEach(replica -> replica.shard.updateView(view));
   }
 
   Checkpoint writeCheckpoint(Replica replica, long index) {
-    replica.store.startCheckpoint(index);
+    replica.startCheckpoint(index);
     Checkpoint[] result = new Checkpoint[1];
-    runUntil(() -> (result[0] = replica.store.pollSyncedCheckpoint()) != null);
+    runUntil(() -> (result[0] = replica.shard.pollSyncedCheckpoint()) != null);
     return result[0];
   }
 

@@ -6,8 +6,8 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.engine.LsmStateStore;
 import io.gridcast.storage.lsm.CompactionRecord;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.lang.reflect.InvocationHandler;
@@ -35,12 +35,14 @@ final class TestLog {
   private final Map<Digest, byte[]> records = new HashMap<>();
   private final Set<Digest> committedSteps = new HashSet<>();
 
-  private record Entry(Consumer<LsmStateStore> action, boolean isCheckpoint, StateModel expected) {}
+  private record Entry(
+      Consumer<TestCluster.Replica> action, boolean isCheckpoint, StateModel expected) {}
 
   /** One incarnation, and how far it has applied the log. */
   final class Follower {
     final TestCluster.Replica replica;
-    final LsmStateStore store;
+    final ShardStore shard;
+    final StateStore store;
     final NavigableMap<Long, Checkpoint> syncedCheckpoints = new TreeMap<>();
 
     /** The newest record that this follower would vote for, or null. */
@@ -51,7 +53,8 @@ final class TestLog {
 
     private Follower(TestCluster.Replica replica, Checkpoint restored) {
       this.replica = replica;
-      store = replica.getLsmStore(0);
+      shard = replica.shard;
+      store = replica.store;
       appliedCount = (int) restored.index();
       syncedCheckpoints.put(restored.index(), restored);
     }
@@ -64,7 +67,7 @@ final class TestLog {
      * Collects results, applies up to {@code maxCount} entries, and returns whether none is left.
      */
     boolean applyEntries(int maxCount) {
-      isRestored = store.isRestored();
+      isRestored = shard.isRestored();
       if (!isRestored) {
         return false;
       }
@@ -74,7 +77,7 @@ final class TestLog {
         if (entry.isCheckpoint && !store.canStartCheckpoint()) {
           break;
         }
-        entry.action.accept(store);
+        entry.action.accept(replica);
         appliedCount++;
         entry.expected.assertRandomReadsMatch(store);
       }
@@ -84,7 +87,7 @@ final class TestLog {
     void releaseCheckpointsBelow(long index) {
       Set<Long> obsolete =
           syncedCheckpoints.headMap(Math.min(index, syncedCheckpoints.lastKey())).keySet();
-      obsolete.forEach(store::releaseCheckpoint);
+      obsolete.forEach(shard::releaseCheckpoint);
       obsolete.clear();
     }
 
@@ -97,7 +100,7 @@ final class TestLog {
     }
 
     private void collectResults() {
-      for (Checkpoint synced; (synced = store.pollSyncedCheckpoint()) != null; ) {
+      for (Checkpoint synced; (synced = shard.pollSyncedCheckpoint()) != null; ) {
         assertThat(synced.index()).isGreaterThan(syncedCheckpoints.lastKey());
         roots.putIfAbsent(synced.index(), synced.root());
         assertThat(synced.root()).isEqualTo(roots.get(synced.index()));
@@ -146,22 +149,22 @@ final class TestLog {
     writer.accept(
         model,
         (StateStore) Proxy.newProxyInstance(getClass().getClassLoader(), interfaces, recorder));
-    appendEntry(store -> writes.forEach(write -> write.accept(store)), false);
+    appendEntry(replica -> writes.forEach(write -> write.accept(replica.store)), false);
   }
 
   void appendCheckpoint() {
     long index = entries.size() + 1L;
     appendEntry(
-        store -> {
-          store.startCheckpoint(index);
-          store.setCommittedCheckpointIndex(index);
+        replica -> {
+          replica.startCheckpoint(index);
+          replica.shard.setCommittedCheckpointIndex(index);
         },
         true);
   }
 
   void appendRecord(byte[] record) {
     committedSteps.add(getStepId(record));
-    appendEntry(store -> store.applyCompactionRecord(record), false);
+    appendEntry(replica -> replica.store.applyCompactionRecord(record), false);
   }
 
   /** Commits the steps that {@code leader} computes until none is open, and then a checkpoint. */
@@ -179,7 +182,7 @@ final class TestLog {
     }
   }
 
-  private void appendEntry(Consumer<LsmStateStore> action, boolean isCheckpoint) {
+  private void appendEntry(Consumer<TestCluster.Replica> action, boolean isCheckpoint) {
     entries.add(new Entry(action, isCheckpoint, model.copyModel()));
   }
 

@@ -36,11 +36,11 @@ class TransferServerTest {
   void startSource() {
     source = cluster.restoreReplica(SOURCE_SLOT, new MemoryDisk(), Checkpoint.INITIAL);
     source.store.put(new byte[StateStore.MAX_KEY_BYTES], new byte[StateStore.MAX_VALUE_BYTES]);
-    Digest root = cluster.writeCheckpoint(source, 1).root();
+    cluster.writeCheckpoint(source, 1);
     table =
         source.disk.listFiles().stream()
+            .filter(name -> source.disk.openFile(name).getSize() > StateStore.MAX_VALUE_BYTES)
             .map(name -> Digest.parseHex(name.substring(name.lastIndexOf('-') + 1)))
-            .filter(digest -> !digest.equals(root))
             .findFirst()
             .orElseThrow();
     cluster.changeView(PEER_SLOT, Member.State.JOINING, peerKey);
@@ -96,18 +96,18 @@ class TransferServerTest {
       cluster.runFor(SECOND / 100);
       new Requester(peerKey).requestPiece();
       cluster.runFor(SECOND / 100);
-      requiredTimes.add(source.store.getRequiredLeaseStartNanos());
+      requiredTimes.add(source.shard.getRequiredLeaseStartNanos());
     }
     assertThat(requiredTimes).as("a burst of 4, and 1 a second").hasSizeBetween(5, 6);
   }
 
   private void renewLease() {
-    source.store.updateLease(new ViewLease(0, cluster.getNowNanos() + Budgets.LEASE_NANOS));
+    source.shard.updateLease(new ViewLease(0, cluster.getNowNanos() + Budgets.LEASE_NANOS));
   }
 
   @Test
   void servesNothingWhileViewIsOlderThanLeasedView() {
-    source.store.updateLease(new ViewLease(Long.MAX_VALUE, Long.MAX_VALUE));
+    source.shard.updateLease(new ViewLease(Long.MAX_VALUE, Long.MAX_VALUE));
     Requester requester = new Requester(peerKey);
     requester.requestPiece();
     cluster.runFor(SECOND);
@@ -190,7 +190,7 @@ class TransferServerTest {
     }
 
     void requestPiece() {
-      link.send(new PieceRequest(0, 0, table, 0).encode());
+      link.send(new PieceRequest(0, table, 0).encode());
     }
 
     @Override

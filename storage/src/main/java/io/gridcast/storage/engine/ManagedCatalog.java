@@ -9,18 +9,25 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Adds and deletes one group's files for the transfer thread, which never waits for the disk. */
-public final class GroupDirectory {
+/** Adds and deletes one catalog's files for the transfer thread, which never waits for the disk. */
+public final class ManagedCatalog {
   private final EngineContext context;
   private final FileCatalog catalog;
-  private final Executor groupActions;
+  private final Executor ownerActions;
   private int openPublicationCount;
   private int openImportCount;
+  private Phase phase = Phase.RESTORING;
 
-  GroupDirectory(EngineContext context, int group, Executor groupActions) {
+  private enum Phase {
+    RESTORING,
+    DELETING_UNKNOWN_FILES,
+    READY
+  }
+
+  ManagedCatalog(EngineContext context, FileCatalog catalog, Executor ownerActions) {
     this.context = context;
-    this.groupActions = groupActions;
-    catalog = new FileCatalog(context.disk(), group, context.options());
+    this.catalog = catalog;
+    this.ownerActions = ownerActions;
   }
 
   public FileCatalog getCatalog() {
@@ -29,18 +36,18 @@ public final class GroupDirectory {
 
   /** A worker runs {@code work}. Once its files are in the catalog, this thread runs the action. */
   public void publishFiles(Supplier<List<BlockFile>> work, Runnable onPublished) {
+    context.publisher().submitJobs(List.of(createJob(work, onPublished)));
+  }
+
+  /** Like {@link #publishFiles}, but the caller must submit the job. */
+  FilePublisher.Job createJob(Supplier<List<BlockFile>> work, Runnable onPublished) {
     openPublicationCount++;
-    context
-        .publisher()
-        .submitJob(
-            catalog,
-            work,
-            () ->
-                groupActions.execute(
-                    () -> {
-                      openPublicationCount--;
-                      onPublished.run();
-                    }));
+    Runnable completion =
+        () -> {
+          openPublicationCount--;
+          onPublished.run();
+        };
+    return new FilePublisher.Job(catalog, work, () -> ownerActions.execute(completion));
   }
 
   public void beginImport() {
@@ -49,11 +56,25 @@ public final class GroupDirectory {
 
   /** Records that an import's file has been published or deleted. */
   public void endImport() {
-    groupActions.execute(() -> openImportCount--);
+    ownerActions.execute(() -> openImportCount--);
   }
 
-  boolean hasOpenImports() {
-    return openImportCount > 0;
+  /**
+   * Deletes the files that the complete restore has not used, once the imports for its earlier
+   * targets have been discarded. Until then an old file may be the last copy of its data. Returns
+   * whether that has ended, so that new files may be written.
+   */
+  boolean tryFinishRestore() {
+    if (phase == Phase.RESTORING && openImportCount == 0) {
+      phase = Phase.DELETING_UNKNOWN_FILES;
+      publishFiles(
+          () -> {
+            catalog.deleteUnknownFiles();
+            return List.of();
+          },
+          () -> phase = Phase.READY);
+    }
+    return phase == Phase.READY;
   }
 
   /**
@@ -76,6 +97,6 @@ public final class GroupDirectory {
           files.forEach(catalog::deleteFile);
           return List.of();
         };
-    context.publisher().submitJob(catalog, deletion, () -> {});
+    context.publisher().submitJobs(List.of(new FilePublisher.Job(catalog, deletion, () -> {})));
   }
 }
