@@ -1,5 +1,7 @@
 package io.gridcast.cli;
 
+import io.gridcast.cli.grid.AlarmCommand;
+import io.gridcast.cli.grid.CancelCommand;
 import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
@@ -7,6 +9,7 @@ import io.gridcast.cli.grid.OutstationCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
 import io.gridcast.cli.grid.StandardOutput;
+import io.gridcast.cli.grid.TagCommand;
 import io.gridcast.cli.grid.WatchCommand;
 import io.gridcast.cli.operations.AuditCommand;
 import io.gridcast.cli.operations.ClientCommand;
@@ -136,6 +139,9 @@ public final class GridcastCommand {
     subcommands.add(PublishCommand.class);
     subcommands.add(ReadCommand.class);
     subcommands.add(ControlCommand.class);
+    subcommands.add(CancelCommand.class);
+    subcommands.add(TagCommand.class);
+    subcommands.add(AlarmCommand.class);
     subcommands.add(WatchCommand.class);
     subcommands.add(GatewayCommand.class);
     subcommands.add(OutstationCommand.class);

@@ -1,5 +1,6 @@
 package io.gridcast.fuzz;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.ConnectionRecord;
@@ -7,6 +8,7 @@ import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.Request;
@@ -47,6 +49,10 @@ public final class Samples {
           Map.entry(String.class, "text"),
           Map.entry(Digest.class, DIGEST),
           Map.entry(View.class, View.INITIAL),
+          Map.entry(
+              Credential.class,
+              new Credential(
+                  1, ClientId.ofSubstation(1), 1, KEY, new byte[Signer.SIGNATURE_BYTES])),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(
@@ -97,6 +103,9 @@ public final class Samples {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType().equals(Optional.class)) {
         return Optional.of(createValue(arguments[0]));
+      }
+      if (((Class<?>) generic.getRawType()).isSealed()) {
+        return createValue(generic.getRawType());
       }
       return arguments.length == 1
           ? List.of(createValue(arguments[0]))

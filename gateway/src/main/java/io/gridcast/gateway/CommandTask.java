@@ -169,7 +169,7 @@ final class CommandTask {
       }
       case COMMITTED ->
           switch (claiming.call().getValue().status()) {
-            case COMPLETED -> new Finished(false);
+            case COMPLETED -> finishCompleted(claiming.call().getValue().refusal());
             case ALREADY_CLAIMED -> new Interrupted(nowNanos + TAKEOVER_TIMEOUT_NANOS);
             case GRANTED, EXPIRED -> handleFirstClaim(claiming);
           };
@@ -215,6 +215,14 @@ final class CommandTask {
           new CommandResult(
               issued, statusAtFailure, "not sent in this attempt: the spool is unusable"));
     }
+  }
+
+  /** The claim of a refused command has given it its result. */
+  private State finishCompleted(String refusal) {
+    if (!refusal.isEmpty()) {
+      logOutcome("not sent: " + refusal);
+    }
+    return new Finished(!refusal.isEmpty());
   }
 
   private State reportResult(CommandResult result) {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a checkpointed replicated state from version 2, 3 or 4 to the current one. Equal states
@@ -73,7 +74,23 @@ public final class StateMigration {
       visitRows(new byte[] {APPLICATION, (byte) table}, this::convertGridRow);
     }
     visitRows(new Encoder(7).putByte(EVENT).put(StreamKey.GROUP).toBytes(), this::convertGridPage);
+    visitRows(
+        new byte[] {APPLICATION, AlarmListMigration.HISTORY_TABLE},
+        (key, value) ->
+            AlarmListMigration.addHistoryRow(value, this::readGridRow, this::writeGridRow));
     importer.finishReplacements();
+  }
+
+  private byte @Nullable [] readGridRow(byte[] key) {
+    return store.get(createStoreKey(key));
+  }
+
+  private void writeGridRow(byte[] key, byte[] value) {
+    importer.replaceApplicationRow(createStoreKey(key), readGridRow(key), value);
+  }
+
+  private static byte[] createStoreKey(byte[] applicationKey) {
+    return new Encoder(64).putByte(APPLICATION).putFixedBytes(applicationKey).toBytes();
   }
 
   private void convertGridRow(byte[] key, byte[] value) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.grid.application.InMemoryGroup;
+import io.gridcast.grid.message.AlarmAcknowledgement;
+import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.ConnectionStatus;
@@ -16,10 +18,12 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.TagSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +58,9 @@ class GridMigrationTest {
         if (value != null) {
           group.put(bytes, value);
         }
+        if (bytes[0] == AlarmListMigration.HISTORY_TABLE) {
+          AlarmListMigration.addHistoryRow(value, group::get, group::put);
+        }
       }
     }
   }
@@ -77,6 +84,20 @@ class GridMigrationTest {
         .containsExactly(false, false, true, true);
     assertThat(group.answerQuery(SUBSTATION, new GridQuery.ReadRecord(3, 1)).orElseThrow().data())
         .containsExactly(2);
+  }
+
+  @Test
+  void listsRetainedAlarmsAndAcceptsOperatorActions() {
+    ClientId console = ClientId.ofConsole(0);
+    GridQuery.ListAlarms query = new GridQuery.ListAlarms(PointRange.ALL, true);
+    List<AlarmEntry> entries = group.answerQuery(console, query).entries();
+    assertThat(entries.stream().mapToLong(entry -> entry.lastOccurrence().number()).sum())
+        .isEqualTo(4);
+    entries.forEach(entry -> group.applyUpdate(console, new AlarmAcknowledgement(entry, "ana")));
+    assertThat(group.answerQuery(console, query).entries()).isEmpty();
+    assertThat(
+            group.applyUpdate(console, new TagSet(3, PointId.ofNumber(1), "crew", "")).tagNumber())
+        .isEqualTo(4 + entries.size() + 1);
   }
 
   @Test

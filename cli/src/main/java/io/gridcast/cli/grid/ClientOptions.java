@@ -4,12 +4,14 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.SendOptions;
+import io.gridcast.grid.message.PointRange;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -36,7 +38,8 @@ final class ClientOptions {
   @Option(
       names = "--group",
       paramLabel = "G",
-      description = "The group. Default: the substation's, or else the client's first.")
+      description =
+          "The group. Default: the substation's, or else the client's first; for a list, all.")
   private @Nullable Integer group;
 
   @Option(
@@ -67,9 +70,40 @@ final class ClientOptions {
     ClientBundle bundle = loadBundle(getConsole());
     if (bundle.getClient().role() != Role.CONSOLE) {
       throw new IllegalArgumentException(
-          "the bundle is for " + bundle.getClient() + ", but only a console may command");
+          "the bundle is for "
+              + bundle.getClient()
+              + ", but only a console may command, tag or handle alarms");
     }
     return openConnection(bundle);
+  }
+
+  /** Returns a console's bundle, reduced to the group that --substation or --group names. */
+  ClientBundle loadListBundle() throws IOException {
+    ClientBundle bundle = loadBundle(getConsole());
+    if (substation == null && group == null) {
+      return bundle;
+    }
+    try (Connection connection = openConnection(bundle)) {
+      return new ClientBundle(
+          bundle.privateKey(),
+          bundle.groupCount(),
+          bundle.hedgeDelayNanos(),
+          List.of(connection.getAccess()));
+    }
+  }
+
+  /** A substation's bundle can list only that substation. */
+  PointRange getListRange(ClientBundle bundle) {
+    if (bundle.getClient().role() == Role.SUBSTATION) {
+      return PointRange.ofSubstation(bundle.getClient().index());
+    }
+    return substation == null ? PointRange.ALL : PointRange.ofSubstation(substation);
+  }
+
+  /** With the expiry at the timeout, a message is never applied after the command has ended. */
+  SendOptions getSendOptions() {
+    Duration timeout = Values.parseSeconds("--timeout", timeoutSeconds, MAX_TIMEOUT_SECONDS);
+    return SendOptions.DEFAULT.withExpiry(timeout).withTimeout(timeout);
   }
 
   /** Returns --substation, or else the index of the connected substation. */
@@ -118,7 +152,7 @@ final class ClientOptions {
   }
 
   private Connection openConnection(ClientBundle bundle) throws IOException {
-    Duration timeout = Values.parseSeconds("--timeout", timeoutSeconds, MAX_TIMEOUT_SECONDS);
+    SendOptions options = getSendOptions();
     int defaultGroup =
         substation == null
             ? bundle.groups().get(0).getGroup()
@@ -132,12 +166,7 @@ final class ClientOptions {
               + ", not in --group="
               + group);
     }
-    // With the expiry at the timeout, a message is never applied after the command has ended.
-    Connection connection =
-        new Connection(
-            bundle,
-            group == null ? defaultGroup : group,
-            SendOptions.DEFAULT.withExpiry(timeout).withTimeout(timeout));
+    Connection connection = new Connection(bundle, group == null ? defaultGroup : group, options);
     try {
       provisionTarget(connection);
       return connection;

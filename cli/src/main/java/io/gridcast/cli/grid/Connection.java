@@ -9,6 +9,7 @@ import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.GridUpdate;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,10 @@ final class Connection implements AutoCloseable {
                         : CompletableFuture.failedFuture(failure)));
   }
 
+  <R> R applyUpdate(GridUpdate<R> update) throws IOException {
+    return awaitResult(grid.submitUpdate(update)).value();
+  }
+
   /** Waits for a call of the client, which ends by its own timeout. */
   <T> T awaitResult(CompletableFuture<T> future) throws IOException {
     try {
@@ -74,9 +79,15 @@ final class Connection implements AutoCloseable {
   }
 
   String describeFailure(Throwable failure) {
-    String group = "group " + access.getGroup();
+    return describeFailure(access.getGroup(), failure);
+  }
+
+  static String describeFailure(int groupNumber, Throwable failure) {
+    String group = "group " + groupNumber;
     if (failure instanceof RejectedException) {
-      return group + " refused the message: " + failure.getMessage();
+      return group
+          + " refused the message: "
+          + Values.formatText(String.valueOf(failure.getMessage()));
     }
     return group
         + (failure instanceof ExpiredException ? ": timed out: " : ": ")

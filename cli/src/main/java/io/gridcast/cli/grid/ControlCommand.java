@@ -15,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -65,6 +66,8 @@ public final class ControlCommand extends GridSubcommand {
   @Option(names = "--wait", description = "Wait for the substation's result.")
   private boolean waitForResult;
 
+  @Mixin private OperatorOption operator = new OperatorOption();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     IntFunction<Command> commandFactory = parseArguments();
@@ -106,11 +109,13 @@ public final class ControlCommand extends GridSubcommand {
     PointId pointId = Values.parsePoint(point);
     Duration lifetime =
         Values.parseSeconds("--expiry", expirySeconds, Command.MAX_LIFETIME_MILLIS / 1000.0);
+    String operatorName = operator.parseName();
     return substation ->
         (setPoint == null
                 ? new Command(substation, pointId, parsedAction, parsedType, state)
                 : new Command(substation, pointId, parsedAction, parsedType, setPoint))
-            .withLifetime((int) lifetime.toMillis());
+            .withLifetime((int) lifetime.toMillis())
+            .withOperator(operatorName);
   }
 
   private boolean sendCommand(Connection connection, Command command)
@@ -138,7 +143,7 @@ public final class ControlCommand extends GridSubcommand {
         label
             + " has status="
             + Values.formatEnum(result.status())
-            + (result.detail().isEmpty() ? "" : ": " + result.detail()));
+            + (result.detail().isEmpty() ? "" : ": " + Values.formatText(result.detail())));
     return command.action() == Command.Action.SELECT
         && selectBeforeOperate
         && result.permitsOperate();
@@ -189,6 +194,10 @@ public final class ControlCommand extends GridSubcommand {
       Optional<CommandResult> result = read.value().map(CommandState::result);
       if (result.isPresent()) {
         return result.get();
+      }
+      String refusal = read.value().map(CommandState::refusal).orElse("");
+      if (!refusal.isEmpty()) { // Its substation may be away, but can no longer claim it.
+        return new CommandResult(receipt.commandNumber(), CommandResult.Status.FAILED, refusal);
       }
       // A claimed command may still be in progress at its expiry.
       boolean claimed = read.value().map(CommandState::claimed).orElse(false);

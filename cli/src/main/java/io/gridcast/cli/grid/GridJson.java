@@ -8,10 +8,12 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.ConnectionStatus;
 import io.gridcast.grid.message.Derivation;
+import io.gridcast.grid.message.DisconnectCause;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateUpdate;
+import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
@@ -23,6 +25,7 @@ import io.gridcast.grid.message.SwitchState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the fields of the grid application's messages to a JSON object, and returns that object. */
 final class GridJson {
@@ -38,18 +41,16 @@ final class GridJson {
   static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {
     if (event instanceof GridEvent.Alarm alarm) {
       putPointUpdate(json, alarm.update());
-      if (alarm.disconnectCause() != null) {
-        json.put("cause", Values.formatEnum(alarm.disconnectCause()));
-      }
-      if (alarm.possibleRepeat()) {
-        json.put("possible_repeat", true);
-      }
+      putAlarmLabels(json, alarm.disconnectCause(), alarm.possibleRepeat());
       return json.put("type", "alarm")
           .put("substation", alarm.substation())
           .put("version", alarm.version());
     }
     if (event instanceof GridEvent.CommandCompleted completed) {
       return putUpdate(putGridEvent(json, completed.issued()), completed.result());
+    }
+    if (event instanceof GridEvent.OperatorAction action) {
+      return putUpdate(json, action.update()).put("console", action.console());
     }
     if (event instanceof GridEvent.GatewayNotice) {
       return json.put("type", "gateway_notice");
@@ -83,6 +84,9 @@ final class GridJson {
     }
     if (update instanceof Command command) {
       return putCommand(json, command);
+    }
+    if (update instanceof OperatorUpdate<?> action) {
+      return ControlRoomJson.putUpdate(json, action);
     }
     if (update instanceof CommandClaim claim) {
       return json.put("type", "claim").put("command", claim.commandNumber());
@@ -148,10 +152,21 @@ final class GridJson {
     } else {
       json.put("value", Values.formatEnum(command.state()));
     }
+    ControlRoomJson.putOperator(json, command.operator());
     return putAttachment(json, command.attachment());
   }
 
-  private static void putMeasurement(
+  static void putAlarmLabels(
+      ObjectNode json, @Nullable DisconnectCause cause, boolean possibleRepeat) {
+    if (cause != null) {
+      json.put("cause", Values.formatEnum(cause));
+    }
+    if (possibleRepeat) {
+      json.put("possible_repeat", true);
+    }
+  }
+
+  static void putMeasurement(
       ObjectNode json, PointId point, double value, Quality quality, long sourceTimeMicros) {
     ArrayNode flags = putNumber(putPoint(json, point), "value", value).putArray("quality");
     quality.getFlags().forEach(flag -> flags.add(Values.formatEnum(flag)));
@@ -160,7 +175,7 @@ final class GridJson {
     }
   }
 
-  private static void putPointType(ObjectNode json, PointType type, double value) {
+  static void putPointType(ObjectNode json, PointType type, double value) {
     if (type != PointType.UNSPECIFIED) {
       json.put("point_type", Values.formatEnum(type));
     }
@@ -170,7 +185,7 @@ final class GridJson {
     }
   }
 
-  private static ObjectNode putPoint(ObjectNode json, PointId point) {
+  static ObjectNode putPoint(ObjectNode json, PointId point) {
     return point.hasNumber() ? json.put("point", point.number()) : json.put("point", point.name());
   }
 

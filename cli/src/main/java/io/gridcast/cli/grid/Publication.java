@@ -31,6 +31,9 @@ sealed interface Publication {
         json.put("version", receipt.version());
       } else if (committed.value() instanceof CommandClaim.Receipt receipt) {
         json.put("claim", Values.formatEnum(grid.revalidateClaim(receipt).status()));
+        if (!receipt.refusal().isEmpty()) {
+          json.put("refusal", receipt.refusal());
+        }
       } else if (committed.value() instanceof CommandResult.Receipt receipt) {
         json.put("result", Values.formatEnum(receipt));
       }

@@ -18,12 +18,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Parses and formats the values that users type and read. */
 final class Values {
 
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,9})?");
+
+  private static final Pattern LAYOUT_CONTROL =
+      Pattern.compile("[\\x{2028}-\\x{202E}\\x{2066}-\\x{2069}]");
 
   /** Lenient parsing of the offset accepts +01, +0100 and +01:00. */
   private static final DateTimeFormatter TIME_FORMAT =
@@ -104,6 +108,15 @@ final class Values {
     return PointId.parse(checkDecoded("point", text));
   }
 
+  /** Parses a name or a reason, which must not be empty. */
+  static String parseText(String option, String text) {
+    String cleaned = cleanText(checkDecoded(option, text));
+    if (cleaned.isEmpty()) {
+      throw new IllegalArgumentException(option + " is empty");
+    }
+    return cleaned;
+  }
+
   /** The JVM replaces the bytes of an argument that are invalid in the locale's character set. */
   static String checkDecoded(String name, String text) {
     if (text.indexOf(0xfffd) >= 0) {
@@ -139,6 +152,15 @@ final class Values {
               + " is not an ISO 8601 time with an offset, such as 2027-01-31T12:00:00.250Z",
           e);
     }
+  }
+
+  /** Replaces the characters by which stored text could reorder or break a line on a terminal. */
+  static String formatText(String text) {
+    return LAYOUT_CONTROL.matcher(text).replaceAll("?");
+  }
+
+  static String formatColumns(List<Object> columns) {
+    return formatText(columns.stream().map(Object::toString).collect(Collectors.joining("\t")));
   }
 
   static String formatTime(long micros) {

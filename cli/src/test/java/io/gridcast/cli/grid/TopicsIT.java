@@ -25,6 +25,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,14 @@ class TopicsIT {
           .toList()
           .forEach(CompletableFuture::join);
       startCommand("publish --substation 0 --alarm trip 1").expectExitCode(0);
+
+      // The replicas refuse a read-only console before a worker gets its call.
+      deployment.getClientRegistry().setReadOnly(ClientId.ofConsole(1), true);
+      for (String change : List.of("command --substation 0 2020 on", "publish --message text")) {
+        assertThat(startCommand(change + " --console 1").expectExitCode(2).getErrors())
+            .contains("read-only");
+      }
+      startCommand("read --substation 0 trip --console 1").expectExitCode(0);
 
       CompletableFuture<GridEvent> alarm = new CompletableFuture<>();
       Subscription alarms =

@@ -15,6 +15,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointId;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class GridTargets {
             new ConnectionRecord.End(true, DisconnectCause.GATEWAY_STOPPED));
     steps.add(new Step(0, new ConnectionAppend(2, 1, 0, 0, records).encode()));
     Samples.encodeSamples(GridUpdate.class).forEach(update -> steps.add(new Step(0, update)));
+    Samples.encodeSamples(OperatorUpdate.class).forEach(update -> steps.add(new Step(1, update)));
     Samples.encodeSamples(GridQuery.class).forEach(query -> steps.add(new Step(2, query)));
     return List.of(
         FuzzTarget.createCanonical("grid-update", GridUpdate.class, GridUpdate::decode),

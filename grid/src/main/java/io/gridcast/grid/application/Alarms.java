@@ -11,21 +11,24 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import org.jspecify.annotations.Nullable;
 
-/** Raises the alarms of one substation in one call: on the consoles' stream, and in its history. */
+/**
+ * Raises the alarms of one substation in one call: on the consoles' stream, in the alarm list and
+ * in its history.
+ */
 final class Alarms {
   private static final byte[] NO_ATTACHMENT = new byte[0];
 
   private final Transaction transaction;
   private final int substation;
   private final long timestampMicros;
-  private final boolean keepsHistory;
+  private final boolean mayGrowState;
   private @Nullable SubstationAccount account;
 
-  Alarms(Transaction transaction, int substation, Message message, boolean keepsHistory) {
+  Alarms(Transaction transaction, int substation, Message message, boolean mayGrowState) {
     this.transaction = transaction;
     this.substation = substation;
     this.timestampMicros = message.timestampMicros();
-    this.keepsHistory = keepsHistory;
+    this.mayGrowState = mayGrowState;
   }
 
   /** Returns the size of the history row of a lost connection, which is equal for each cause. */
@@ -48,14 +51,20 @@ final class Alarms {
     }
   }
 
-  void raisePointAlarm(PointUpdate update, long version) {
+  void raisePointAlarm(PointUpdate update, long version, boolean isStored) {
     boolean possibleRepeat = update.derivation() != null && update.derivation().possibleRepeat();
-    raiseAlarm(new GridEvent.Alarm(substation, version, update, possibleRepeat));
+    GridEvent.Alarm alarm = new GridEvent.Alarm(substation, version, update, possibleRepeat);
+    // Only a stored point gets an entry, so the limit on points also bounds the entries.
+    AlarmList.addOccurrence(
+        alarm, timestampMicros, isStored, mayGrowState && version != 0, transaction);
+    raiseAlarm(alarm);
   }
 
   /** {@code cause} is null for a connection that is restored. */
   void raiseConnectionAlarm(@Nullable DisconnectCause cause) {
-    raiseAlarm(createConnectionAlarm(substation, cause));
+    GridEvent.Alarm alarm = createConnectionAlarm(substation, cause);
+    AlarmList.addOccurrence(alarm, timestampMicros, false, true, transaction);
+    raiseAlarm(alarm);
   }
 
   private void raiseAlarm(GridEvent.Alarm alarm) {
@@ -66,7 +75,7 @@ final class Alarms {
         GridEvent.TOPIC,
         alarm.encode(),
         Transaction.NO_EXPIRY);
-    if (keepsHistory) {
+    if (mayGrowState) {
       PointUpdate retained = alarm.update().withAttachment(NO_ATTACHMENT);
       getAccount().appendHistory(timestampMicros, alarm.withUpdate(retained));
     }

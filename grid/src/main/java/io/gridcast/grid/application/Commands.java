@@ -26,6 +26,7 @@ final class Commands {
 
   static Command.Receipt applyCommand(
       int console, Message message, Command command, Transaction transaction) {
+    Tags.requireUntagged(command, transaction);
     long timestampMicros = message.timestampMicros();
     long expiryMicros = command.computeExpiry(timestampMicros);
     if (expiryMicros <= timestampMicros) {
@@ -68,12 +69,19 @@ final class Commands {
       int substation, Message message, CommandClaim claim, Transaction transaction) {
     CommandState state = readCommand(substation, claim, transaction);
     CommandClaim.Status status = decideClaim(state, message, transaction);
+    if (!state.refusal().isEmpty() && state.result() == null) {
+      CommandResult result =
+          new CommandResult(state.issued(), CommandResult.Status.FAILED, state.refusal());
+      applyResult(substation, message, result, transaction);
+      transaction.setStreamPayload(result.encode()); // The stream has only granted claims.
+      return new CommandClaim.Receipt(status, message.timestampMicros(), 0, state.refusal());
+    }
     // A standby must not take the active gateway's claim for an interrupted attempt.
     if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
       new GatewayLease(transaction, substation, message).admitClaim(claim.leaseId(), transaction);
     }
     if (status != CommandClaim.Status.GRANTED) {
-      throw new RejectedMessageException(status.getRejectionReason());
+      throw new RejectedMessageException(status.getRejectionReason(state.refusal()));
     }
     transaction.put(
         Table.COMMANDS.createKey(substation, claim.commandNumber()),
@@ -90,9 +98,8 @@ final class Commands {
         || CommandIssuers.isIssuerRevoked(issued, reader);
   }
 
-  private static CommandClaim.Status decideClaim(
-      CommandState state, Message message, StateReader reader) {
-    if (state.result() != null) {
+  static CommandClaim.Status decideClaim(CommandState state, Message message, StateReader reader) {
+    if (state.result() != null || !state.refusal().isEmpty()) {
       return CommandClaim.Status.COMPLETED;
     }
     if (state.claimed()) {
@@ -113,7 +120,7 @@ final class Commands {
     GridEvent.CommandIssued issued = state.issued();
     transaction.put(
         Table.COMMANDS.createKey(substation, result.commandNumber()),
-        new CommandState(issued, state.claimed(), result).encode());
+        new CommandState(issued, state.claimed(), result, state.refusal()).encode());
     if (issued.command().action() == Command.Action.SELECT && !result.permitsOperate()) {
       Selections selections = new Selections(transaction, substation, message);
       selections.releaseSelection(result.commandNumber());
@@ -136,7 +143,7 @@ final class Commands {
   /**
    * Bounds the accounts and outboxes that a console can create with invented substation indexes.
    */
-  private static void countUnseenSubstation(int console, Transaction transaction) {
+  static void countUnseenSubstation(int console, Transaction transaction) {
     byte[] key = Table.CONSOLES.createKey(console);
     byte[] stored = transaction.get(key);
     int count = stored == null ? 0 : GridFormat.checkVersion(new Decoder(stored)).getInt();
@@ -151,7 +158,7 @@ final class Commands {
     transaction.put(key, GridFormat.putVersion(new Encoder(5)).putInt(count + 1).toBytes());
   }
 
-  private static CommandState readCommand(
+  static CommandState readCommand(
       int substation, CommandReference reference, Transaction transaction) {
     long commandNumber = reference.commandNumber();
     byte[] stored = transaction.get(Table.COMMANDS.createKey(substation, commandNumber));

@@ -206,6 +206,7 @@ final class GatewayLease {
         connectionId,
         ConnectionRow.createRow(connectionId, candidateId, isClean).encode(),
         Quotas.RETAINED_CONNECTIONS_PER_SUBSTATION);
+    AlarmList.reserveGatewayEntries(substation, transaction);
     leaseId = candidateId;
     hasStandby = false;
     heartbeatMicros = 0;

@@ -20,12 +20,13 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import java.util.function.Function;
 
-/** The default application: telemetry, alarms, commands, history and records. */
+/** The default application: telemetry, alarms, commands, tags, history and records. */
 public final class GridStateMachine implements StateMachine {
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
@@ -63,6 +64,10 @@ public final class GridStateMachine implements StateMachine {
       }
       return Commands.applyCommand(console, message, command, transaction).encode();
     }
+    if (update instanceof OperatorUpdate<?> action) {
+      int console = requireRole(message, Role.CONSOLE, "change tags, alarm entries or commands");
+      return OperatorActions.applyUpdate(console, message, action, transaction).encode();
+    }
     // No other update names a substation: it applies to its authenticated sender's own state.
     int substation = requireRole(message, Role.SUBSTATION, "write points, results or records");
     if (update instanceof PointUpdate pointUpdate) {
@@ -99,7 +104,11 @@ public final class GridStateMachine implements StateMachine {
       throw new RejectedMessageException(
           message.sender() + " may not read substation-" + substation);
     }
-    state.requireKnownClient(ClientId.ofSubstation(substation));
+    if (query.lastSubstation() == substation) {
+      state.requireKnownClient(ClientId.ofSubstation(substation));
+    } else if (message.sender().role() == Role.SUBSTATION) {
+      throw new RejectedMessageException(message.sender() + " may not read other substations");
+    }
     if (query instanceof GridQuery.ReadPoint read) {
       return GridResults.encodeList(Telemetry.readPoint(read, message, state));
     }
@@ -115,6 +124,15 @@ public final class GridStateMachine implements StateMachine {
     if (query instanceof GridQuery.ReadCommand read) {
       return GridResults.encodeOptional(
           state.get(Table.COMMANDS.createKey(substation, read.commandNumber())));
+    }
+    if (query instanceof GridQuery.ListTags list) {
+      return Tags.listTags(list.range(), state).encode();
+    }
+    if (query instanceof GridQuery.ListAlarms list) {
+      return AlarmList.listAlarms(list, message, state).encode();
+    }
+    if (query instanceof GridQuery.ReadAlarm read) {
+      return GridResults.encodeOptional(AlarmList.readAlarm(read, message, state));
     }
     if (query instanceof GridQuery.ReadHistory read) {
       return listRows(

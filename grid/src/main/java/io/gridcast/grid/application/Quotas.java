@@ -15,7 +15,15 @@ public final class Quotas {
   public static final int MAX_UNSEEN_SUBSTATIONS_PER_CONSOLE = 1024;
 
   public static final int RETAINED_COMMANDS_PER_SUBSTATION = 4096;
+
+  /** An alarm leaves the history once this many entries have followed it. */
   public static final int RETAINED_HISTORY_PER_SUBSTATION = 1024;
+
+  /** History entries of each kind: of commands, of tags, and of acknowledging and shelving. */
+  public static final int RETAINED_ACTIONS_PER_KIND = 8192;
+
+  public static final int MAX_TAGS_PER_POINT = 16;
+  public static final int MAX_TAGS_PER_SUBSTATION = 4096;
 
   /** The records of an older connection are still published, but are not stored. */
   public static final int RETAINED_CONNECTIONS_PER_SUBSTATION = 256;

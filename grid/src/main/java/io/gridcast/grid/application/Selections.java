@@ -53,6 +53,10 @@ final class Selections {
     removeSelections(selection -> selection.commandNumber() == commandNumber);
   }
 
+  void releaseSelection(PointId point) {
+    removeSelections(selection -> selection.command().point().equals(point));
+  }
+
   /** An empty row stays, since its key is in the usage of a console that it does not name. */
   void save() {
     if (changed) {

@@ -15,14 +15,17 @@ final class SubstationAccount {
   private final Transaction transaction;
   private final int substation;
   private final boolean stored;
+  private final History history;
   private int pointCount;
   private long recordBytes;
   private long commandCount;
   private long historyCount;
+  private int tagCount;
 
   SubstationAccount(Transaction transaction, int substation) {
     this.transaction = transaction;
     this.substation = substation;
+    history = new History(transaction, substation);
     byte[] value = transaction.get(Table.SUBSTATIONS.createKey(substation));
     stored = value != null;
     if (value != null) {
@@ -31,6 +34,10 @@ final class SubstationAccount {
       recordBytes = decoder.getCounter();
       commandCount = decoder.getCounter();
       historyCount = decoder.getCounter();
+      if (decoder.getRemaining() > 0) {
+        tagCount = decoder.getInt();
+        history.readCounters(decoder);
+      }
     }
   }
 
@@ -55,25 +62,22 @@ final class SubstationAccount {
     checkQuota("recordBytes", recordBytes, Quotas.MAX_RECORD_BYTES_PER_SUBSTATION);
   }
 
+  void addTags(int deltaCount) {
+    tagCount += deltaCount;
+    checkQuota("tagCount", tagCount, Quotas.MAX_TAGS_PER_SUBSTATION);
+  }
+
+  long getNextHistorySequence() {
+    return historyCount + 1;
+  }
+
   long allocateCommandNumber() {
     return ++commandCount;
   }
 
-  /** Appends {@code event}, which has no attachment, and drops the oldest entry when full. */
+  /** Appends {@code event}, which has no attachment, and drops the entries that it displaces. */
   void appendHistory(long timestampMicros, GridEvent event) {
-    historyCount++;
-    byte[] row = new HistoryEntry(historyCount, timestampMicros, event).encode();
-    byte[] evicted =
-        Table.HISTORY.putRetained(
-            transaction, substation, historyCount, row, Quotas.RETAINED_HISTORY_PER_SUBSTATION);
-    if (evicted != null) {
-      ClientId writer =
-          GridFormat.decode(evicted, HistoryEntry::readFrom).event()
-                  instanceof GridEvent.CommandIssued issued
-              ? ClientId.ofConsole(issued.console())
-              : ClientId.ofSubstation(substation);
-      transaction.creditUsage(writer, evicted.length);
-    }
+    history.appendEntry(new HistoryEntry(++historyCount, timestampMicros, event));
   }
 
   /** Stores a new command, and drops the oldest when full. */
@@ -96,8 +100,11 @@ final class SubstationAccount {
   }
 
   void save() {
-    Encoder encoder = GridFormat.putVersion(new Encoder(32)).putInt(pointCount);
+    Encoder encoder = GridFormat.putVersion(new Encoder(72)).putInt(pointCount);
     encoder.putLong(recordBytes).putLong(commandCount).putLong(historyCount);
+    if (history.hasActions()) { // Setting a tag is one.
+      encoder.putInt(tagCount).put(history);
+    }
     transaction.put(Table.SUBSTATIONS.createKey(substation), encoder.toBytes());
   }
 

@@ -4,6 +4,7 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.PointId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,9 @@ enum Table {
   CONNECTIONS,
   STALE_POINT_CURSORS,
   LEASE_TIMERS,
-  COMMAND_ISSUERS;
+  COMMAND_ISSUERS,
+  TAGS,
+  ALARM_ENTRIES;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();
@@ -38,6 +41,15 @@ enum Table {
 
   byte[] createKey(int clientIndex, PointId point) {
     return createPrefix(clientIndex, Integer.BYTES).put(point).toBytes();
+  }
+
+  /** Returns the first key after that of {@code point}, or the client's first if that is null. */
+  byte[] createKeyAfter(int clientIndex, @Nullable PointId point) {
+    if (point == null) {
+      return createKey(clientIndex);
+    }
+    byte[] key = createKey(clientIndex, point);
+    return Arrays.copyOf(key, key.length + 1);
   }
 
   /** Returns the values of the client's first {@code maxCount} rows from {@code fromKey} on. */

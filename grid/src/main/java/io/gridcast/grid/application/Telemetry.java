@@ -11,7 +11,6 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class Telemetry {
         alarms.getAccount().addPoint();
       }
       if (update.alarm()) {
-        alarms.raisePointAlarm(update, next.version());
+        alarms.raisePointAlarm(update, next.version(), true);
       }
       alarms.saveAccount();
     }
@@ -82,11 +81,7 @@ final class Telemetry {
 
   /** Returns one page of rows after {@code afterPoint}, or from the first if that is null. */
   static List<byte[]> scanRows(int substation, @Nullable PointId afterPoint, StateReader state) {
-    byte[] fromKey = Table.POINTS.createKey(substation);
-    if (afterPoint != null) {
-      byte[] afterKey = Table.POINTS.createKey(substation, afterPoint);
-      fromKey = Arrays.copyOf(afterKey, afterKey.length + 1); // The smallest greater key.
-    }
+    byte[] fromKey = Table.POINTS.createKeyAfter(substation, afterPoint);
     return Table.POINTS.scanValues(state, substation, fromKey, GridQuery.ListPoints.PAGE_SIZE);
   }
 

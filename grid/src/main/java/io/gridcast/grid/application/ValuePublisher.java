@@ -89,7 +89,7 @@ final class ValuePublisher {
     addNotices(previous, observation);
     PointUpdate update = createUpdate(observation, outcome.raisesAlarm(), outcome.possibleRepeat());
     if (update.alarm()) {
-      alarms.raisePointAlarm(update, row.state().version());
+      alarms.raisePointAlarm(update, row.state().version(), true);
     }
     if (!outcome.changesState()) {
       transaction.appendStreamUpdate(new LateUpdate(update).encode());
@@ -105,7 +105,7 @@ final class ValuePublisher {
     boolean raisesAlarm = observation.object().alarm();
     PointUpdate update = createUpdate(observation, raisesAlarm, raisesAlarm);
     if (raisesAlarm) {
-      alarms.raisePointAlarm(update, row == null ? 0 : row.state().version());
+      alarms.raisePointAlarm(update, row == null ? 0 : row.state().version(), false);
     }
     GridUpdate<?> published = row == null ? markNotTopical(update) : new LateUpdate(update);
     transaction.appendStreamUpdate(published.encode());

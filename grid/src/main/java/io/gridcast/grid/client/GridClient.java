@@ -1,6 +1,7 @@
 package io.gridcast.grid.client;
 
 import io.gridcast.base.BootClock;
+import io.gridcast.base.Encodable;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.MessagePosition;
@@ -10,15 +11,18 @@ import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.TagSet;
 import io.gridcast.protocol.StreamId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +74,8 @@ public final class GridClient {
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
     } else if (update instanceof CommandReference reference) {
       return sendReference(update, reference);
+    } else if (update instanceof TagSet || update instanceof CommandCancellation) {
+      updateOptions = options.withUrgent(true); // It races with a claim.
     }
     return sendUpdate(update, update.encode(), updateOptions);
   }
@@ -114,14 +120,25 @@ public final class GridClient {
         new ArrayList<>());
   }
 
-  /** Lists the retained history of a substation, oldest first. */
+  /**
+   * Reads all pages of a list of tags or alarms in this group. Each is read at its own position in
+   * the order of one history. {@link GridLists} covers several groups.
+   */
+  public <T extends Encodable> CompletableFuture<List<T>> readList(GridQuery.RangeQuery<T> query) {
+    return new ListReader<T>(group, options).readList(query);
+  }
+
+  /**
+   * Lists the retained history of a substation, oldest first. Actions outlast alarms, so the
+   * sequence numbers of the older entries have gaps.
+   */
   public CompletableFuture<List<HistoryEntry>> readHistory(int substation) {
     return readPages(
             new GridQuery.ReadHistory(substation, 0),
             GridQuery.ReadHistory.PAGE_SIZE,
             last -> new GridQuery.ReadHistory(substation, last.sequence() + 1),
             new ArrayList<>())
-        .thenApply(GridClient::trimToContiguous);
+        .thenApply(GridClient::removeEvictedAlarms);
   }
 
   /**
@@ -240,14 +257,16 @@ public final class GridClient {
             });
   }
 
-  /** Omits the entries before the last hole. The group dropped them while later pages were read. */
-  private static List<HistoryEntry> trimToContiguous(List<HistoryEntry> entries) {
+  /** Omits the alarms before the last gap. The group dropped them while later pages were read. */
+  private static List<HistoryEntry> removeEvictedAlarms(List<HistoryEntry> entries) {
     int firstIndex = Math.max(0, entries.size() - 1);
     while (firstIndex > 0
         && entries.get(firstIndex - 1).sequence() + 1 == entries.get(firstIndex).sequence()) {
       firstIndex--;
     }
-    return entries.subList(firstIndex, entries.size());
+    List<HistoryEntry> retained = new ArrayList<>(entries);
+    retained.subList(0, firstIndex).removeIf(entry -> entry.event() instanceof GridEvent.Alarm);
+    return retained;
   }
 
   @SuppressWarnings("unchecked") // R is the type of the receipt where a cast is made.

@@ -3,6 +3,7 @@ package io.gridcast.grid.message;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lifetimeMillis how long after its commit the command, and a selection, stays valid
  * @param deadlineMicros an agreed time at which it expires if that is earlier, or 0 for none
  * @param attachment opaque bytes that are delivered with the command
+ * @param operator the name that the history records, or empty
  */
 public record Command(
     int substation,
@@ -25,13 +27,15 @@ public record Command(
     double value,
     int lifetimeMillis,
     long deadlineMicros,
-    byte[] attachment)
+    byte[] attachment,
+    String operator)
     implements GridUpdate<Command.Receipt> {
   public static final int DEFAULT_LIFETIME_MILLIS = 10_000;
   public static final int MAX_LIFETIME_MILLIS = 600_000;
   private static final Action[] ACTIONS = Action.values();
   private static final Type[] TYPES = Type.values();
   private static final int DEADLINE_FLAG = 0x10;
+  private static final int OPERATOR_FLAG = 0x20;
 
   /** The step of the control sequence. */
   public enum Action {
@@ -102,6 +106,33 @@ public record Command(
     GridFormat.checkRange("lifetimeMillis", lifetimeMillis, 1, MAX_LIFETIME_MILLIS);
     GridFormat.checkCounter("deadlineMicros", deadlineMicros);
     GridFormat.checkAttachment(attachment);
+    if (!operator.isEmpty()) {
+      Actor.checkOperator(operator);
+    }
+  }
+
+  /** Creates a command without an operator's name. */
+  public Command(
+      int substation,
+      PointId point,
+      Action action,
+      Type type,
+      @Nullable SwitchState state,
+      double value,
+      int lifetimeMillis,
+      long deadlineMicros,
+      byte[] attachment) {
+    this(
+        substation,
+        point,
+        action,
+        type,
+        state,
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        attachment,
+        "");
   }
 
   /**
@@ -160,7 +191,8 @@ public record Command(
         value,
         lifetimeMillis,
         deadlineMicros,
-        attachment);
+        attachment,
+        operator);
   }
 
   public Command withLifetime(int newLifetimeMillis) {
@@ -173,7 +205,8 @@ public record Command(
         value,
         newLifetimeMillis,
         deadlineMicros,
-        attachment);
+        attachment,
+        operator);
   }
 
   public Command withDeadline(long newDeadlineMicros) {
@@ -186,7 +219,22 @@ public record Command(
         value,
         lifetimeMillis,
         newDeadlineMicros,
-        attachment);
+        attachment,
+        operator);
+  }
+
+  public Command withOperator(String newOperator) {
+    return new Command(
+        substation,
+        point,
+        action,
+        type,
+        state,
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        attachment,
+        newOperator);
   }
 
   /** Each byte of {@code newAttachment} adds exactly one byte to the encoding. */
@@ -200,7 +248,8 @@ public record Command(
         value,
         lifetimeMillis,
         deadlineMicros,
-        newAttachment);
+        newAttachment,
+        operator);
   }
 
   /** Returns the time at which the command expires if it commits at {@code timestampMicros}. */
@@ -217,7 +266,10 @@ public record Command(
   @Override
   public void writeTo(Encoder encoder) {
     int control =
-        action.ordinal() | type.ordinal() << 2 | (deadlineMicros != 0 ? DEADLINE_FLAG : 0);
+        action.ordinal()
+            | type.ordinal() << 2
+            | (deadlineMicros != 0 ? DEADLINE_FLAG : 0)
+            | (operator.isEmpty() ? 0 : OPERATOR_FLAG);
     RequestType.COMMAND.writeHeader(encoder).putByte(control).putInt(substation).put(point);
     if (type == Type.SET_POINT) {
       GridFormat.putDouble(encoder, value);
@@ -228,17 +280,26 @@ public record Command(
     if (deadlineMicros != 0) {
       encoder.putLong(deadlineMicros);
     }
+    if (!operator.isEmpty()) {
+      GridFormat.putShortText(encoder, operator);
+    }
     encoder.putFixedBytes(attachment);
   }
 
   static Command readBody(Decoder decoder) {
     int control = decoder.getByte();
-    int typeCode = (control & ~DEADLINE_FLAG) >> 2;
+    int typeCode = (control & ~(DEADLINE_FLAG | OPERATOR_FLAG)) >> 2;
     GridFormat.checkRange("commandType", typeCode, 0, TYPES.length - 1);
     Type type = TYPES[typeCode];
     int substation = GridFormat.getIndex(decoder);
     PointId point = PointId.readFrom(decoder);
     double value = type == Type.SET_POINT ? GridFormat.getDouble(decoder) : decoder.getByte();
+    int lifetimeMillis = decoder.getInt();
+    long deadlineMicros =
+        (control & DEADLINE_FLAG) != 0
+            ? GridFormat.getFlaggedCounter(decoder, "deadlineMicros")
+            : 0;
+    String operator = (control & OPERATOR_FLAG) != 0 ? readOperator(decoder) : "";
     return new Command(
         substation,
         point,
@@ -246,11 +307,18 @@ public record Command(
         type,
         type == Type.SET_POINT ? null : SwitchState.ofSinglePoint(value),
         value,
-        decoder.getInt(),
-        (control & DEADLINE_FLAG) != 0
-            ? GridFormat.getFlaggedCounter(decoder, "deadlineMicros")
-            : 0,
-        GridFormat.getAttachment(decoder));
+        lifetimeMillis,
+        deadlineMicros,
+        GridFormat.getAttachment(decoder),
+        operator);
+  }
+
+  private static String readOperator(Decoder decoder) {
+    String operator = GridFormat.getShortText(decoder);
+    if (operator.isEmpty()) {
+      throw new MalformedDataException("an empty operator must be omitted");
+    }
+    return operator;
   }
 
   private static int encodeState(SwitchState state) {

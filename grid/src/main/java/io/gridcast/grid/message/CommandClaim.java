@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record CommandClaim(
     long commandNumber, long leaseId, long expiryMicros, long checksum, boolean hasAddedIdentity)
     implements GridUpdate<CommandClaim.Receipt>, CommandReference {
+  private static final String REFUSAL_SEPARATOR = "; ";
+
   /** The group's decision. */
   public enum Status {
     /** This is the first claim, and the command has not expired. */
@@ -26,12 +28,17 @@ public record CommandClaim(
     ALREADY_CLAIMED,
     /** The command expired before any claim, or before the grant reached the caller. */
     EXPIRED,
-    /** The command already has a result. */
+    /** The command has a result. After a tag or a cancellation, the claim gives it one. */
     COMPLETED;
 
     /** Returns the reason with which the group rejects a claim that has this status. */
     public String getRejectionReason() {
       return "the claim is not granted: status=" + name();
+    }
+
+    /** Like {@link #getRejectionReason()}, for a command with {@link CommandState#refusal}. */
+    public String getRejectionReason(String refusal) {
+      return getRejectionReason() + (refusal.isEmpty() ? "" : REFUSAL_SEPARATOR + refusal);
     }
   }
 
@@ -40,19 +47,26 @@ public record CommandClaim(
    *
    * @param timestampMicros the agreed time of the claim
    * @param expiryMicros the agreed time at which the grant ends, or 0 if the group gave none
+   * @param refusal see {@link CommandState#refusal}
    */
-  public record Receipt(Status status, long timestampMicros, long expiryMicros)
+  public record Receipt(Status status, long timestampMicros, long expiryMicros, String refusal)
       implements Encodable {
+    public Receipt(Status status, long timestampMicros, long expiryMicros) {
+      this(status, timestampMicros, expiryMicros, "");
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       GridFormat.putVersion(encoder).putEnum(status).putLong(timestampMicros).putLong(expiryMicros);
+      GridFormat.putRefusal(encoder, refusal);
     }
 
     static Receipt readFrom(Decoder decoder) {
       return new Receipt(
           GridFormat.checkVersion(decoder).getEnum(Status.values()),
           decoder.getCounter(),
-          decoder.getCounter());
+          decoder.getCounter(),
+          decoder.getRemaining() > 0 ? GridFormat.getRefusal(decoder) : "");
     }
   }
 
@@ -111,6 +125,11 @@ public record CommandClaim(
 
   @Override
   public @Nullable Receipt decodeRejection(String reason, long timestampMicros) {
+    String refusalPrefix = Status.COMPLETED.getRejectionReason() + REFUSAL_SEPARATOR;
+    if (reason.startsWith(refusalPrefix)) {
+      return new Receipt(
+          Status.COMPLETED, timestampMicros, 0, reason.substring(refusalPrefix.length()));
+    }
     for (Status status : Status.values()) {
       if (status != Status.GRANTED && reason.equals(status.getRejectionReason())) {
         return new Receipt(status, timestampMicros, 0);

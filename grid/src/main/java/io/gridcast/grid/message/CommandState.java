@@ -10,22 +10,53 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claimed whether the substation has been granted a {@link CommandClaim}
  * @param result the substation's report, or null if there is none yet
+ * @param refusal why no claim is granted, after a tag or a cancellation; otherwise empty
  */
 public record CommandState(
-    GridEvent.CommandIssued issued, boolean claimed, @Nullable CommandResult result)
+    GridEvent.CommandIssued issued, boolean claimed, @Nullable CommandResult result, String refusal)
     implements Encodable {
+  // The byte after the command. The refusal follows REFUSED_CODE.
+  private static final int WAITING_CODE = 0;
+  private static final int CLAIMED_CODE = 1;
+  private static final int REFUSED_CODE = 2;
+
+  public CommandState {
+    if (!refusal.isEmpty()) {
+      GridFormat.checkText("refusal", refusal, claimed ? 0 : CommandResult.MAX_DETAIL_BYTES);
+    }
+  }
+
+  /** Creates the state of a command that is not refused. */
+  public CommandState(
+      GridEvent.CommandIssued issued, boolean claimed, @Nullable CommandResult result) {
+    this(issued, claimed, result, "");
+  }
+
   public static CommandState readFrom(Decoder decoder) {
     GridFormat.checkVersion(decoder);
+    GridEvent.CommandIssued issued = GridEvent.CommandIssued.readBody(decoder);
+    int claimCode = decoder.getByte();
+    GridFormat.checkRange("claimCode", claimCode, WAITING_CODE, REFUSED_CODE);
+    String refusal = "";
+    if (claimCode == REFUSED_CODE) {
+      refusal = GridFormat.getRefusal(decoder);
+    }
     return new CommandState(
-        GridEvent.CommandIssued.readBody(decoder),
-        decoder.getBoolean(),
-        decoder.getBoolean() ? NestedUpdates.read(decoder, CommandResult.class) : null);
+        issued,
+        claimCode == CLAIMED_CODE,
+        decoder.getBoolean() ? NestedUpdates.read(decoder, CommandResult.class) : null,
+        refusal);
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     issued.writeBody(GridFormat.putVersion(encoder));
-    encoder.putBoolean(claimed).putBoolean(result != null);
+    if (refusal.isEmpty()) {
+      encoder.putByte(claimed ? CLAIMED_CODE : WAITING_CODE);
+    } else {
+      GridFormat.putRefusal(encoder.putByte(REFUSED_CODE), refusal);
+    }
+    encoder.putBoolean(result != null);
     if (result != null) {
       NestedUpdates.write(encoder, result);
     }

@@ -19,7 +19,8 @@ public sealed interface GridEvent extends Encodable {
     COMMAND_COMPLETED,
     GATEWAY_NOTICE,
     POSSIBLE_REPEAT_ALARM,
-    DISCONNECT_ALARM
+    DISCONNECT_ALARM,
+    OPERATOR_ACTION
   }
 
   /**
@@ -131,6 +132,15 @@ public sealed interface GridEvent extends Encodable {
     }
   }
 
+  /** An applied update of {@code console}. It is in the history, and in no stream. */
+  record OperatorAction(int console, OperatorUpdate<?> update) implements GridEvent {
+    @Override
+    public void writeTo(Encoder encoder) {
+      GridFormat.putVersion(encoder).putEnum(Type.OPERATOR_ACTION).putInt(console);
+      NestedUpdates.write(encoder, update);
+    }
+  }
+
   static GridEvent decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridEvent::readFrom);
   }
@@ -164,6 +174,9 @@ public sealed interface GridEvent extends Encodable {
       case COMMAND_COMPLETED ->
           new CommandCompleted(
               CommandIssued.readBody(decoder), NestedUpdates.read(decoder, CommandResult.class));
+      case OPERATOR_ACTION ->
+          new OperatorAction(
+              GridFormat.getIndex(decoder), NestedUpdates.read(decoder, OperatorUpdate.class));
       case GATEWAY_NOTICE -> new GatewayNotice();
     };
   }

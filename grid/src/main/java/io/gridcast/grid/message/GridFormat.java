@@ -1,11 +1,13 @@
 package io.gridcast.grid.message;
 
 import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The parts that all encodings of the grid application share. */
 public final class GridFormat {
@@ -92,6 +94,33 @@ public final class GridFormat {
   /** An attachment has no length prefix: it extends to the end of the message. */
   static byte[] getAttachment(Decoder decoder) {
     return decoder.getFixedBytes(decoder.getRemaining());
+  }
+
+  static Encoder putOptional(Encoder encoder, @Nullable Encodable value) {
+    return value == null ? encoder.putBoolean(false) : encoder.putBoolean(true).put(value);
+  }
+
+  /** Writes text of at most 255 bytes. */
+  static Encoder putShortText(Encoder encoder, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return encoder.putByte(bytes.length).putFixedBytes(bytes);
+  }
+
+  static String getShortText(Decoder decoder) {
+    return decodeText(decoder.getFixedBytes(decoder.getByte()));
+  }
+
+  /** An empty refusal is encoded by omission. */
+  static void putRefusal(Encoder encoder, String refusal) {
+    if (!refusal.isEmpty()) {
+      encoder.putBytes(refusal.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  static String getRefusal(Decoder decoder) {
+    String refusal = decodeText(decoder.getBytes(CommandResult.MAX_DETAIL_BYTES));
+    checkRange("refusalLength", refusal.length(), 1, CommandResult.MAX_DETAIL_BYTES);
+    return refusal;
   }
 
   static String decodeText(byte[] bytes) {

@@ -9,13 +9,18 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read of one substation's state. A substation may read only its own. A list query returns one
- * page; a page with fewer elements than its {@code PAGE_SIZE} is the last.
+ * A read of the state of one substation, or of a range of them. A substation may read only its own.
+ * A list query returns one page; a page with fewer elements than its {@code PAGE_SIZE} is the last.
  *
  * @param <R> the type of its result
  */
 public sealed interface GridQuery<R> extends Encodable {
   int substation();
+
+  /** Returns the last substation that it reads; {@link #substation} is the first. */
+  default int lastSubstation() {
+    return substation();
+  }
 
   R decodeResult(byte[] bytes);
 
@@ -44,7 +49,7 @@ public sealed interface GridQuery<R> extends Encodable {
 
     @Override
     public void writeTo(Encoder encoder) {
-      writeOptionalPoint(
+      GridFormat.putOptional(
           RequestType.LIST_POINTS.writeHeader(encoder).putInt(substation), afterPoint);
     }
   }
@@ -138,15 +143,83 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
-  static GridQuery<?> decode(byte[] bytes) {
-    return GridFormat.decode(bytes, GridQuery::readFrom);
+  /**
+   * Reads one page of a list that can span substations.
+   *
+   * @param <T> the type of the entries
+   */
+  sealed interface RangeQuery<T extends Encodable> extends GridQuery<Page<T>> {
+    PointRange range();
+
+    RangeQuery<T> withRange(PointRange newRange);
+
+    @Override
+    default int substation() {
+      return range().firstSubstation();
+    }
+
+    @Override
+    default int lastSubstation() {
+      return range().lastSubstation();
+    }
   }
 
-  private static void writeOptionalPoint(Encoder encoder, @Nullable PointId point) {
-    encoder.putBoolean(point != null);
-    if (point != null) {
-      encoder.put(point);
+  /** Lists tags by substation, point and number. */
+  record ListTags(PointRange range) implements RangeQuery<Tag> {
+    @Override
+    public ListTags withRange(PointRange newRange) {
+      return new ListTags(newRange);
     }
+
+    @Override
+    public Page<Tag> decodeResult(byte[] bytes) {
+      return Page.decode(bytes, Tag::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_TAGS.writeHeader(encoder).put(range);
+    }
+  }
+
+  /**
+   * Lists the alarm entries that are active, unacknowledged or shelved, by substation and point.
+   *
+   * @param onlyUnacknowledged whether to omit acknowledged and shelved entries
+   */
+  record ListAlarms(PointRange range, boolean onlyUnacknowledged)
+      implements RangeQuery<AlarmEntry> {
+    @Override
+    public ListAlarms withRange(PointRange newRange) {
+      return new ListAlarms(newRange, onlyUnacknowledged);
+    }
+
+    @Override
+    public Page<AlarmEntry> decodeResult(byte[] bytes) {
+      return Page.decode(bytes, AlarmEntry::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_ALARMS.writeHeader(encoder).put(range).putBoolean(onlyUnacknowledged);
+    }
+  }
+
+  /** Reads a point's alarm entry, also one that has left the list. */
+  record ReadAlarm(int substation, PointId point) implements GridQuery<Optional<AlarmEntry>> {
+    @Override
+    public Optional<AlarmEntry> decodeResult(byte[] bytes) {
+      return GridResults.decodeOptional(bytes, AlarmEntry::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.READ_ALARM.writeHeader(encoder).putInt(substation).put(point);
+    }
+  }
+
+  static GridQuery<?> decode(byte[] bytes) {
+    return GridFormat.decode(bytes, GridQuery::readFrom);
   }
 
   private static @Nullable PointId readOptionalPoint(Decoder decoder) {
@@ -167,6 +240,10 @@ public sealed interface GridQuery<R> extends Encodable {
       case READ_FEEDBACK ->
           new ReadFeedback(
               substation, PointId.readFrom(decoder), decoder.getCounter(), decoder.getCounter());
+      case LIST_TAGS -> new ListTags(PointRange.readBody(substation, decoder));
+      case LIST_ALARMS ->
+          new ListAlarms(PointRange.readBody(substation, decoder), decoder.getBoolean());
+      case READ_ALARM -> new ReadAlarm(substation, PointId.readFrom(decoder));
       default -> throw new MalformedDataException("type=" + type + " is not a query");
     };
   }

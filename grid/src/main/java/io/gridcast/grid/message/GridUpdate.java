@@ -19,6 +19,7 @@ public sealed interface GridUpdate<R> extends Encodable
         RecordDeletion,
         GatewayLeaseUpdate,
         ConnectionAppend,
+        OperatorUpdate,
         DerivedUpdate {
   R decodeResult(byte[] bytes);
 
@@ -47,6 +48,11 @@ public sealed interface GridUpdate<R> extends Encodable
       case CONNECTION_APPEND -> ConnectionAppend.readBody(decoder);
       case CONNECTION_STATUS -> ConnectionStatus.readBody(decoder);
       case LATE_UPDATE -> LateUpdate.readBody(decoder);
+      case TAG_SET -> TagSet.readBody(decoder);
+      case TAG_CLEAR -> TagClear.readBody(decoder);
+      case COMMAND_CANCELLATION -> CommandCancellation.readBody(decoder);
+      case ALARM_ACKNOWLEDGEMENT -> AlarmAcknowledgement.readBody(decoder);
+      case ALARM_SHELVING -> AlarmShelving.readBody(decoder);
       default -> throw new MalformedDataException("type=" + type + " is not an update");
     };
   }

@@ -5,7 +5,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 
 /**
- * An alarm, command or result of one substation, without its attachment.
+ * An alarm, command, result or operator action of one substation, without its attachment.
  *
  * @param sequence counts the substation's history entries, from 1
  */

@@ -22,7 +22,16 @@ enum RequestType {
   READ_FEEDBACK,
   CONNECTION_APPEND,
   CONNECTION_STATUS,
-  LATE_UPDATE;
+  LATE_UPDATE,
+  /** Release 0.3.0 had an update with this code, which must not decode as another. */
+  LIST_ALARMS,
+  TAG_SET,
+  TAG_CLEAR,
+  COMMAND_CANCELLATION,
+  ALARM_ACKNOWLEDGEMENT,
+  ALARM_SHELVING,
+  LIST_TAGS,
+  READ_ALARM;
 
   private static final RequestType[] VALUES = values();
 

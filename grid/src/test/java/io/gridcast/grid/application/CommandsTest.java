@@ -284,7 +284,7 @@ class CommandsTest {
     for (int index = 0; index < 5000; index++) {
       group.applyUpdate(CONSOLE, command);
     }
-    for (int number = 3000; number < 5000; number++) {
+    for (int number = 1000; number < 5000; number++) {
       group.applyUpdate(
           SUBSTATION,
           new CommandResult(
@@ -293,8 +293,7 @@ class CommandsTest {
               "x".repeat(CommandResult.MAX_DETAIL_BYTES)));
     }
     assertThat(group.getKeyCount())
-        .isEqualTo(
-            2 + Quotas.RETAINED_COMMANDS_PER_SUBSTATION + Quotas.RETAINED_HISTORY_PER_SUBSTATION);
+        .isEqualTo(2 + Quotas.RETAINED_COMMANDS_PER_SUBSTATION + Quotas.RETAINED_ACTIONS_PER_KIND);
     assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadHistory(3, 0)))
         .hasSize(GridQuery.ReadHistory.PAGE_SIZE);
   }

@@ -66,8 +66,11 @@ public final class StateImporter {
     writeMetadata(appliedMicros, 0, historyDigest, new AgreedLimits());
   }
 
-  /** Changes or deletes a row. No sender has caused that, so only the group's usage changes. */
-  public void replaceApplicationRow(byte[] storeKey, byte[] oldValue, byte @Nullable [] value) {
+  /**
+   * Adds, changes or deletes a row. No sender has caused that, so only the group's usage changes.
+   */
+  public void replaceApplicationRow(
+      byte[] storeKey, byte @Nullable [] oldValue, byte @Nullable [] value) {
     applicationBytes +=
         StateQuota.getRowBytes(storeKey, value) - StateQuota.getRowBytes(storeKey, oldValue);
     if (value == null) {

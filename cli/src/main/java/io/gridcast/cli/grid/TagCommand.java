@@ -1,0 +1,127 @@
+package io.gridcast.cli.grid;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.api.ClientId;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.Tag;
+import io.gridcast.grid.message.TagClear;
+import io.gridcast.grid.message.TagSet;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Sets, clears and lists tags. */
+@CommandLine.Command(
+    name = "tag",
+    description = "Set, clear or list tags. A tagged point refuses every command.",
+    subcommands = {TagCommand.SetTag.class, TagCommand.ClearTag.class, TagCommand.ListTags.class})
+public final class TagCommand {
+  private TagCommand() {}
+
+  @CommandLine.Command(
+      name = "set",
+      description = {
+        "Add a tag to the point that commands address, and stop its waiting commands.",
+        "Exit 1 if the tag is set, but a claimed command may still move the equipment."
+      })
+  static final class SetTag extends PointActionCommand {
+    @Option(
+        names = "--reason",
+        paramLabel = "TEXT",
+        required = true,
+        description = "What a refused console is told.")
+    private String reason = "";
+
+    @Override
+    int runAction(Connection connection, Target target) throws IOException {
+      TagSet.Receipt receipt =
+          connection.applyUpdate(
+              new TagSet(
+                  target.substation(),
+                  target.point(),
+                  Values.parseText("--reason", reason),
+                  target.operator()));
+      getOutput()
+          .println(
+              "tag "
+                  + receipt.tagNumber()
+                  + " is set on "
+                  + target.describePoint()
+                  + "; waiting commands stopped: "
+                  + receipt.refusedCount()
+                  + "; already claimed: "
+                  + receipt.claimedCount());
+      for (long number : receipt.claimedCommandNumbers()) {
+        getOutput()
+            .println("command " + number + " is already claimed, and may still move the equipment");
+      }
+      return receipt.claimedCount() == 0 ? 0 : EXIT_NEGATIVE;
+    }
+  }
+
+  @CommandLine.Command(name = "clear", description = "Remove one tag, by its reason or number.")
+  static final class ClearTag extends PointActionCommand {
+    @Option(names = "--reason", paramLabel = "TEXT", description = "The reason that the tag has.")
+    private @Nullable String reason;
+
+    @Option(names = "--tag", paramLabel = "N", description = "Its number, from `tag list`.")
+    private long number;
+
+    @Override
+    int runAction(Connection connection, Target target) throws IOException {
+      if (reason == null && number == 0) {
+        throw new IllegalArgumentException("missing option: --reason TEXT or --tag N");
+      }
+      Tag tag =
+          connection.applyUpdate(
+              new TagClear(
+                  target.substation(),
+                  target.point(),
+                  number,
+                  reason == null ? "" : Values.parseText("--reason", reason),
+                  target.operator()));
+      getOutput()
+          .println(
+              Values.formatText(
+                  "tag "
+                      + tag.number()
+                      + " is cleared from "
+                      + target.describePoint()
+                      + "; "
+                      + tag.setBy()
+                      + " had set it: "
+                      + tag.reason()));
+      return 0;
+    }
+  }
+
+  @CommandLine.Command(
+      name = "list",
+      description =
+          "List the tags of all of a console's groups: substation, point, number, time, who set it, and reason.")
+  static final class ListTags extends ListCommand<Tag> {
+    @Override
+    GridQuery.RangeQuery<Tag> createQuery(PointRange range) {
+      return new GridQuery.ListTags(range);
+    }
+
+    @Override
+    ObjectNode putEntry(ObjectNode object, Tag tag) {
+      return ControlRoomJson.putTag(object, tag);
+    }
+
+    @Override
+    List<Object> listColumns(Tag tag) {
+      return List.of(
+          ClientId.ofSubstation(tag.substation()),
+          tag.point(),
+          "tag " + tag.number(),
+          Values.formatTime(tag.timestampMicros()),
+          tag.setBy(),
+          tag.reason());
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.Actor;
+import io.gridcast.grid.message.AlarmAcknowledgement;
+import io.gridcast.grid.message.AlarmEntry;
+import io.gridcast.grid.message.AlarmShelving;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.Page;
+import io.gridcast.grid.message.PointId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The alarm list that the consoles share. It has one entry for each point that has had an alarm.
+ */
+final class AlarmList {
+  private AlarmList() {}
+
+  /** Stores the entries that must be able to change when the substation may add nothing. */
+  static void reserveGatewayEntries(int substation, Transaction transaction) {
+    for (PointId point : List.of(GridEvent.Alarm.CONNECTION_POINT, AlarmEntry.OVERFLOW_POINT)) {
+      byte[] key = AlarmRow.createKey(substation, point);
+      if (transaction.get(key) == null) {
+        transaction.put(key, AlarmRow.createEmpty(substation, point).encode());
+      }
+    }
+  }
+
+  /** Unless {@code mayAddEntry}, the first alarm of a point goes to the overflow entry. */
+  static void addOccurrence(
+      GridEvent.Alarm alarm,
+      long timestampMicros,
+      boolean isStored,
+      boolean mayAddEntry,
+      Transaction transaction) {
+    AlarmRow row = readRow(alarm.substation(), alarm.update().point(), transaction);
+    if (!mayAddEntry && !hasOccurrence(row)) {
+      row = readRow(alarm.substation(), AlarmEntry.OVERFLOW_POINT, transaction);
+    }
+    writeRow(row.addOccurrence(alarm, timestampMicros, isStored), transaction);
+  }
+
+  static AlarmEntry acknowledgeAlarm(
+      Actor actor, Message message, AlarmAcknowledgement update, Transaction transaction) {
+    AlarmRow row = requireRow(update, transaction);
+    AlarmEntry entry = row.entry();
+    AlarmEntry.Occurrence last = entry.lastOccurrence();
+    if (update.occurrenceNumber() > last.number()) {
+      throw new RejectedMessageException(
+          "occurrenceNumber="
+              + update.occurrenceNumber()
+              + " exceeds the point's last, which is "
+              + last.number());
+    }
+    if (update.occurrenceNumber() == last.number()
+        && update.occurrenceMicros() != 0
+        && update.occurrenceMicros() != last.timestampMicros()) {
+      throw new RejectedMessageException(
+          "occurrenceNumber="
+              + last.number()
+              + " names another alarm: a restore, a replay or a format has reused the number");
+    }
+    if (update.occurrenceNumber() > entry.acknowledgedOccurrence()) {
+      if (entry.acknowledgedBy() != null) {
+        creditActor(entry.acknowledgedBy(), 0, transaction);
+      }
+      row =
+          new AlarmRow(
+              entry.withAcknowledgement(update.occurrenceNumber(), actor), row.staleVersion());
+      writeRow(row, transaction);
+    }
+    return row.readEntry(message, transaction);
+  }
+
+  static AlarmEntry shelveAlarm(
+      Actor actor, Message message, AlarmShelving update, Transaction transaction) {
+    AlarmRow row = requireRow(update, transaction);
+    AlarmEntry.Shelving shelving = null;
+    if (update.durationMillis() > 0) {
+      long startMicros = message.timestampMicros();
+      shelving =
+          new AlarmEntry.Shelving(
+              actor, startMicros, startMicros + update.durationMillis() * 1000L);
+    } else if (!row.isShelvedAt(message)) {
+      throw new RejectedMessageException("point=" + update.point() + " is not shelved");
+    }
+    if (row.entry().shelving() != null) {
+      creditActor(row.entry().shelving().shelvedBy(), 2 * Long.BYTES, transaction);
+    }
+    row = new AlarmRow(row.entry().withShelving(shelving), row.staleVersion());
+    writeRow(row, transaction);
+    return row.readEntry(message, transaction);
+  }
+
+  static byte @Nullable [] readAlarm(
+      GridQuery.ReadAlarm query, Message message, StateReader state) {
+    AlarmRow row = readRow(query.substation(), query.point(), state);
+    return hasOccurrence(row) ? row.readEntry(message, state).encode() : null;
+  }
+
+  static Page<AlarmEntry> listAlarms(
+      GridQuery.ListAlarms query, Message message, StateReader state) {
+    return Pages.readPage(
+        Table.ALARM_ENTRIES,
+        query.range(),
+        state,
+        stored -> {
+          AlarmRow row = AlarmRow.decode(stored);
+          if (query.onlyUnacknowledged()
+              && (row.entry().isAcknowledged() || row.isShelvedAt(message))) {
+            return List.of();
+          }
+          AlarmEntry entry = row.readEntry(message, state);
+          return entry.isActive() || !entry.isAcknowledged() || entry.isShelved()
+              ? List.of(entry)
+              : List.of();
+        });
+  }
+
+  private static AlarmRow requireRow(OperatorUpdate<?> update, StateReader state) {
+    AlarmRow row = readRow(update.substation(), update.point(), state);
+    if (!hasOccurrence(row)) {
+      throw new RejectedMessageException(
+          "substation-" + update.substation() + " has had no alarm at point=" + update.point());
+    }
+    return row;
+  }
+
+  private static boolean hasOccurrence(AlarmRow row) {
+    return row.entry().lastOccurrence().number() != 0;
+  }
+
+  private static AlarmRow readRow(int substation, PointId point, StateReader state) {
+    byte[] stored = state.get(AlarmRow.createKey(substation, point));
+    return stored == null ? AlarmRow.createEmpty(substation, point) : AlarmRow.decode(stored);
+  }
+
+  private static void writeRow(AlarmRow row, Transaction transaction) {
+    transaction.put(
+        AlarmRow.createKey(row.entry().substation(), row.entry().point()), row.encode());
+  }
+
+  private static void creditActor(Actor replaced, int otherBytes, Transaction transaction) {
+    transaction.creditUsage(
+        ClientId.ofConsole(replaced.console()), replaced.encode().length + otherBytes);
+  }
+}

@@ -1,0 +1,102 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.Actor;
+import io.gridcast.grid.message.CommandCancellation;
+import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.TagSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stops waiting commands by storing a refusal in each, which its claim turns into the result. The
+ * refusal outlasts its tag, so clearing a tag moves no equipment. A tagged point accepts no new
+ * command, so none of its commands can be granted.
+ */
+final class CommandRefusals {
+  private CommandRefusals() {}
+
+  static TagSet.Receipt refusePoint(
+      TagSet update, long tagNumber, String refusal, Message message, Transaction transaction) {
+    int substation = update.substation();
+    int refusedCount = 0;
+    List<Long> claimedNumbers = new ArrayList<>();
+    for (byte[] row :
+        Table.COMMANDS.scanValues(
+            transaction,
+            substation,
+            Table.COMMANDS.createKey(substation),
+            Quotas.RETAINED_COMMANDS_PER_SUBSTATION)) {
+      CommandState state = GridFormat.decode(row, CommandState::readFrom);
+      if (!state.issued().command().point().equals(update.point())) {
+        continue;
+      }
+      if (mayStillOperate(state, message)) {
+        claimedNumbers.add(state.issued().commandNumber());
+      } else if (Commands.decideClaim(state, message, transaction) == CommandClaim.Status.GRANTED) {
+        storeRefusal(state, refusal, transaction);
+        refusedCount++;
+      }
+    }
+    Selections selections = new Selections(transaction, substation, message);
+    selections.releaseSelection(update.point());
+    selections.save();
+    int claimedCount = claimedNumbers.size();
+    int firstIndex = Math.max(0, claimedCount - TagSet.Receipt.MAX_LISTED_COMMANDS);
+    return new TagSet.Receipt(
+        tagNumber, refusedCount, claimedCount, claimedNumbers.subList(firstIndex, claimedCount));
+  }
+
+  static CommandState cancelCommand(
+      Actor actor, Message message, CommandCancellation update, Transaction transaction) {
+    long number = update.commandNumber();
+    CommandState state =
+        Commands.readCommand(
+            update.substation(),
+            new CommandClaim(number, 0, update.expiryMicros(), update.checksum()),
+            transaction);
+    String obstacle =
+        switch (Commands.decideClaim(state, message, transaction)) {
+          case GRANTED ->
+              state.issued().command().point().equals(update.point())
+                  ? null
+                  : "it is for another point";
+          case ALREADY_CLAIMED -> "the substation has claimed it, and may carry it out";
+          case EXPIRED -> "it has expired";
+          case COMPLETED ->
+              state.result() != null
+                  ? "it has the result " + state.result().status()
+                  : "it is already stopped: " + state.refusal();
+        };
+    if (obstacle != null) {
+      throw new RejectedMessageException("command " + number + " cannot be cancelled: " + obstacle);
+    }
+    Selections selections = new Selections(transaction, update.substation(), message);
+    selections.releaseSelection(number);
+    selections.save();
+    return storeRefusal(state, "cancelled by " + actor, transaction);
+  }
+
+  private static boolean mayStillOperate(CommandState state, Message message) {
+    return state.claimed()
+        && (state.result() == null
+            || (state.result().status() == CommandResult.Status.UNKNOWN
+                && message.timestampMicros() < state.issued().expiryMicros()));
+  }
+
+  private static CommandState storeRefusal(
+      CommandState state, String refusal, Transaction transaction) {
+    GridEvent.CommandIssued issued = state.issued();
+    CommandState refused = new CommandState(issued, false, null, refusal);
+    transaction.put(
+        Table.COMMANDS.createKey(issued.command().substation(), issued.commandNumber()),
+        refused.encode());
+    return refused;
+  }
+}

@@ -1,0 +1,50 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.Transaction;
+import io.gridcast.base.Encodable;
+import io.gridcast.grid.message.Actor;
+import io.gridcast.grid.message.AlarmAcknowledgement;
+import io.gridcast.grid.message.AlarmShelving;
+import io.gridcast.grid.message.CommandCancellation;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.Tag;
+import io.gridcast.grid.message.TagClear;
+import io.gridcast.grid.message.TagSet;
+
+/** Applies a console's {@link OperatorUpdate}, and records it in the substation's history. */
+final class OperatorActions {
+  private OperatorActions() {}
+
+  static Encodable applyUpdate(
+      int console, Message message, OperatorUpdate<?> update, Transaction transaction) {
+    transaction.requireKnownClient(ClientId.ofSubstation(update.substation()));
+    SubstationAccount account = new SubstationAccount(transaction, update.substation());
+    if (!account.isStored()) {
+      Commands.countUnseenSubstation(console, transaction);
+    }
+    Actor actor = new Actor(console, update.operator());
+    OperatorUpdate<?> recorded = update;
+    Encodable result;
+    if (update instanceof TagSet set) {
+      result = Tags.setTag(actor, message, set, account, transaction);
+    } else if (update instanceof TagClear clear) {
+      Tag tag = Tags.clearTag(clear, account, transaction);
+      recorded = new TagClear(tag, clear.operator()); // With both the number and the reason.
+      transaction.setStreamPayload(recorded.encode());
+      result = tag;
+    } else if (update instanceof CommandCancellation cancellation) {
+      result = CommandRefusals.cancelCommand(actor, message, cancellation, transaction);
+    } else if (update instanceof AlarmAcknowledgement acknowledgement) {
+      result = AlarmList.acknowledgeAlarm(actor, message, acknowledgement, transaction);
+    } else {
+      result = AlarmList.shelveAlarm(actor, message, (AlarmShelving) update, transaction);
+    }
+    account.appendHistory(
+        message.timestampMicros(), new GridEvent.OperatorAction(console, recorded));
+    account.save();
+    return result;
+  }
+}

@@ -1,0 +1,16 @@
+package io.gridcast.grid.message;
+
+/**
+ * A console's change of a substation's tags, alarm list or waiting commands.
+ *
+ * @param <R> the type of its result
+ */
+public sealed interface OperatorUpdate<R> extends GridUpdate<R>
+    permits TagSet, TagClear, CommandCancellation, AlarmAcknowledgement, AlarmShelving {
+  int substation();
+
+  PointId point();
+
+  /** Returns the name that the history records, which may be empty. */
+  String operator();
+}
