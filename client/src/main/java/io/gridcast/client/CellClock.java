@@ -32,8 +32,20 @@ final class CellClock {
   private long latestMicros;
   private long epochMicros;
 
+  /** The epoch that the group has brought into its shard. It does not affect the bounds. */
+  private long originEpochMicros;
+
+  /** Returns the group's epoch. */
   long getEpochMicros() {
+    return Math.max(epochMicros, originEpochMicros);
+  }
+
+  long getShardEpochMicros() {
     return epochMicros;
+  }
+
+  void setOriginEpoch(long valueMicros) {
+    originEpochMicros = valueMicros;
   }
 
   /** Discards the bounds, which say nothing about the time in another epoch. */
@@ -43,7 +55,8 @@ final class CellClock {
   }
 
   boolean mayHaveExpired(long issuedMicros, long expiryMicros, long nowNanos) {
-    return Expiry.hasPassed(issuedMicros, expiryMicros, getLatestMicros(nowNanos), epochMicros);
+    return Expiry.hasPassed(
+        issuedMicros, expiryMicros, getLatestMicros(nowNanos), getEpochMicros());
   }
 
   boolean hasBounds() {

@@ -7,6 +7,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,7 +50,15 @@ public final class ClientCore {
       RandomGenerator random,
       long nowNanos) {
     this(
-        access, settings, network, signer, verifier, random, new RedialLimiter(nowNanos), nowNanos);
+        access,
+        settings,
+        network,
+        signer,
+        verifier,
+        random,
+        new RedialLimiter(nowNanos),
+        new CellPlacement(access.descriptor().authorityKey(), verifier),
+        nowNanos);
   }
 
   ClientCore(
@@ -60,6 +69,7 @@ public final class ClientCore {
       Verifier verifier,
       RandomGenerator random,
       RedialLimiter limiter,
+      CellPlacement placement,
       long nowNanos) {
     Credential credential = access.credential();
     if (!credential.key().equals(signer.getKey())) {
@@ -71,8 +81,8 @@ public final class ClientCore {
     lease = new Lease(access.descriptor(), verifier, random);
 
     LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
-    links =
-        new ReplicaLinks(credential, network, lease, estimate, random, limiter, new LinkEvents());
+    ShardRoute route = new ShardRoute(access.descriptor(), placement, network);
+    links = new ReplicaLinks(credential, route, lease, estimate, random, limiter, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, estimate, random);
     pipeline =
         new RequestPipeline(
@@ -160,7 +170,8 @@ public final class ClientCore {
 
   public ClientStatus getStatus(long nowNanos) {
     int memberMask = links.getMemberMask();
-    return new ClientStatus(lease.getView(), lease.isValid(nowNanos), Integer.bitCount(memberMask));
+    boolean isLeased = lease.isValid(nowNanos) && lease.findOrigin() != null;
+    return new ClientStatus(lease.getGroupView(), isLeased, Integer.bitCount(memberMask));
   }
 
   /** Closes the links. The next poll fails all pending messages and subscriptions. */
@@ -261,6 +272,14 @@ public final class ClientCore {
     public void onHistoryAdopted(HistoryId historyId) {
       pipeline.beginHistory(historyId);
       subscriptions.beginHistory();
+    }
+
+    @Override
+    public void onShardChanged() {
+      for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+        onMemberLeft(slot);
+      }
+      pipeline.discardPriorIndexes();
     }
 
     @Override

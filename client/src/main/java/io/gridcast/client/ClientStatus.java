@@ -6,7 +6,8 @@ import io.gridcast.wormhole.api.View;
 /**
  * A snapshot of a client's knowledge of its group.
  *
- * @param view the newest verified view, or {@link View#INITIAL} before the first
+ * @param view the newest verified view, or {@link View#INITIAL} before the first. Its number is the
+ *     group's while {@code leased}.
  * @param leased whether the view is under a valid lease
  * @param connectedMemberCount members of the view with an open link
  */

@@ -72,6 +72,7 @@ final class CoreDriver {
               new Ed25519Verifier(),
               random,
               limiter,
+              new CellPlacement(access.descriptor().authorityKey(), new Ed25519Verifier()),
               nowNanos);
     } catch (IllegalArgumentException e) {
       network.close();

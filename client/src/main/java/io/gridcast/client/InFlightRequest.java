@@ -23,7 +23,7 @@ final class InFlightRequest {
   final long sentAtNanos;
 
   /** A log position that was committed before the first transmission. */
-  final long priorIndex;
+  long priorIndex;
 
   final Ballot<ReplicaFrame.Reply> ballot = new Ballot<>();
   ReplicaFrame.@Nullable Reply acceptedReply;

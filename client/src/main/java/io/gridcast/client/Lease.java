@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.wormhole.api.Budgets;
@@ -18,7 +19,11 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The newest verified view, and how long it may be trusted. */
+/**
+ * The newest verified view of the group's shard, and how long it may be trusted. Its fields have
+ * the shard's indexes and view numbers, and its callers the group's, unless a method says
+ * otherwise.
+ */
 final class Lease {
   private static final int MAX_OUTSTANDING_NONCES = 16;
 
@@ -30,6 +35,13 @@ final class Lease {
   private final RandomGenerator random;
   private final CellClock clock = new CellClock();
   private final ArrayDeque<Nonce> nonces = new ArrayDeque<>();
+  private GroupLog groupLog = new GroupLog();
+
+  /** Whether 3 members of the shard's present branch have sent the origin of {@code groupLog}. */
+  private boolean hasOrigin;
+
+  private View groupView = View.INITIAL;
+  private int shardId = ShardRoute.NO_SHARD;
   private @Nullable HistoryId historyId;
   private int historyCount;
   private View view = View.INITIAL;
@@ -71,17 +83,32 @@ final class Lease {
     return restoredMicros != 0;
   }
 
-  /** Returns the most recent forks of the view's branch. */
+  /** Returns the most recent forks of the group's branch. */
   List<Fork> getForks() {
-    return forks;
+    return groupLog.getForks();
+  }
+
+  GroupLog getGroupLog() {
+    return groupLog;
+  }
+
+  /** Returns the group's origin, or null until 3 members of the present branch have sent it. */
+  @Nullable GroupOrigin findOrigin() {
+    return hasOrigin ? groupLog.getOrigin() : null;
   }
 
   List<VerificationKey> getHostKeys() {
     return descriptor.wormholeKeys();
   }
 
+  /** Returns the view with the shard's number. */
   View getView() {
     return view;
+  }
+
+  /** Returns the view with the group's number, which is certain once there is an origin. */
+  View getGroupView() {
+    return groupView;
   }
 
   CellClock getClock() {
@@ -98,18 +125,52 @@ final class Lease {
 
   /** Returns a log position that is known to be committed. */
   long getCommittedIndex() {
-    return committedIndex;
+    return getCommittedEntry().logIndex();
   }
 
   /** Returns the latest log entry that this client has seen in the current history. */
   BranchPosition getCommittedEntry() {
-    return new BranchPosition(
-        BranchPosition.getBranchMicros(forks), committedIndex, committedMicros);
+    BranchPosition last = groupLog.getLastEntry();
+    GroupOrigin origin = groupLog.getOrigin();
+    long groupIndex =
+        Math.max(origin.getArrival().lastIndex(), committedIndex + origin.indexOffset());
+    return groupLog.isInShard(shardId) && groupIndex > last.logIndex()
+        ? new BranchPosition(last.branchMicros(), groupIndex, committedMicros)
+        : last;
   }
 
   /** Returns the latest time that a wormhole has signed. */
   long getCertifiedMicros() {
     return certifiedMicros;
+  }
+
+  /** Accepts only the certificates of {@code newShardId}. Returns whether it has left another. */
+  boolean enterShard(int newShardId) {
+    boolean hasMoved = shardId != ShardRoute.NO_SHARD && shardId != newShardId;
+    shardId = newShardId;
+    if (hasMoved) {
+      discardShardLog();
+      forks = List.of();
+      expiryNanos = Long.MIN_VALUE;
+    }
+    return hasMoved;
+  }
+
+  /**
+   * Takes an origin on which 3 members of the leased view agree. Within a branch, one correct
+   * member that lags can confirm a replaced origin, so only a later one counts.
+   */
+  void acceptOrigin(GroupOrigin origin) {
+    if (hasOrigin && !origin.isLaterThan(groupLog.getOrigin())) {
+      return;
+    }
+    hasOrigin = true;
+    if (!groupLog.adoptOrigin(shardId, origin, forks)) {
+      historyCount++;
+      restoredMicros = certifiedMicros;
+    }
+    clock.setOriginEpoch(origin.epochMicros());
+    updateGroupView();
   }
 
   Digest createNonce(long nowNanos) {
@@ -153,6 +214,7 @@ final class Lease {
       beginHistory(certificate);
     } else if (!certificate.forks().equals(forks)) {
       nonces.clear(); // A branch that was discarded since may have certified any of them.
+      hasOrigin = false;
     }
     forks = certificate.forks();
     adoptCertificate(certificate);
@@ -201,8 +263,22 @@ final class Lease {
     return wasPaused;
   }
 
-  /** Learns that the entry at {@code logIndex} was committed by {@code timestampMicros}. */
-  void observeEntry(long logIndex, long timestampMicros) {
+  /** Learns that the entry at {@code groupIndex} was committed by {@code timestampMicros}. */
+  void observeEntry(long groupIndex, long timestampMicros) {
+    groupLog.observeEntry(groupIndex, timestampMicros);
+    GroupOrigin origin = groupLog.getOrigin();
+    if (groupLog.isInShard(shardId) && groupIndex > origin.getArrival().lastIndex()) {
+      observeShardEntry(groupIndex - origin.indexOffset(), timestampMicros);
+    }
+  }
+
+  /** A gap names no entry, so it depends on all that are known to be committed. */
+  void observeGap() {
+    BranchPosition entry = getCommittedEntry();
+    groupLog.observeEntry(entry.logIndex(), entry.timestampMicros());
+  }
+
+  private void observeShardEntry(long logIndex, long timestampMicros) {
     if (logIndex > committedIndex) {
       committedIndex = logIndex;
       committedMicros = timestampMicros;
@@ -239,7 +315,7 @@ final class Lease {
 
   private boolean isObsolete(ViewCertificate certificate, Nonce nonce, long nowNanos) {
     return continuesHistory(certificate, nonce)
-        ? certificate.epochMicros() < clock.getEpochMicros()
+        ? certificate.epochMicros() < clock.getShardEpochMicros()
         : nowNanos - nonce.createdAtNanos >= Budgets.LEASE_NANOS;
   }
 
@@ -247,17 +323,29 @@ final class Lease {
     restoredMicros = certificate.historyId().equals(historyId) ? certificate.timestampMicros() : 0;
     historyId = certificate.historyId();
     historyCount++;
-    nonces.clear(); // The replaced history may have certified any of them.
-    view = View.INITIAL;
-    committedIndex = 0;
-    certifiedIndex = 0;
+    discardShardLog();
+    groupLog = new GroupLog();
+    groupView = View.INITIAL;
     certifiedMicros = 0;
     clock.beginEpoch(certificate.epochMicros());
   }
 
+  private void discardShardLog() {
+    nonces.clear(); // The replaced log may have certified any of them.
+    hasOrigin = false;
+    view = View.INITIAL;
+    committedIndex = 0;
+    certifiedIndex = 0;
+  }
+
+  private void updateGroupView() {
+    long number = view.number() + groupLog.getOrigin().viewOffset();
+    groupView = new View(number, view.slots(), view.successors());
+  }
+
   private void verifyCertificate(ViewCertificate certificate) {
     VerificationKey signerKey = descriptor.wormholeKeys().get(certificate.signerHost());
-    if (certificate.shard() != descriptor.group()
+    if (certificate.shard() != shardId
         || !verifier.verify(signerKey, certificate.getSignedBytes(), certificate.signature())) {
       throw new MalformedDataException(
           "invalid certificate for view=" + certificate.view().number());
@@ -265,15 +353,16 @@ final class Lease {
   }
 
   private void adoptCertificate(ViewCertificate certificate) {
-    if (certificate.epochMicros() > clock.getEpochMicros()) {
+    if (certificate.epochMicros() > clock.getShardEpochMicros()) {
       clock.beginEpoch(certificate.epochMicros());
       expiryNanos = Long.MIN_VALUE;
     }
-    observeEntry(certificate.logIndex(), certificate.timestampMicros());
+    observeShardEntry(certificate.logIndex(), certificate.timestampMicros());
     certifiedIndex = Math.max(certifiedIndex, certificate.logIndex());
     certifiedMicros = Math.max(certifiedMicros, certificate.timestampMicros());
     if (certificate.view().number() > view.number()) {
       view = certificate.view();
+      updateGroupView();
     }
   }
 }

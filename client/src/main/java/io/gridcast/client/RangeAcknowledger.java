@@ -29,6 +29,7 @@ final class RangeAcknowledger implements ResultListener {
               List.of()),
           lease ->
               cursor.lastEntry().isWithdrawn(lease.getForks())
+                      || !lease.getGroupLog().isOfCurrentHistory(cursor.lastEntry())
                   ? new HistoryChangedException(cursor.historyId())
                   : null);
     }

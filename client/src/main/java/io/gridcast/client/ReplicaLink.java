@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
@@ -62,6 +64,9 @@ final class ReplicaLink {
   /** The forks of the last lease on this link, which later certificates omit. */
   private List<Fork> forks = List.of();
 
+  private @Nullable GroupOrigin origin;
+  private boolean hasPlacement;
+
   ReplicaLink(
       int endpoint, VerificationKey hostKey, RandomGenerator random, RedialLimiter limiter) {
     this.hostKey = hostKey;
@@ -77,6 +82,26 @@ final class ReplicaLink {
   /** Returns the key at the other end, or null unless the link is open. */
   @Nullable VerificationKey getRemoteKey() {
     return remoteKey;
+  }
+
+  @Nullable GroupOrigin findOrigin() {
+    return origin;
+  }
+
+  /** A second origin is malformed, since the link's earlier frames count under the first. */
+  void setOrigin(GroupOrigin value) {
+    if (origin != null) {
+      throw new MalformedDataException("the link has already carried an origin");
+    }
+    origin = value;
+  }
+
+  /** A second placement is malformed, which bounds the cost of decoding them. */
+  void countPlacement() {
+    if (hasPlacement) {
+      throw new MalformedDataException("the link has already carried a placement");
+    }
+    hasPlacement = true;
   }
 
   long getHandshakeNanos() {
@@ -218,6 +243,8 @@ final class ReplicaLink {
     }
     link = null;
     remoteKey = null;
+    hasPlacement = false;
+    origin = null;
     forks = List.of();
     heldFrames.clear();
     heldBytes = 0;

@@ -4,12 +4,12 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
-import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -22,9 +22,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * The links to a group's 7 slots. A slot is <em>active</em> while its link is open, the link's key
- * is that of a member of the view, and the lease is valid. Only active slots get requests and
- * subscriptions, and only their copies count. The <em>primary</em> is the slot with which whatever
- * crosses the link only once is exchanged.
+ * is that of a member of the view, that member has sent the accepted origin, and the lease is
+ * valid. Only active slots get requests and subscriptions, and only their copies count. The
+ * <em>primary</em> is the slot with which whatever crosses the link only once is exchanged.
  */
 final class ReplicaLinks implements LinkListener {
   /** Bounds the handshakes and signature checks that a misbehaving slot can cause. */
@@ -52,17 +52,21 @@ final class ReplicaLinks implements LinkListener {
     /** The lease names its first history, or another one than before. */
     void onHistoryAdopted(HistoryId historyId);
 
+    /** The group is in another shard, and every member has left. */
+    void onShardChanged();
+
     boolean awaitsReply(long requestId);
 
     void onMemberFrame(int slot, ReplicaFrame frame, byte[] frameBytes, long nowNanos);
   }
 
-  private final Network network;
+  private final Credential credential;
+  private final ShardRoute route;
   private final Lease lease;
   private final LinkEstimate estimate;
   private final Listener listener;
   private final LongPredicate isAwaited;
-  private final byte[] helloFrame;
+
   private final ReplicaLink[] links = new ReplicaLink[Thresholds.SLOT_COUNT];
   private final FloodDetector floodDetector = new FloodDetector();
   private final StandbyLinks standby;
@@ -70,6 +74,11 @@ final class ReplicaLinks implements LinkListener {
   private int memberMask;
   private int knownKeyMask;
   private int activeMask;
+
+  /** The slots that have sent the accepted origin. */
+  private int originMask;
+
+  private boolean needsOriginCount;
 
   /** The slots that were active, and have since lost neither their link nor a frame. */
   private int intactMask;
@@ -87,19 +96,20 @@ final class ReplicaLinks implements LinkListener {
 
   ReplicaLinks(
       Credential credential,
-      Network network,
+      ShardRoute route,
       Lease lease,
       LinkEstimate estimate,
       RandomGenerator random,
       RedialLimiter limiter,
       Listener listener) {
-    this.network = network;
+    this.credential = credential;
+    this.route = route;
     this.lease = lease;
     this.estimate = estimate;
     this.primarySlot = ProposerOrder.getSlot(credential.group(), credential.client(), 0);
     this.listener = listener;
     this.isAwaited = listener::awaitsReply;
-    this.helloFrame = new ClientFrame.Hello(credential).encode();
+
     Arrays.setAll(
         links, slot -> new ReplicaLink(0, lease.getHostKeys().get(slot), random, limiter));
     standby = new StandbyLinks(lease.getHostKeys(), random, limiter);
@@ -200,6 +210,7 @@ final class ReplicaLinks implements LinkListener {
   /** Ends an expired lease, and drops and dials the links that are due. */
   void poll(long nowNanos) {
     blockedUntilNanos = isBlocked(nowNanos) ? blockedUntilNanos : Long.MIN_VALUE;
+    followPlacement(nowNanos);
     updateActiveMask(nowNanos);
     for (int slot = 0; slot < links.length; slot++) {
       if (nowNanos >= links[slot].getAnswerDueNanos()) {
@@ -208,9 +219,9 @@ final class ReplicaLinks implements LinkListener {
       if (nowNanos >= getDropAtNanos(slot)) {
         dropLink(slot, 0, nowNanos);
       }
-      links[slot].dialIfDue(slot, network, this, nowNanos);
+      links[slot].dialIfDue(slot, route.getNetwork(), this, nowNanos);
     }
-    standby.dialDueLinks(network, this, nowNanos);
+    standby.dialDueLinks(route.getNetwork(), this, nowNanos);
   }
 
   long getDeadlineNanos() {
@@ -237,7 +248,7 @@ final class ReplicaLinks implements LinkListener {
   public void onOpen(Link link, long nowNanos) {
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
     link.useSparseHeartbeats();
-    link.send(helloFrame);
+    link.send(new ClientFrame.Hello(credential, route.getPlacementVersion()).encode());
     int standbySlot = standby.findSlot(link);
     if (standbySlot >= 0) {
       standby.getLink(standbySlot).onOpen(link.getRemoteKey(), nowNanos);
@@ -256,7 +267,19 @@ final class ReplicaLinks implements LinkListener {
 
   @Override
   public void onFrame(Link link, byte[] frameBytes, long nowNanos) {
+    if (followPlacement(nowNanos)
+        && standby.findSlot(link) < 0
+        && Arrays.stream(links).noneMatch(used -> used.isFor(link))) {
+      return; // The placement of another group's link has closed this one.
+    }
     int standbySlot = standby.findSlot(link);
+    if (ReplicaFrame.isGreeting(frameBytes)) {
+      acceptGreeting(
+          standbySlot >= 0 ? standby.getLink(standbySlot) : links[findSlot(link)],
+          frameBytes,
+          nowNanos);
+      return;
+    }
     if (standbySlot >= 0) {
       if (Slots.contains(activeMask, standbySlot)) {
         standby.getLink(standbySlot).close(0, nowNanos);
@@ -267,6 +290,10 @@ final class ReplicaLinks implements LinkListener {
         return; // The lease request has overflowed its queue, which dropped it.
       }
     }
+    handleFrame(link, frameBytes, nowNanos);
+  }
+
+  private void handleFrame(Link link, byte[] frameBytes, long nowNanos) {
     int slot = findSlot(link);
     links[slot].onFrame();
     busyUntilNanos = nowNanos + estimate.getPacketPairNanos();
@@ -291,6 +318,7 @@ final class ReplicaLinks implements LinkListener {
       dropLink(slot, PENALTY_NANOS, nowNanos);
       return;
     }
+    needsOriginCount |= lease.findOrigin() == null;
     boolean isNewHistory = lease.getHistoryCount() != oldHistoryCount;
     if (isNewHistory) {
       listener.onHistoryAdopted(lease.getHistoryId());
@@ -319,6 +347,58 @@ final class ReplicaLinks implements LinkListener {
       int slot = findSlot(link);
       links[slot].onClose(nowNanos);
       dropLink(slot, 0, nowNanos);
+    }
+  }
+
+  /** Takes the placement or the origin. Neither is an answer, and a standby link may carry them. */
+  private void acceptGreeting(ReplicaLink source, byte[] frameBytes, long nowNanos) {
+    try {
+      ReplicaFrame frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
+      if (frame instanceof ReplicaFrame.PlacementUpdate update) {
+        source.countPlacement();
+        route.acceptPlacement(update.placement());
+      } else if (frame instanceof ReplicaFrame.OriginNotice notice) {
+        source.setOrigin(notice.origin());
+      }
+    } catch (MalformedDataException e) {
+      source.close(PENALTY_NANOS, nowNanos);
+    }
+    followPlacement(nowNanos);
+    updateLinkMasks();
+    updateActiveMask(nowNanos);
+  }
+
+  /** Redials the slots that a newer placement has changed. Returns whether there was one. */
+  private boolean followPlacement(long nowNanos) {
+    if (route.isCurrent()) {
+      return false;
+    }
+    int changedMask = route.followPlacement();
+    boolean hasMoved = lease.enterShard(route.getShardId());
+    for (int slot = 0; slot < links.length; slot++) {
+      if (hasMoved || Slots.contains(changedMask, slot)) {
+        links[slot].redialWithin(1, nowNanos);
+        standby.getLink(slot).redialWithin(1, nowNanos);
+      }
+    }
+    updateLinkMasks();
+    if (hasMoved) {
+      listener.onShardChanged();
+    }
+    return true;
+  }
+
+  /** Accepts the origin on which 3 members agree. The lease must be valid. */
+  private void countOrigins() {
+    needsOriginCount = false;
+    int oldHistoryCount = lease.getHistoryCount();
+    GroupOrigin agreed = OriginQuorum.findAgreedOrigin(links, memberMask);
+    if (agreed != null) {
+      lease.acceptOrigin(agreed);
+    }
+    originMask = OriginQuorum.getMatchingMask(links, lease.findOrigin());
+    if (lease.getHistoryCount() != oldHistoryCount) {
+      listener.onHistoryAdopted(lease.getHistoryId());
     }
   }
 
@@ -406,6 +486,7 @@ final class ReplicaLinks implements LinkListener {
   }
 
   private void updateLinkMasks() {
+    needsOriginCount = true;
     openMask = 0;
     knownKeyMask = 0;
     memberMask = 0;
@@ -427,8 +508,11 @@ final class ReplicaLinks implements LinkListener {
     if (!standby.isCurrent(lease.getView(), isSearching(nowNanos))) {
       selectEndpoints(nowNanos);
     }
+    if (needsOriginCount && lease.isValid(nowNanos)) {
+      countOrigins();
+    }
     int oldMask = activeMask;
-    activeMask = lease.isValid(nowNanos) ? memberMask : 0;
+    activeMask = lease.isValid(nowNanos) ? memberMask & originMask : 0;
     if ((activeMask & ~oldMask) != 0) {
       choosePrimary(activeMask);
       for (int slot = 0; slot < links.length; slot++) {

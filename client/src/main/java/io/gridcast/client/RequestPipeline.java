@@ -128,6 +128,11 @@ final class RequestPipeline {
                 : message.checkBinding(lease));
   }
 
+  /** The old shard's log has continued past the group's last entry, whose indexes are reused. */
+  void discardPriorIndexes() {
+    session.getRequests().forEach(request -> request.priorIndex = 0);
+  }
+
   void discardVotes(int slot) {
     for (InFlightRequest request : session.getRequests()) {
       request.ballot.discardVote(slot);

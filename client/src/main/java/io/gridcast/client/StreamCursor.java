@@ -224,6 +224,16 @@ public final class StreamCursor {
     return createCopy(nextSequence, maxPreviousMicros, firstSequence, value);
   }
 
+  /** Returns this position as one that was read in the history and on the branch of {@code end}. */
+  StreamCursor withBranchOf(StreamCursor end) {
+    return end.withProgress(progress)
+        .createCopy(
+            nextSequence,
+            maxPreviousMicros,
+            firstSequence,
+            lastEntry.withBranch(end.lastEntry.branchMicros()));
+  }
+
   StreamCursor withProgress(@Nullable StreamProgress value) {
     return new StreamCursor(
         deployment,
@@ -261,16 +271,18 @@ public final class StreamCursor {
   /**
    * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
    */
-  @Nullable String findMismatch(StreamCursor end, List<Fork> forks) {
+  @Nullable String findMismatch(StreamCursor end, GroupLog log) {
     String streamMismatch = findStreamMismatch(end);
     if (streamMismatch != null) {
       return streamMismatch;
     }
-    if (!historyId.equals(end.historyId)) {
+    boolean isInherited = log.isInherited(historyId, lastEntry);
+    if (!historyId.equals(end.historyId) && !isInherited) {
       return describeMismatch("history", historyId, end.historyId)
           + ": a format or a forced cold start has replaced its stream";
     }
-    if (lastEntry.isWithdrawn(forks)) {
+    List<Fork> forks = log.getForks();
+    if (lastEntry.isWithdrawn(forks) || !(isInherited || log.isOfCurrentHistory(lastEntry))) {
       return "the cursor follows logIndex="
           + lastEntry.logIndex()
           + ", which a restore from backups or a replay has withdrawn"

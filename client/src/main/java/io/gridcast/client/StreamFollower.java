@@ -237,6 +237,7 @@ final class StreamFollower {
         if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
           idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
         }
+        lease.observeGap();
         long firstMissing = isVerifying ? sequence + 1 : sequence;
         finishVerification(BranchPosition.START);
         if (firstMissing < tally.getNextSequence()) {

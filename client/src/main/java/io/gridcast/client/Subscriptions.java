@@ -62,7 +62,7 @@ final class Subscriptions {
               .withPosition(endSequence, endMicros)
               .withLastEntry(new BranchPosition(branchMicros, endIndex, endMicros));
       StreamCursor cursor = start.resolveCursor(firstSequence, end);
-      String mismatch = cursor.findMismatch(end, lease.getForks());
+      String mismatch = cursor.findMismatch(end, lease.getGroupLog());
       if (mismatch != null) {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
@@ -70,17 +70,17 @@ final class Subscriptions {
       follower = new StreamFollower(cursor, listener, links, estimate, lease, polledAtNanos);
       isResuming = start.isCursor();
       if (cursor.lastEntry().equals(BranchPosition.START) && isResuming) {
-        follower.locatePosition(entry -> startListener(cursor.withLastEntry(entry), branchMicros));
+        follower.locatePosition(
+            entry -> startListener(cursor.withLastEntry(entry).withBranchOf(end)));
         return;
       }
       if (isResuming) {
         follower.verifyPosition();
       }
-      startListener(cursor, branchMicros);
+      startListener(cursor.withBranchOf(end));
     }
 
-    private void startListener(StreamCursor verified, long branchMicros) {
-      StreamCursor cursor = verified.withLastEntry(verified.lastEntry().withBranch(branchMicros));
+    private void startListener(StreamCursor cursor) {
       if (hasStarted) {
         listener.onHistoryChange(cursor);
       } else {

@@ -63,6 +63,7 @@ final class CoreFixture implements Network {
   final MemoryLink[] clientLinks = new MemoryLink[Thresholds.SLOT_COUNT];
   final int[] dialCounts = new int[Thresholds.SLOT_COUNT];
   int verificationCount;
+  List<InetSocketAddress> addresses;
 
   /** How long a dial to an unreachable address takes to fail. */
   long dialTimeoutNanos;
@@ -177,6 +178,11 @@ final class CoreFixture implements Network {
       clientLinks[slot] = clientEnd;
     }
     return clientEnd;
+  }
+
+  @Override
+  public void setAddresses(List<InetSocketAddress> value) {
+    addresses = value;
   }
 
   @Override

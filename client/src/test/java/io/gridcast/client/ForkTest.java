@@ -5,6 +5,7 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
@@ -15,25 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of a group whose log forks, at a cold start or a replay, under the same history id. */
-class ForkTest {
-  private final CoreFixture fixture = CoreFixture.createConnected();
-  private final ScriptedGroup group = fixture.group;
-  private final EventRecorder recorder =
-      new EventRecorder() {
-        @Override
-        public void onStart(StreamCursor start) {
-          cursor = start;
-          super.onStart(start);
-        }
-
-        @Override
-        public void onEvent(Event event) {
-          cursor = cursor.advancePast(event);
-          super.onEvent(event);
-        }
-      };
-  private StreamCursor cursor;
-
+class ForkTest extends CursorFixture {
   @Test
   void powerFailuresInvalidateNoClientAndNoCursor() {
     subscribe(StreamStart.OLDEST);
@@ -84,7 +67,10 @@ class ForkTest {
 
     List<Fork> restoredForks = List.of(new Fork(backupIndex, group.getCellMicros()));
 
-    assertThat(cursor.findMismatch(cursor, restoredForks)).isNull();
+    GroupLog restored = new GroupLog();
+    restored.adoptOrigin(group.shardId, GroupOrigin.INITIAL, restoredForks);
+
+    assertThat(cursor.findMismatch(cursor, restored)).isNull();
   }
 
   @Test
@@ -274,46 +260,5 @@ class ForkTest {
     fixture.runFor(100 * MILLI);
 
     assertThat(recorder.calls).containsExactly("start 1", "expired 1", "event 2");
-  }
-
-  private void subscribe(StreamStart start) {
-    fixture.core.subscribe(StreamId.ROLE, start, recorder, recorder::recordFailure);
-    fixture.runFor(100 * MILLI);
-  }
-
-  /** Returns the calls of a new subscription from the text of {@code saved}. */
-  private List<String> resumeAt(StreamCursor saved) {
-    fixture.core.unsubscribe(StreamId.ROLE);
-    recorder.calls.clear();
-    subscribe(StreamStart.at(StreamCursor.parse(saved.toString())));
-    return List.copyOf(recorder.calls);
-  }
-
-  private StreamCursor createVersion1Cursor(int nextSequence) {
-    return StreamCursor.parse(
-        "v1/%s/%s/0/console-0/ROLE/%d/%d"
-            .formatted(
-                fixture.access.getDeploymentId(),
-                group.historyId,
-                nextSequence,
-                group.events.get(nextSequence - 2).timestampMicros()));
-  }
-
-  /** Forks the log at its start, and emits the events again with their indexes and times. */
-  private void replayEvents() {
-    List<Event> replayed = List.copyOf(group.events);
-    forkLog(0);
-    group.events.addAll(replayed);
-  }
-
-  private void commitEvents(int count) {
-    group.logIndex++;
-    group.emitEvents(count);
-    fixture.runFor(100 * MILLI);
-  }
-
-  private void forkLog(long lastIndex) {
-    group.forkLog(lastIndex);
-    fixture.runFor(3 * SECOND);
   }
 }

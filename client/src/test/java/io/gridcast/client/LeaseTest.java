@@ -214,7 +214,7 @@ class LeaseTest {
     fixture.runFor(10 * MILLI);
 
     assertThat(fixture.getStatus().view()).isEqualTo(fixture.group.view);
-    assertThat(fixture.verificationCount).isEqualTo(2);
+    assertThat(fixture.verificationCount).as("the placement and 2 views").isEqualTo(3);
   }
 
   @Test

@@ -9,9 +9,11 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
@@ -38,6 +40,7 @@ final class ScriptedGroup {
   static final long MILLI = 1_000_000;
   static final long SECOND = 1000 * MILLI;
   static final long HEDGE_NANOS = 3 * MILLI;
+  static final int FIRST_SHARD_ID = 3;
   static final byte[] REJECTED_PAYLOAD = {-1, -1};
 
   final Scheduler scheduler;
@@ -55,6 +58,9 @@ final class ScriptedGroup {
 
   final List<Fork> forks = new ArrayList<>();
 
+  GroupOrigin origin = GroupOrigin.INITIAL;
+  int shardId = FIRST_SHARD_ID;
+  Placement placement;
   HistoryId historyId = new HistoryId(1);
   View view = View.INITIAL;
   long epochMicros;
@@ -91,7 +97,18 @@ final class ScriptedGroup {
     }
   }
 
+  /** Issues the next placement, in which the group's shard listens at {@code portOffsets}. */
+  void issuePlacement(List<InetSocketAddress> hosts, Integer... portOffsets) {
+    placement =
+        Placement.issue(
+            wormhole,
+            placement == null ? 1 : placement.version() + 1,
+            hosts,
+            List.of(new Placement.Shard(shardId, List.of(0), List.of(portOffsets))));
+  }
+
   GroupAccess createAccess(List<InetSocketAddress> addresses) {
+    issuePlacement(addresses, 0);
     return new GroupAccess(
         credential,
         new GroupDescriptor(
@@ -108,9 +125,9 @@ final class ScriptedGroup {
   ViewCertificate certifyView(Digest nonceRoot) {
     return new ViewCertificate(
             historyId,
-            0,
+            shardId,
             view,
-            logIndex,
+            logIndex - origin.indexOffset(),
             getCellMicros(),
             epochMicros,
             List.copyOf(forks),
@@ -149,7 +166,7 @@ final class ScriptedGroup {
    */
   void forkLog(long lastIndex) {
     Arrays.stream(replicas).forEach(ScriptedReplica::disconnect);
-    forks.add(new Fork(lastIndex, getCellMicros()));
+    forks.add(new Fork(lastIndex - origin.indexOffset(), getCellMicros()));
     if (forks.size() > Fork.MAX_COUNT) {
       forks.remove(0);
     }
@@ -160,6 +177,25 @@ final class ScriptedGroup {
     events.removeIf(event -> event.logIndex() > lastIndex);
     replaceIncarnations(replicas.length);
     logIndex += 100; // The restarts' views overtake what any client has seen.
+  }
+
+  /** Continues the group after {@code lastIndex} in a shard whose log has {@code shardIndex}. */
+  void enterShard(int newShardId, long lastIndex, long shardIndex) {
+    Arrays.stream(replicas).forEach(ScriptedReplica::disconnect);
+    long viewNumber = view.number() + origin.viewOffset() + 1;
+    List<Fork> oldForks = List.copyOf(forks);
+    if (newShardId != shardId) {
+      shardId = newShardId;
+      issuePlacement(placement.hosts(), 0);
+      forks.clear();
+      forks.add(new Fork(0, getCellMicros() - 1)); // It precedes the group's arrival.
+      view = View.INITIAL;
+      replaceIncarnations(replicas.length);
+    }
+    Fork arrival = new Fork(lastIndex, getCellMicros());
+    origin = origin.enterShard(oldForks, arrival, shardIndex, viewNumber - view.number(), 0);
+    events.removeIf(event -> event.logIndex() > lastIndex);
+    logIndex = lastIndex;
   }
 
   void replaceIncarnations(int count) {

@@ -22,9 +22,10 @@ final class ScriptedReplica implements LinkListener {
   final Identity identity = Identity.generate();
   final List<ClientFrame> receivedFrames = new ArrayList<>();
 
-  /** Rewrites each frame that it sends; null suppresses it. */
+  /** Rewrites each frame that it sends after the placement and the origin; null suppresses it. */
   UnaryOperator<ReplicaFrame> outputFilter = frame -> frame;
 
+  UnaryOperator<ReplicaFrame> originFilter = frame -> frame;
   long sendDelayNanos;
   boolean isOrdering = true;
 
@@ -80,7 +81,10 @@ final class ScriptedReplica implements LinkListener {
   }
 
   private void sendUnchanged(ReplicaFrame frame) {
-    ReplicaFrame output = outputFilter.apply(frame);
+    sendDelayed(outputFilter.apply(frame));
+  }
+
+  private void sendDelayed(ReplicaFrame output) {
     Link target = link;
     if (output != null && target != null) {
       group.scheduler.schedule(sendDelayNanos, () -> target.send(output.encode()));
@@ -129,6 +133,10 @@ final class ScriptedReplica implements LinkListener {
     receivedFrames.add(frame);
     if (frame instanceof ClientFrame.Hello hello) {
       credential = hello.credential();
+      if (hello.placementVersion() < group.placement.version()) {
+        sendDelayed(new ReplicaFrame.PlacementUpdate(group.placement));
+      }
+      sendDelayed(originFilter.apply(new ReplicaFrame.OriginNotice(group.origin)));
     } else if (frame instanceof ClientFrame.OpenSession open) {
       openSession = open;
     } else if (frame instanceof ClientFrame.DigestThreshold threshold) {

@@ -10,11 +10,20 @@ import java.util.List;
 
 /** A frame from a client to a replica. Its types differ from those of {@link PeerFrame}. */
 public sealed interface ClientFrame extends Encodable {
-  /** The first frame. The credential's key must be the link's TLS key. */
-  record Hello(Credential credential) implements ClientFrame {
+  /**
+   * The first frame. The credential's key must be the link's TLS key.
+   *
+   * @param placementVersion that of the client's newest {@link Placement}
+   */
+  record Hello(Credential credential, long placementVersion) implements ClientFrame {
+    public Hello(Credential credential) {
+      this(credential, Placement.NO_VERSION);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(0).putByte(Limits.PROTOCOL_VERSION).put(credential);
+      Varint.write(encoder, placementVersion);
     }
   }
 
@@ -189,7 +198,7 @@ public sealed interface ClientFrame extends Encodable {
     return switch (type) {
       case 0 -> {
         decoder.expectVersion("protocol", Limits.PROTOCOL_VERSION);
-        yield new Hello(Credential.readFrom(decoder));
+        yield new Hello(Credential.readFrom(decoder), Varint.readCounter(decoder));
       }
       case 1 -> new Submit(SignedRequest.readFrom(decoder));
       case 2 -> new LeaseRequest(Digest.readFrom(decoder), decoder.getBoolean());

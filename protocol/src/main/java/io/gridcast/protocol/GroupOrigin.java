@@ -54,6 +54,10 @@ public record GroupOrigin(
     return forks.isEmpty() ? NO_ARRIVAL : forks.get(forks.size() - 1);
   }
 
+  public boolean isLaterThan(GroupOrigin other) {
+    return getArrival().startMicros() > other.getArrival().startMicros();
+  }
+
   /**
    * Returns the group's most recent forks in group indexes, given those of its shard. The shard's
    * forks before the arrival say nothing about the group, and none withdraws what the group

@@ -26,6 +26,9 @@ public record Placement(
     implements Encodable {
   public static final int MAX_GROUPS = 500;
 
+  /** Precedes every issued version. */
+  public static final long NO_VERSION = 0;
+
   private static final int MAX_HOST_BYTES = 255;
   private static final int MAX_PORT = 65_535;
   private static final byte[] CONTEXT = "gridcast placement 1".getBytes(StandardCharsets.US_ASCII);
@@ -94,6 +97,16 @@ public record Placement(
   /** Returns the shard that holds {@code group}, or null if the group is in another cell. */
   public @Nullable Shard findShardOfGroup(int group) {
     return shards.stream().filter(shard -> shard.groups.contains(group)).findFirst().orElse(null);
+  }
+
+  /** Returns the shard whose endpoint 0 in {@code slot} listens at {@code address}, or null. */
+  public @Nullable Shard findShardAt(int slot, InetSocketAddress address) {
+    InetSocketAddress host = hosts.get(slot);
+    return shards.stream()
+        .filter(shard -> shard.portOffsets.contains(address.getPort() - host.getPort()))
+        .filter(shard -> host.getHostString().equals(address.getHostString()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns, in slot order, the unresolved addresses of endpoint 0 at the shard's own port. */

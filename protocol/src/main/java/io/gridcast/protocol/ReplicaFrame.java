@@ -202,6 +202,34 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /** Answers a hello that names an older version. A replica that lacks the group sends no more. */
+  record PlacementUpdate(Placement placement) implements ReplicaFrame {
+    private static final int TYPE = 9;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).put(placement);
+    }
+  }
+
+  /**
+   * Relates the positions in the link's replies and events to those of certificates. A member sends
+   * it once on each link, and closes the link if it changes.
+   */
+  record OriginNotice(GroupOrigin origin) implements ReplicaFrame {
+    private static final int TYPE = 10;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).put(origin);
+    }
+  }
+
+  /** Returns whether {@code frame} is a {@link PlacementUpdate} or an {@link OriginNotice}. */
+  static boolean isGreeting(byte[] frame) {
+    return frame.length > 0 && (frame[0] == PlacementUpdate.TYPE || frame[0] == OriginNotice.TYPE);
+  }
+
   static ReplicaFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -223,6 +251,8 @@ public sealed interface ReplicaFrame extends Encodable {
               Varint.readCounter(decoder),
               Fingerprint.readFrom(decoder));
       case 8 -> new ViewNotice(Varint.readCounter(decoder));
+      case PlacementUpdate.TYPE -> new PlacementUpdate(Placement.readFrom(decoder));
+      case OriginNotice.TYPE -> new OriginNotice(GroupOrigin.readFrom(decoder));
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

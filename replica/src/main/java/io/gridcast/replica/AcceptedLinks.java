@@ -3,8 +3,10 @@ package io.gridcast.replica;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.peers.Peers;
@@ -19,18 +21,25 @@ final class AcceptedLinks {
   private static final int MAX_LINKS = 1024;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * The {@code claimedSlot} of a client that was told its group's shard, and is to close the link.
+   */
+  private static final int REDIRECTED = -2;
+
   /** {@code claimedSlot} is set while the link waits for a view that names its key. */
   private record Candidate(long openedNanos, int claimedSlot) {}
 
   private final ReplicaContext context;
   private final Peers peers;
   private final Clients clients;
+  private final byte[] placementFrame;
   private final Map<Link, Candidate> candidates = new LinkedHashMap<>();
 
   AcceptedLinks(ReplicaContext context, Peers peers, Clients clients) {
     this.context = context;
     this.peers = peers;
     this.clients = clients;
+    placementFrame = new ReplicaFrame.PlacementUpdate(context.getSettings().placement()).encode();
   }
 
   void addLink(Link link, long nowNanos) {
@@ -57,7 +66,7 @@ final class AcceptedLinks {
           candidates.put(link, new Candidate(candidate.openedNanos, slot));
         }
       } else if (!(Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.Hello hello
-          && clients.adoptLink(link, hello.credential(), nowNanos))) {
+          && admitClient(link, hello, nowNanos))) {
         peers.restrictKey(link.getRemoteKey());
         rejectLink(link, ReplicaCounter.REJECTED_UNAUTHORIZED);
       }
@@ -65,6 +74,27 @@ final class AcceptedLinks {
       peers.restrictKey(link.getRemoteKey());
       rejectLink(link, ReplicaCounter.REJECTED_MALFORMED);
     }
+  }
+
+  /** Sends a newer placement, and adopts the link if this shard holds the client's group. */
+  private boolean admitClient(Link link, ClientFrame.Hello hello, long nowNanos) {
+    ReplicaSettings settings = context.getSettings();
+    Credential credential = hello.credential();
+    if (!clients.adoptLink(link, credential, nowNanos)) {
+      if (settings.listGroups().contains(credential.group())
+          || settings.placement().findShardOfGroup(credential.group()) == null
+          || !credential.key().equals(link.getRemoteKey())
+          || !credential.isIssuedBy(settings.authorityKey(), context.getPorts().verifier())) {
+        return false;
+      }
+      // Closing a socket with unread input resets it, which could discard the placement.
+      link.setReading(false);
+      candidates.put(link, new Candidate(nowNanos, REDIRECTED));
+    }
+    if (hello.placementVersion() < settings.placement().version()) {
+      link.send(placementFrame);
+    }
+    return true;
   }
 
   /** Adopts the waiting peer links whose keys the newest view names. */
@@ -80,7 +110,14 @@ final class AcceptedLinks {
 
   void closeOverdueLinks(long nowNanos) {
     for (Link link : List.copyOf(candidates.keySet())) {
-      if (nowNanos - Objects.requireNonNull(candidates.get(link)).openedNanos > TIMEOUT_NANOS) {
+      Candidate candidate = Objects.requireNonNull(candidates.get(link));
+      if (nowNanos - candidate.openedNanos <= TIMEOUT_NANOS) {
+        continue;
+      }
+      if (candidate.claimedSlot == REDIRECTED) {
+        candidates.remove(link);
+        link.close();
+      } else {
         rejectLink(link, ReplicaCounter.REJECTED_UNAUTHORIZED);
       }
     }

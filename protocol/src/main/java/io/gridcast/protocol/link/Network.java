@@ -1,5 +1,8 @@
 package io.gridcast.protocol.link;
 
+import java.net.InetSocketAddress;
+import java.util.List;
+
 /** The ordinary network, as one identity in one group sees it. */
 public interface Network {
   /**
@@ -12,6 +15,12 @@ public interface Network {
    * place of the previous call's. It only saves CPU time, so a network may ignore it.
    */
   default void restrictHosts(int slotMask) {}
+
+  /**
+   * Has later calls of {@link #connect} reach {@code addresses}, which are indexed by {@code
+   * endpoint * SLOT_COUNT + slot}. A network without socket addresses ignores it.
+   */
+  default void setAddresses(List<InetSocketAddress> addresses) {}
 
   /** Writes queued frames now. The runtime also does so after each poll of a core. */
   void flush();

@@ -38,7 +38,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   private final CoreHandle core;
   private final TlsContext tls;
-  private final List<InetSocketAddress> addresses;
+
   private final TransportLimits limits;
   private final LinkScheduler scheduler;
   private final CoreHandle monitor;
@@ -51,6 +51,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   private volatile long sentBytes;
   private volatile @Nullable InetAddress sourceAddress;
+  private List<InetSocketAddress> addresses;
   private boolean closed;
 
   /**
@@ -143,6 +144,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
                   link::fail));
     }
     return link;
+  }
+
+  @Override
+  public void setAddresses(List<InetSocketAddress> addresses) {
+    this.addresses = List.copyOf(addresses);
   }
 
   /** An address that several slots share does not identify a host, and stays unrestricted. */

@@ -112,6 +112,7 @@ public final class Clients {
     link.setMaxFrameBytes(MAX_CLIENT_FRAME_BYTES);
     link.useSparseHeartbeats();
     link.setReading(!pausedAccounts.contains(account));
+    leases.addLink(clientLink);
     if (announcedViewNumber > 0) {
       link.send(new ReplicaFrame.ViewNotice(announcedViewNumber).encode());
     }

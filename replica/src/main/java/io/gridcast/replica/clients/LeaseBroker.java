@@ -12,8 +12,10 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers clients' nonces into few requests for the wormhole's signature. Each request also has a
- * nonce of this replica, which renews its own {@link ViewLease}.
+ * nonce of this replica, which renews its own {@link ViewLease}. A member also sends each client
+ * its group's origin, without which the client cannot use a lease.
  */
 final class LeaseBroker {
   private static final long RENEWAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,6 +37,9 @@ final class LeaseBroker {
   private final TokenBucket budget;
   private final Map<ClientLink, Digest> waitingNonces = new LinkedHashMap<>();
   private final Map<ClientLink, Digest> requestedNonces = new LinkedHashMap<>();
+
+  /** The links that were adopted before this replica was a member. */
+  private final Set<ClientLink> linksWithoutOrigin = new LinkedHashSet<>();
 
   /** The leaves of {@code requestedTree}, which outlive the links that close meanwhile. */
   private List<Map.Entry<ClientLink, Digest>> requestedLeaves = List.of();
@@ -53,12 +59,27 @@ final class LeaseBroker {
             context.getPorts().clock().getAsLong());
   }
 
+  void addLink(ClientLink link) {
+    linksWithoutOrigin.add(link);
+    sendOrigins();
+  }
+
+  private void sendOrigins() {
+    if (!linksWithoutOrigin.isEmpty() && context.isMember()) {
+      for (ClientLink link : linksWithoutOrigin) {
+        link.link.send(new ReplicaFrame.OriginNotice(link.getOrigin()).encode());
+      }
+      linksWithoutOrigin.clear();
+    }
+  }
+
   void addNonce(ClientLink link, ClientFrame.LeaseRequest request, long nowNanos) {
     waitingNonces.put(link, request.nonce());
     requestBy(request.urgent() ? nowNanos : nowNanos + RENEWAL_DELAY_NANOS);
   }
 
   void removeLink(ClientLink link) {
+    linksWithoutOrigin.remove(link);
     waitingNonces.remove(link);
     requestedNonces.remove(link);
   }
@@ -69,6 +90,7 @@ final class LeaseBroker {
   }
 
   void requestCertificate(long nowNanos) {
+    sendOrigins();
     boolean isRetry = requestedTree != null;
     if (isRetry) {
       if (!context.isDue(retryNanos, nowNanos)) {

@@ -100,6 +100,10 @@ public final class SimulatedShard {
             this, authority, descriptor, new HistoryChecker(environment.getScheduler())));
   }
 
+  public Placement getPlacement() {
+    return placement;
+  }
+
   public int getId() {
     return id;
   }

@@ -1,0 +1,86 @@
+package io.gridcast.client;
+
+import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.HistoryId;
+import java.util.List;
+
+/**
+ * What a client knows of its group's log within one history, in group indexes. It outlives a move
+ * to another shard, whereas a certificate describes only its own shard's log.
+ */
+final class GroupLog {
+  private GroupOrigin origin = GroupOrigin.INITIAL;
+
+  /** The shard whose members have sent {@code origin}. */
+  private int shardId = ShardRoute.NO_SHARD;
+
+  private List<Fork> forks = List.of();
+  private long lastIndex;
+  private long lastMicros;
+
+  GroupOrigin getOrigin() {
+    return origin;
+  }
+
+  /** Returns whether the origin's offsets are those of the shard with {@code id}. */
+  boolean isInShard(int id) {
+    return shardId == id;
+  }
+
+  List<Fork> getForks() {
+    return forks;
+  }
+
+  /** Returns the latest entry on which a reply, an event or a gap has depended. */
+  BranchPosition getLastEntry() {
+    return new BranchPosition(BranchPosition.getBranchMicros(forks), lastIndex, lastMicros);
+  }
+
+  void observeEntry(long groupIndex, long timestampMicros) {
+    if (groupIndex > lastIndex) {
+      lastIndex = groupIndex;
+      lastMicros = timestampMicros;
+    }
+  }
+
+  /**
+   * Continues with the log that {@code newOrigin} and {@code shardForks} describe, and returns
+   * whether that has every entry which the client has seen. Only a restore changes an origin within
+   * a shard.
+   */
+  boolean adoptOrigin(int newShardId, GroupOrigin newOrigin, List<Fork> shardForks) {
+    List<Fork> newForks = newOrigin.listForks(shardForks);
+    boolean isContinued =
+        (newShardId != shardId || newOrigin.equals(origin))
+            && !getLastEntry().isWithdrawn(newForks);
+    if (!isContinued) {
+      lastIndex = 0;
+    }
+    shardId = newShardId;
+    origin = newOrigin;
+    forks = newForks;
+    return isContinued;
+  }
+
+  /**
+   * Returns whether {@code position}, which was read in another history than the current one, is
+   * part of what a restore has brought from there. A fork may still have withdrawn it.
+   */
+  boolean isInherited(HistoryId historyId, BranchPosition position) {
+    return origin.earlierHistories().stream()
+        .filter(history -> position.branchMicros() < history.end().startMicros())
+        .limit(1)
+        .anyMatch(
+            history ->
+                history.historyId().equals(historyId)
+                    && position.logIndex() > 0
+                    && position.logIndex() <= history.end().lastIndex());
+  }
+
+  /** Returns whether the branch of {@code position} follows every restore from another history. */
+  boolean isOfCurrentHistory(BranchPosition position) {
+    return origin.earlierHistories().stream()
+        .allMatch(history -> position.branchMicros() >= history.end().startMicros());
+  }
+}

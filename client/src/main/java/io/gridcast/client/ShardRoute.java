@@ -1,0 +1,75 @@
+package io.gridcast.client;
+
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.link.Network;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The shard that holds a client's group, and the addresses at which the client dials it. */
+final class ShardRoute {
+  /** No certificate names it. */
+  static final int NO_SHARD = -1;
+
+  private final CellPlacement cell;
+  private final Network network;
+  private GroupDescriptor descriptor;
+  private long placementVersion = Placement.NO_VERSION;
+  private int shardId = NO_SHARD;
+
+  ShardRoute(GroupDescriptor descriptor, CellPlacement cell, Network network) {
+    this.descriptor = descriptor;
+    this.cell = cell;
+    this.network = network;
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  long getPlacementVersion() {
+    return cell.getVersion();
+  }
+
+  /** See {@link CellPlacement#acceptPlacement}. */
+  void acceptPlacement(Placement placement) {
+    cell.acceptPlacement(placement, descriptor.group());
+  }
+
+  boolean isCurrent() {
+    return placementVersion == cell.getVersion();
+  }
+
+  /**
+   * Follows the newest placement, and returns the slots whose addresses have changed. An address at
+   * which the shard listens stays, since a firewall may admit no other.
+   */
+  int followPlacement() {
+    Placement placement = Objects.requireNonNull(cell.findPlacement());
+    placementVersion = placement.version();
+    Placement.Shard shard = placement.findShardOfGroup(descriptor.group());
+    if (shard == null) {
+      return 0;
+    }
+    shardId = shard.id();
+    List<InetSocketAddress> addresses = new ArrayList<>(descriptor.addresses());
+    int changedMask = 0;
+    for (int slot = 0; slot < addresses.size(); slot++) {
+      if (!shard.equals(placement.findShardAt(slot, addresses.get(slot)))) {
+        addresses.set(slot, placement.listAddresses(shard).get(slot));
+        changedMask |= 1 << slot;
+      }
+    }
+    descriptor =
+        new GroupDescriptor(
+            descriptor.group(), addresses, descriptor.wormholeKeys(), descriptor.authorityKey());
+    network.setAddresses(descriptor.listEndpointAddresses());
+    return changedMask;
+  }
+}
