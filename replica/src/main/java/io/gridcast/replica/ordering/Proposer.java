@@ -6,7 +6,6 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.peers.Peers;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,11 +80,10 @@ final class Proposer {
       closeObsoleteBatches(nowNanos);
     }
 
-    List<BatchSelector> selectors;
     while (openBatches.size() < OrderingLimits.MAX_OPEN_BATCHES
-        && !(selectors = listDueSelectors()).isEmpty()
+        && hasDueRequests()
         && context.isDue(nextBatchNanos, nowNanos)) {
-      BatchBuilder builder = new BatchBuilder(selectors, nowNanos);
+      BatchBuilder builder = new BatchBuilder(listDueSelectors(), nowNanos);
       if (!builder.getRequests().isEmpty()) {
         proposeBatch(builder, nowNanos);
       }
@@ -95,14 +93,20 @@ final class Proposer {
     }
   }
 
-  private List<BatchSelector> listDueSelectors() {
-    List<BatchSelector> selectors = new ArrayList<>();
+  private boolean hasDueRequests() {
     for (GroupOrdering group : groups.getGroups()) {
       if (group.selector.hasRequests()) {
-        selectors.add(group.selector);
+        return true;
       }
     }
-    return selectors;
+    return false;
+  }
+
+  private List<BatchSelector> listDueSelectors() {
+    return groups.getGroups().stream()
+        .map(group -> group.selector)
+        .filter(BatchSelector::hasRequests)
+        .toList();
   }
 
   private void returnRequests(List<PendingRequest> requests, long nowNanos) {
