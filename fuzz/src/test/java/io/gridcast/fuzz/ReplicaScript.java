@@ -23,6 +23,7 @@ import io.gridcast.protocol.Request;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.replica.HostPort;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
@@ -134,9 +135,8 @@ final class ReplicaScript implements Network {
                 () -> nowNanos,
                 () -> 0,
                 new Random(1)::nextLong,
-                List::of,
-                update -> {}),
-            version -> new GridStateMachine());
+                HostPort.NONE),
+            (group, version) -> new GridStateMachine());
   }
 
   static FuzzTarget createTarget() {

@@ -118,7 +118,9 @@ final class RosterCollector implements AutoCloseable {
   }
 
   private Path getFile(ReplicaEndpoint endpoint) {
-    return bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.FILE_NAME);
+    return bundle
+        .getReplicaDirectory(endpoint)
+        .resolve(RosterExporter.getFileName(endpoint.shard()));
   }
 
   private static Thread createThread(Runnable task) {

@@ -37,7 +37,8 @@ class RosterCollectorTest {
     Identity signer = Identity.parsePrivateKey(administrator.privateKey());
     Credential credential = administrator.getGroup(0).credential();
     Path file =
-        Files.createDirectories(host.getReplicaDirectory(0, 1)).resolve(RosterExporter.FILE_NAME);
+        Files.createDirectories(host.getReplicaDirectory(0, 1))
+            .resolve(RosterExporter.getFileName(0));
     RosterStore store = RosterStore.open(host, 0);
     int initialCount = store.readUpdates().size();
 
@@ -70,10 +71,12 @@ class RosterCollectorTest {
     RosterStore store = RosterStore.open(host, 1);
     int initialCount = store.readUpdates().size();
     Path leasedFile =
-        Files.createDirectories(host.getReplicaDirectory(0, 0)).resolve(RosterExporter.FILE_NAME);
+        Files.createDirectories(host.getReplicaDirectory(0, 0))
+            .resolve(RosterExporter.getFileName(0));
     Files.write(leasedFile, RosterFile.encodeUpdates(List.of()));
     Files.write(
-        Files.createDirectories(host.getReplicaDirectory(1, 1)).resolve(RosterExporter.FILE_NAME),
+        Files.createDirectories(host.getReplicaDirectory(1, 1))
+            .resolve(RosterExporter.getFileName(1)),
         encodeRevocation(
             administrator.getGroup(1).credential(),
             Identity.parsePrivateKey(administrator.privateKey())));

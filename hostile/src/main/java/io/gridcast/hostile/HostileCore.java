@@ -62,9 +62,11 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.clock(),
                 ports.coreWait(),
                 ports.random(),
-                ports.hostRoster(),
-                ports.rosterSink()));
-    attacker.rounds = core instanceof ReplicaCore product ? product.getRounds() : null;
+                ports.host()));
+    attacker.rounds =
+        core instanceof ReplicaCore product
+            ? product.getExecutor(attacker.settings.listGroups().get(0)).getRounds()
+            : null;
     this.acceptedLinkListener = interceptor.wrapListener(core);
   }
 

@@ -33,7 +33,9 @@ public record RecordHeader(
     /** The sender whose calls are refused for a while. */
     THROTTLE,
     /** The result of a step of compaction. The body names that step, and the subject is 0. */
-    COMPACTION
+    COMPACTION,
+    /** Empty. It makes a checkpoint due, if the subject is the index of the shard's last one. */
+    CHECKPOINT
   }
 
   public static boolean isRecord(byte[] batch) {

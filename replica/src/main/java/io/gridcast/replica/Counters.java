@@ -2,23 +2,17 @@ package io.gridcast.replica;
 
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.api.WormholeCall;
-import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.IntCountsHistogram;
 
 /** What a replica reports about itself to the operator, through its wormhole. */
 public final class Counters {
   private static final ReplicaCounter[] COUNTERS = ReplicaCounter.values();
-  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long LATENCY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MAX_LATENCY_MICROS = TimeUnit.SECONDS.toMicros(60);
 
   private final long[] values = new long[COUNTERS.length];
   private final long[] reportedValues = new long[COUNTERS.length];
-  private final IntCountsHistogram latencies = new IntCountsHistogram(16, MAX_LATENCY_MICROS, 2);
-  private long latencyWindowStartNanos;
+  private final LatencyWindow latencies;
 
   Counters(long nowNanos) {
-    latencyWindowStartNanos = nowNanos;
+    latencies = new LatencyWindow(nowNanos);
   }
 
   public void increment(ReplicaCounter counter) {
@@ -38,19 +32,14 @@ public final class Counters {
   }
 
   void recordLatency(long latencyNanos) {
-    latencies.recordValue(Math.max(0, Math.min(MAX_LATENCY_MICROS, latencyNanos / 1000)));
-    if (latencyNanos > LATE_NANOS) {
-      increment(ReplicaCounter.LATE_REQUESTS);
-    }
+    latencies.recordLatency(latencyNanos);
+    set(ReplicaCounter.LATE_REQUESTS, latencies.getLateCount());
   }
 
   void reportChanges(WormholePort wormhole, long nowNanos) {
-    if (nowNanos - latencyWindowStartNanos >= LATENCY_WINDOW_NANOS) {
-      set(ReplicaCounter.LATENCY_P50_MICROS, latencies.getValueAtPercentile(50));
-      set(ReplicaCounter.LATENCY_P99_MICROS, latencies.getValueAtPercentile(99));
-      latencies.reset();
-      latencyWindowStartNanos = nowNanos;
-    }
+    latencies.advanceTo(nowNanos);
+    set(ReplicaCounter.LATENCY_P50_MICROS, latencies.getP50Micros());
+    set(ReplicaCounter.LATENCY_P99_MICROS, latencies.getP99Micros());
     for (int index = 0; index < values.length; index++) {
       if (values[index] != reportedValues[index]) {
         reportedValues[index] = values[index];

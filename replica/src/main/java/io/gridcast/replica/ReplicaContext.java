@@ -1,6 +1,5 @@
 package io.gridcast.replica;
 
-import io.gridcast.storage.StateStore;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.View;
 
@@ -8,17 +7,18 @@ import io.gridcast.wormhole.api.View;
 public final class ReplicaContext {
   private final ReplicaSettings settings;
   private final ReplicaPorts ports;
-  private final StateStore groupStore;
+
   private final Counters counters;
   private View view = View.INITIAL;
   private boolean isMember;
   private ViewLease lease = ViewLease.NONE;
+  private long pollNanos;
   private long nextPollNanos = Long.MAX_VALUE;
 
   ReplicaContext(ReplicaSettings settings, ReplicaPorts ports) {
     this.settings = settings;
     this.ports = ports;
-    this.groupStore = ports.shardStore().getGroupStore(ports.shardStore().listGroups().get(0));
+
     this.counters = new Counters(ports.clock().getAsLong());
   }
 
@@ -28,11 +28,6 @@ public final class ReplicaContext {
 
   public ReplicaPorts getPorts() {
     return ports;
-  }
-
-  /** Returns the store of the shard's first group. */
-  public StateStore getGroupStore() {
-    return groupStore;
   }
 
   public Counters getCounters() {
@@ -79,6 +74,15 @@ public final class ReplicaContext {
   /** Has the core polled again by {@code deadlineNanos}. Each poll starts without a deadline. */
   public void pollBy(long deadlineNanos) {
     nextPollNanos = Math.min(nextPollNanos, deadlineNanos);
+  }
+
+  /** Returns when the current poll began. */
+  long getPollNanos() {
+    return pollNanos;
+  }
+
+  void setPollNanos(long nowNanos) {
+    pollNanos = nowNanos;
   }
 
   void setView(View view) {

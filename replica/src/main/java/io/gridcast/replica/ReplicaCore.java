@@ -1,27 +1,18 @@
 package io.gridcast.replica;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.protocol.RosterUpdate;
-import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
+import io.gridcast.replica.delivery.ApplyScheduler;
 import io.gridcast.replica.delivery.BatchFetcher;
 import io.gridcast.replica.delivery.DeliveryQueue;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.Rounds;
-import io.gridcast.replica.execution.Sessions;
-import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
-import io.gridcast.replica.ordering.Backpressure;
-import io.gridcast.replica.ordering.GroupOrdering;
-import io.gridcast.replica.ordering.GroupStatus;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.LogEntry;
@@ -29,7 +20,10 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -49,23 +43,25 @@ public final class ReplicaCore implements ReplicaHandler {
   private final ReplicaPorts ports;
   private final HeartbeatSender heartbeats;
   private final LoadMeter loadMeter;
-  private final Executor executor;
-  private final RoundDriver roundDriver;
 
   private final Authenticator authenticator;
   private final Peers peers;
   private final Ordering ordering;
-  private final GroupOrdering groupOrdering;
+
   private final BatchFetcher fetcher;
   private final Clients clients;
   private final AcceptedLinks acceptedLinks;
-  private final ExecutionRouter executionRouter = new ExecutionRouter();
+  private final ApplyScheduler scheduler;
+  private final Map<Integer, GroupReplica> groups = new LinkedHashMap<>();
+
+  /** The groups that have work or a deadline. A poll visits no other. */
+  private final List<GroupReplica> activeGroups = new ArrayList<>();
 
   /** Null until the wormhole's welcome. */
   private @Nullable DeliveryQueue delivery;
 
   private boolean hasSentHello;
-  private long pollNanos;
+
   private long welcomeNanos;
   private long nextTickNanos = Long.MIN_VALUE;
 
@@ -76,21 +72,26 @@ public final class ReplicaCore implements ReplicaHandler {
     heartbeats = new HeartbeatSender(context);
 
     loadMeter = new LoadMeter(ports.coreWait());
-    executor =
-        new Executor(
-            context.getGroupStore(),
-            null,
-            settings.listGroups().get(0),
-            settings.checkpointIntervalMicros());
+
     authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     fetcher = new BatchFetcher(context, peers);
     ordering = new Ordering(context, peers, authenticator, this::offerBatch);
-    groupOrdering = ordering.addGroup(new Status());
-    roundDriver = new RoundDriver(context, executor, applications, groupOrdering);
-    executor.getRounds().addListener(roundDriver);
-    clients = new Clients(context, executor, roundDriver, groupOrdering, authenticator);
+    clients = new Clients(context, authenticator);
     acceptedLinks = new AcceptedLinks(context, peers, clients);
+    scheduler = new ApplyScheduler(context);
+    ShardParts parts =
+        new ShardParts(
+            context,
+            applications,
+            ordering,
+            fetcher,
+            scheduler,
+            clients,
+            () -> Objects.requireNonNull(delivery).getUndispatchedStartNanos());
+    for (int group : settings.listGroups()) {
+      groups.put(group, new GroupReplica(group, parts, activeGroups));
+    }
   }
 
   /** Returns the newest view that this replica has been told of. */
@@ -100,16 +101,16 @@ public final class ReplicaCore implements ReplicaHandler {
 
   @Override
   public long getAppliedIndex() {
-    return executor.getAppliedIndex();
+    return delivery == null ? 0 : delivery.getAppliedIndex();
   }
 
-  /** Returns the digest of all entries through {@link #getAppliedIndex}. */
+  /** Returns the digest of all entries that the groups have been given. */
   public Digest getHistoryDigest() {
-    return executor.getHistoryDigest();
+    return Objects.requireNonNull(delivery).getHistoryDigest();
   }
 
-  public Rounds getRounds() {
-    return executor.getRounds();
+  public Executor getExecutor(int group) {
+    return getGroup(group).getExecutor();
   }
 
   public long getCounter(ReplicaCounter counter) {
@@ -151,21 +152,13 @@ public final class ReplicaCore implements ReplicaHandler {
       welcomeNanos = nowNanos;
       authenticator.setHistoryId(welcome.historyId());
       installView(welcome.view(), nowNanos);
-      delivery =
-          new DeliveryQueue(
-              context,
-              executor,
-              roundDriver::activateVersion,
-              fetcher,
-              ordering,
-              groupOrdering,
-              welcome);
+      delivery = new DeliveryQueue(context, scheduler, fetcher, ordering, welcome);
     }
   }
 
   @Override
   public long poll(long nowNanos) {
-    pollNanos = nowNanos;
+    context.setPollNanos(nowNanos);
     loadMeter.countRound();
     if (!hasSentHello) {
       hasSentHello = true;
@@ -180,13 +173,13 @@ public final class ReplicaCore implements ReplicaHandler {
     if (delivery != null) {
       boolean isReadyToJoin =
           context.isMember()
-              || (roundDriver.isReadyToJoin()
+              || (groups.values().stream().allMatch(group -> group.getRoundDriver().isReadyToJoin())
                   && (peers.areAllConnected()
                       || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos)));
-      delivery.applyEntries(executionRouter, isReadyToJoin, nowNanos);
-      roundDriver.poll(nowNanos);
+      delivery.applyEntries(isReadyToJoin, nowNanos);
+      pollGroups(delivery, nowNanos);
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
-      clients.serveClients(nowNanos);
+      clients.requestLeases(nowNanos);
       if (context.isMember()) {
         ordering.poll(nowNanos);
         fetcher.syncFetchedBatches();
@@ -195,6 +188,17 @@ public final class ReplicaCore implements ReplicaHandler {
       peers.maintainLinks(nowNanos);
     }
     return context.takeNextPollNanos();
+  }
+
+  private void pollGroups(DeliveryQueue queue, long nowNanos) {
+    for (int group; (group = ports.shardStore().pollCompactedGroup()) >= 0; ) {
+      getGroup(group).getContext().requestPoll();
+    }
+    activeGroups.removeIf(group -> group.pollIfDue(queue, nowNanos));
+  }
+
+  private GroupReplica getGroup(int group) {
+    return Objects.requireNonNull(groups.get(group));
   }
 
   private void handleEntry(DeliveryQueue queue, LogEntry entry, long nowNanos) {
@@ -226,6 +230,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
     acceptedLinks.adoptWaitingPeers(nowNanos);
     clients.announceView(nowNanos);
+    groups.values().forEach(group -> group.getContext().requestPoll());
     if (context.isMember() && !wasMember) {
       reportCounters(nowNanos);
     }
@@ -237,9 +242,9 @@ public final class ReplicaCore implements ReplicaHandler {
         nowNanos + TICK_NANOS - Math.floorMod(ports.random().getAsLong(), TICK_NANOS / 8);
     context.pollBy(nextTickNanos);
     acceptedLinks.closeOverdueLinks(nowNanos);
-    clients.removeIdleAccounts(nowNanos);
+
     ordering.runTick(nowNanos);
-    roundDriver.runTick(nowNanos);
+    groups.values().forEach(group -> group.runTick(nowNanos));
     if (delivery != null) {
       markFaultySources();
       peers.runTick(loadMeter.sampleSaturation(), nowNanos);
@@ -250,7 +255,8 @@ public final class ReplicaCore implements ReplicaHandler {
       delivery.checkProgress(hearsQuorum, nowNanos);
       heartbeats.sendHeartbeat(
           hearsQuorum,
-          ordering.awaitsCommit() || roundDriver.isStalled(),
+          ordering.awaitsCommit()
+              || groups.values().stream().anyMatch(group -> group.getRoundDriver().isStalled()),
           delivery.getBacklogStartNanos(),
           nowNanos);
       reportCounters(nowNanos);
@@ -273,48 +279,10 @@ public final class ReplicaCore implements ReplicaHandler {
         ReplicaCounter.REJECTED_STATE,
         Math.max(counters.get(ReplicaCounter.REJECTED_STATE), statistics.rejectedCount()));
     counters.reportChanges(ports.wormhole(), nowNanos);
-  }
-
-  /** Routes the results of applying. A joiner answers nobody. */
-  private final class ExecutionRouter implements Executor.Listener {
-    /** The ordered requests that have no reply yet, of those that arrived at this member. */
-    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
-
-    private record Arrival(long requestId, long arrivalNanos) {}
-
-    @Override
-    public void onOrdered(SignedRequest request) {
-      long pendingNanos = context.isMember() ? groupOrdering.handleOrdered(request, pollNanos) : -1;
-      if (pendingNanos >= 0 && !RosterUpdate.isSessionless(request.request())) {
-        arrivals.add(new Arrival(request.getId(), pollNanos - pendingNanos));
-      }
-    }
-
-    @Override
-    public void onReply(SignedRequest request, byte[] reply) {
-
-      context
-          .getCounters()
-          .add(ReplicaCounter.APPLIED_MESSAGES, request.request().operations().size());
-      if (context.isMember()) {
-        if (!arrivals.isEmpty() && arrivals.element().requestId == request.getId()) {
-          context.getCounters().recordLatency(pollNanos - arrivals.remove().arrivalNanos);
-        }
-        clients.sendReply(request, reply);
-      }
-    }
-
-    @Override
-    public void onWorkCharged(ClientId sender, long workNanos) {
-      if (context.isMember()) {
-        groupOrdering.chargeWork(sender, workNanos, pollNanos);
-      }
-    }
-
-    @Override
-    public void onStreamChanged(StreamKey stream) {
-      clients.onStreamChanged(stream);
-    }
+    ports
+        .host()
+        .exportCounters(
+            groups.values().stream().map(group -> group.sampleCounters(nowNanos)).toList());
   }
 
   /** Routes the peers' frames. */
@@ -334,39 +302,6 @@ public final class ReplicaCore implements ReplicaHandler {
     @Override
     public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
       fetcher.onFetched(slot, fetched, nowNanos);
-    }
-  }
-
-  /** What the ordering reads of the group. */
-  private final class Status implements GroupStatus {
-    @Override
-    public int getGroup() {
-      return context.getSettings().listGroups().get(0);
-    }
-
-    @Override
-    public Sessions getSessions() {
-      return executor.getSessions();
-    }
-
-    @Override
-    public Backpressure getBackpressure() {
-      if (executor.getRounds().isQueueFull() || context.getGroupStore().isWriteReserveExhausted()) {
-        return Backpressure.FULL;
-      }
-      return context.getGroupStore().isWriteThrottled()
-          ? Backpressure.PRIORITY_ONLY
-          : Backpressure.NONE;
-    }
-
-    @Override
-    public long getBacklogStartNanos() {
-      return Objects.requireNonNull(delivery).getBacklogStartNanos();
-    }
-
-    @Override
-    public byte @Nullable [] pollCompactionRecord() {
-      return context.getGroupStore().pollCompactionRecord();
     }
   }
 }

@@ -19,6 +19,6 @@ public interface ReplicaHandler extends LinkListener {
    */
   long poll(long nowNanos);
 
-  /** Returns the index of the last applied entry. */
+  /** Returns the index through which all groups have applied the log. */
   long getAppliedIndex();
 }

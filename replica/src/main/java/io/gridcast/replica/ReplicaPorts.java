@@ -1,16 +1,12 @@
 package io.gridcast.replica;
 
-import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Everything outside a replica's core. The process and the simulator each supply their own.
@@ -20,8 +16,6 @@ import java.util.function.Supplier;
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
- * @param hostRoster the host's roster updates if they have changed since the last call, or none
- * @param rosterSink offers an applied roster update to the host
  */
 public record ReplicaPorts(
     VerificationKey key,
@@ -34,8 +28,7 @@ public record ReplicaPorts(
     LongSupplier clock,
     LongSupplier coreWait,
     LongSupplier random,
-    Supplier<List<RosterUpdate>> hostRoster,
-    Consumer<RosterUpdate> rosterSink) {
+    HostPort host) {
 
   public ReplicaPorts withWormhole(WormholePort port) {
     return new ReplicaPorts(
@@ -49,7 +42,6 @@ public record ReplicaPorts(
         clock,
         coreWait,
         random,
-        hostRoster,
-        rosterSink);
+        host);
   }
 }

@@ -147,9 +147,8 @@ class DeliveryTest {
                 () -> nowNanos,
                 () -> 0,
                 () -> 0,
-                List::of,
-                update -> {}),
-            version -> new Application());
+                HostPort.NONE),
+            (group, version) -> new Application());
     view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
     core.onNotice(
         new WormholeNotice.Welcome(HistoryId.UPGRADED, view, viewIndex, checkpoint, Digest.ZERO),

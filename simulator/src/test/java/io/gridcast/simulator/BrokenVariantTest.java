@@ -39,10 +39,10 @@ class BrokenVariantTest {
     assertVerifiedScenarioCatches(
         "acceptedRandomResultsSurviveRebuildsAndAPowerFailure",
         "FINALITY",
-        "io.gridcast.replica.delivery.DeliveryQueue",
+        "io.gridcast.replica.delivery.GroupQueue",
         "entry, record, listener)",
-        "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1"
-            + " || record.header().kind() == RecordHeader.Kind.COMPACTION"
+        "entry, context.getShard().getView().slots().get(context.getShard().getSlot())"
+            + ".incarnation() == 1"
             + " || executor.getRounds().findOpenRound().calls().size() > 1 ? record"
             + " : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(),"
             + " new byte[0]), listener)");
@@ -195,7 +195,7 @@ class BrokenVariantTest {
   void scenarioCatchesTruncationOfBatchesWithOpenVotes() throws IOException {
     assertScenarioDoesNotConverge(
         "votersKeepAProposalWhoseVoteFollowsAnUnappliedCheckpoint",
-        "io.gridcast.replica.delivery.DeliveryQueue",
+        "io.gridcast.replica.delivery.EntryDispatcher",
         " || ordering.hasOpenVote(digest)",
         "");
   }
@@ -241,9 +241,9 @@ class BrokenVariantTest {
     BrokenVariant variant =
         new BrokenVariant(
             outputDirectory,
-            "io.gridcast.replica.delivery.DeliveryQueue",
-            "skipped.entry instanceof LogEntry.ApplicationActivated",
-            "false && skipped.entry instanceof LogEntry.ApplicationActivated");
+            "io.gridcast.replica.delivery.EntryDispatcher",
+            "skipped instanceof LogEntry.ApplicationActivated",
+            "false && skipped instanceof LogEntry.ApplicationActivated");
 
     assertThatThrownBy(
             () ->

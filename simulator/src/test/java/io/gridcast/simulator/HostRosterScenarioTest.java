@@ -9,6 +9,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.HostPort;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
@@ -144,7 +145,11 @@ class HostRosterScenarioTest {
         ports.clock(),
         ports.coreWait(),
         ports.random(),
-        () -> roster,
-        ports.rosterSink());
+        new HostPort() {
+          @Override
+          public List<RosterUpdate> readRosterUpdates(int group) {
+            return roster;
+          }
+        });
   }
 }

@@ -70,7 +70,7 @@ class VerifiedScenarioTest implements AutoCloseable {
     assertThat(scenario.workload.getMaxLatencyNanos()).isLessThan(2 * CALL_TIMEOUT_NANOS);
     assertThat(alarms)
         .hasSize(Thresholds.SLOT_COUNT)
-        .allMatch(alarm -> alarm.matches("index=\\d+ sender=console-0 cause=" + cause));
+        .allMatch(alarm -> alarm.matches("group=0 index=\\d+ sender=console-0 cause=" + cause));
   }
 
   @Test

@@ -29,8 +29,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private static final String MOVED_PREFIX = "moved";
   private static final String REPLICA_DIRECTORIES = "group-\\d+(_1)?|previous";
 
-  private static final String STAGED_FILES =
-      "state-[0-9a-z]+-\\p{XDigit}+|" + RosterExporter.FILE_NAME;
+  private static final String STAGED_FILES = "state-[0-9a-z]+-\\p{XDigit}+|applied-\\d+\\.roster";
 
   /** Without its clock file the cell begins an epoch, which expires the pending commands. */
   private static final List<String> LOG_FILES =
@@ -146,9 +145,9 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
         listStateFiles(List.of(this), group).stream()
             .max(Comparator.comparingLong(file -> file.toFile().length()));
     if (stateFile.isPresent()) {
-      Path roster = stateFile.get().resolveSibling(RosterExporter.FILE_NAME);
+      Path roster = stateFile.get().resolveSibling("applied.roster");
       if (Files.isRegularFile(roster, LinkOption.NOFOLLOW_LINKS)) {
-        Files.createLink(directory.resolve(RosterExporter.FILE_NAME), roster);
+        Files.createLink(directory.resolve(RosterExporter.getFileName(group)), roster);
       }
     }
     FileTrees.syncPath(directory);

@@ -3,7 +3,6 @@ package io.gridcast.upgrade;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
-import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.GridEvent;
@@ -137,13 +136,13 @@ public final class StateMigration {
       visitRows(new byte[] {CLIENT}, (key, value) -> importer.importClient(readClient(key), value));
     }
     if (version > Release.V0_1_0.formatVersion) {
-      importer.importMetadata(metadata);
+      importer.writeMetadata();
       return;
     }
     visitRows(new byte[] {STREAM}, this::convertHeader);
     visitRows(new byte[] {EVENT}, this::convertPage);
     visitRows(new byte[] {APPLICATION}, importer::countApplicationRow);
-    importer.finishImport(metadata.getLong(), Digest.readFrom(metadata));
+    importer.finishImport();
   }
 
   private void convertHeader(byte[] key, byte[] value) {

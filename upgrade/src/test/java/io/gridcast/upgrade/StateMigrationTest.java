@@ -14,6 +14,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.StreamKey;
@@ -62,7 +63,7 @@ class StateMigrationTest {
 
     Executor executor = resumeExecutor();
     Streams streams = executor.getStreams();
-    assertThat(executor.getAppliedMicros()).isEqualTo(77);
+
     assertThat(streams.getExtent(ALARMS)).isEqualTo(new Streams.Extent(11, 311));
     for (long sequence = 11; sequence < 311; sequence++) {
       assertThat(streams.readEvents(ALARMS, sequence))
@@ -100,8 +101,8 @@ class StateMigrationTest {
   }
 
   private Executor resumeExecutor() {
-    Executor executor = new Executor(store, new GridStateMachine(), 0, 10_000_000);
-    executor.resumeFrom(1);
+    Executor executor = new Executor(store, new GridStateMachine(), 0);
+    executor.resumeFrom(1, 0, GroupLimits.DEFAULT);
     return executor;
   }
 

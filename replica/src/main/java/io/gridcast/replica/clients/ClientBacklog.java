@@ -1,9 +1,9 @@
 package io.gridcast.replica.clients;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Bounds the heap that clients which do not read can occupy together. */
 final class ClientBacklog {
@@ -12,13 +12,12 @@ final class ClientBacklog {
   /** A check visits every link, so it follows only this much output. */
   static final long CHECK_INTERVAL_BYTES = 16 << 20;
 
-  private final Collection<ClientAccount> accounts;
+  private final Supplier<List<ClientAccount>> accountSource;
   private final Consumer<ClientLink> closer;
   private long uncheckedBytes;
 
-  /** {@code accounts} is a live view. */
-  ClientBacklog(Collection<ClientAccount> accounts, Consumer<ClientLink> closer) {
-    this.accounts = accounts;
+  ClientBacklog(Supplier<List<ClientAccount>> accountSource, Consumer<ClientLink> closer) {
+    this.accountSource = accountSource;
     this.closer = closer;
   }
 
@@ -29,6 +28,7 @@ final class ClientBacklog {
       return;
     }
     uncheckedBytes = 0;
+    List<ClientAccount> accounts = accountSource.get();
     long queuedBytes = accounts.stream().mapToLong(ClientAccount::getQueuedBytes).sum();
     if (queuedBytes <= MAX_BYTES) {
       return;

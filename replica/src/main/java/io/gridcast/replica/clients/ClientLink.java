@@ -11,6 +11,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.Fork;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated link of a client. */
@@ -18,6 +19,7 @@ final class ClientLink {
   final Link link;
   final Credential credential;
   final ClientAccount account;
+  private final Supplier<GroupOrigin> originSource;
 
   /** The session that last used the link, or -1. */
   long session = -1;
@@ -38,15 +40,17 @@ final class ClientLink {
   /** The same for whole replies. */
   private final long[] wholeReplyIds = new long[Limits.SESSION_WINDOW];
 
-  ClientLink(Link link, Credential credential, ClientAccount account) {
+  ClientLink(
+      Link link, Credential credential, ClientAccount account, Supplier<GroupOrigin> originSource) {
     this.link = link;
     this.credential = credential;
     this.account = account;
+    this.originSource = originSource;
   }
 
   /** Returns the origin of the client's group. Only a member's is valid. */
   GroupOrigin getOrigin() {
-    return GroupOrigin.INITIAL;
+    return originSource.get();
   }
 
   void openSession(ClientFrame.OpenSession open) {

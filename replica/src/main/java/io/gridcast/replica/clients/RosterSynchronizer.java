@@ -7,7 +7,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.GroupOrdering;
 import java.util.ArrayDeque;
@@ -22,14 +22,14 @@ final class RosterSynchronizer {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long READ_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ReplicaContext context;
+  private final GroupContext context;
   private final Sessions sessions;
   private final GroupOrdering ordering;
   private final ArrayDeque<RosterUpdate> pendingUpdates = new ArrayDeque<>();
   private long submitAtNanos = Long.MIN_VALUE;
   private long readAtNanos = Long.MIN_VALUE;
 
-  RosterSynchronizer(ReplicaContext context, Sessions sessions, GroupOrdering ordering) {
+  RosterSynchronizer(GroupContext context, Sessions sessions, GroupOrdering ordering) {
     this.context = context;
     this.sessions = sessions;
     this.ordering = ordering;
@@ -84,7 +84,8 @@ final class RosterSynchronizer {
   }
 
   private void readHostUpdates() {
-    List<RosterUpdate> updates = context.getPorts().hostRoster().get();
+    List<RosterUpdate> updates =
+        context.getShard().getPorts().host().readRosterUpdates(context.getGroup());
     if (!updates.isEmpty()) {
       ordering.addHostUpdates(updates);
       pendingUpdates.addAll(updates);
@@ -92,6 +93,10 @@ final class RosterSynchronizer {
   }
 
   private void exportUpdate(byte[] update) {
-    context.getPorts().rosterSink().accept(Decoder.decode(update, RosterUpdate::readFrom));
+    context
+        .getShard()
+        .getPorts()
+        .host()
+        .exportRosterUpdate(context.getGroup(), Decoder.decode(update, RosterUpdate::readFrom));
   }
 }

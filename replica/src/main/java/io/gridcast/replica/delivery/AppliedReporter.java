@@ -1,9 +1,9 @@
 package io.gridcast.replica.delivery;
 
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.execution.Executor;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,39 +14,44 @@ final class AppliedReporter {
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ReplicaContext context;
-  private final Executor executor;
-  private long reportedIndex;
-  private long appliedSecond;
-  private long appliedNanos;
+  private final ShardState shardState;
 
-  AppliedReporter(ReplicaContext context, Executor executor) {
+  /** Each waits until all groups have applied the entries through its index. */
+  private final ArrayDeque<WormholeCall.AppliedReport> unsentReports = new ArrayDeque<>();
+
+  private long capturedIndex;
+  private long lastEntrySecond;
+  private long lastEntryNanos;
+
+  AppliedReporter(ReplicaContext context, ShardState shardState) {
     this.context = context;
-    this.executor = executor;
+    this.shardState = shardState;
   }
 
-  void reportBefore(LogEntry entry, long nowNanos) {
+  void captureBefore(LogEntry entry, long nowNanos) {
     long second = TimeUnit.MICROSECONDS.toSeconds(entry.timestampMicros());
-    if (second != appliedSecond) {
-      sendReport();
+    if (second != lastEntrySecond) {
+      captureReport();
     }
-    appliedSecond = second;
-    appliedNanos = nowNanos;
+    lastEntrySecond = second;
+    lastEntryNanos = nowNanos;
   }
 
-  void reportIfIdle(long nowNanos) {
-    if (executor.getAppliedIndex() != reportedIndex
-        && context.isDue(appliedNanos + IDLE_NANOS, nowNanos)) {
-      sendReport();
+  void sendReports(long appliedIndex, long nowNanos) {
+    if (shardState.getLastIndex() != capturedIndex
+        && context.isDue(lastEntryNanos + IDLE_NANOS, nowNanos)) {
+      captureReport();
+    }
+    while (!unsentReports.isEmpty() && unsentReports.getFirst().index() <= appliedIndex) {
+      context.getPorts().wormhole().send(unsentReports.removeFirst());
     }
   }
 
-  private void sendReport() {
-    if (executor.getAppliedIndex() != reportedIndex) {
-      reportedIndex = executor.getAppliedIndex();
-      context
-          .getPorts()
-          .wormhole()
-          .send(new WormholeCall.AppliedReport(reportedIndex, executor.getHistoryDigest()));
+  private void captureReport() {
+    if (shardState.getLastIndex() != capturedIndex) {
+      capturedIndex = shardState.getLastIndex();
+      unsentReports.add(
+          new WormholeCall.AppliedReport(capturedIndex, shardState.getHistoryDigest()));
     }
   }
 }

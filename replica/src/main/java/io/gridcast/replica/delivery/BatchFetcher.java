@@ -8,7 +8,6 @@ import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.LinkedHashMap;
@@ -179,11 +178,11 @@ public final class BatchFetcher {
     }
   }
 
-  void startSearch(LogEntry.BatchCommitted entry, long nowNanos) {
+  void startSearch(Digest digest, long nowNanos) {
     // A quorum often commits before the slowest member has read the batch.
     searches.computeIfAbsent(
-        entry.digest(),
-        digest -> new Search(context.getSettings().hedgeDelayNanos() / 2, scanCount, nowNanos));
+        digest,
+        unused -> new Search(context.getSettings().hedgeDelayNanos() / 2, scanCount, nowNanos));
   }
 
   void endSearch(Digest digest) {

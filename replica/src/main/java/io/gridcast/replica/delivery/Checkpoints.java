@@ -66,15 +66,21 @@ public final class Checkpoints {
    * after a power failure there would be nobody to make them.
    */
   boolean canStart() {
-    return context.getGroupStore().canStartCheckpoint()
-        && (!context.isMember()
-            || startedIndexes.tailSet(committedIndex, false).size() < Budgets.CHECKPOINT_WINDOW);
+    return !context.isMember() || countUncommitted() < Budgets.CHECKPOINT_WINDOW;
   }
 
-  void start(long index) {
-    store.startCheckpoint(index, new byte[0]);
-    context.getGroupStore().startCheckpoint(index);
+  /** Half of the window stays free for the checkpoints that the log makes due by itself. */
+  boolean hasSpareCheckpoint() {
+    return countUncommitted() < Budgets.CHECKPOINT_WINDOW / 2;
+  }
+
+  void start(long index, byte[] metadata) {
+    store.startCheckpoint(index, metadata);
     startedIndexes.add(index);
+  }
+
+  private int countUncommitted() {
+    return startedIndexes.tailSet(committedIndex, false).size();
   }
 
   /** Collects synced checkpoints, checks them against the committed roots, votes and releases. */

@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** This replica's state contradicts a committed checkpoint, which its successor restores. */
 public final class DivergedStateException extends IllegalStateException {
-  DivergedStateException(int group, String location, @Nullable Digest root, Digest committedRoot) {
+  DivergedStateException(int shard, String location, @Nullable Digest root, Digest committedRoot) {
     super(
-        "diverged from group=%s in %s: root=%s, but the group committed root=%s"
-                .formatted(group, location, root, committedRoot)
+        "diverged from shard=%s in %s: root=%s, but the shard committed root=%s"
+                .formatted(shard, location, root, committedRoot)
             + ": the application is not deterministic, or the log has forked");
   }
 }

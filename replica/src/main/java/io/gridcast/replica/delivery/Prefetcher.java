@@ -2,6 +2,7 @@ package io.gridcast.replica.delivery;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
@@ -43,9 +44,9 @@ final class Prefetcher {
   private long deviceReadCount;
   private long creditKeys;
 
-  Prefetcher(ReplicaContext context, Executor executor) {
-    this.context = context;
-    this.store = context.getGroupStore();
+  Prefetcher(GroupContext group, Executor executor) {
+    this.context = group.getShard();
+    this.store = group.getStore();
     this.executor = executor;
   }
 
@@ -60,7 +61,8 @@ final class Prefetcher {
   }
 
   /** Starts to load for the entry that follows the pending ones. */
-  void startPrefetch(LogEntry entry, List<SignedRequest> requests, long nowNanos) {
+  void startPrefetch(
+      LogEntry entry, List<SignedRequest> requests, boolean hasCommand, long nowNanos) {
     StateMachine application = executor.findDirectApplication(); // A worker predicts for itself.
     List<byte[]> keys =
         application == null ? List.of() : ReadPredictor.predictKeys(application, entry, requests);
@@ -68,7 +70,7 @@ final class Prefetcher {
     keys = keys.subList(0, Math.min(keys.size(), 2 * MAX_PENDING_KEYS));
     pendingKeyCount += keys.size();
     long deadlineNanos = nowNanos + TIMEOUT_NANOS + pendingKeyCount * TIMEOUT_NANOS_PER_KEY;
-    pending.add(new Pending(keys.size(), deadlineNanos, store.startPrefetch(keys, false)));
+    pending.add(new Pending(keys.size(), deadlineNanos, store.startPrefetch(keys, hasCommand)));
   }
 
   /** Returns false while the oldest unapplied entry is being loaded. The store wakes the caller. */
@@ -79,7 +81,7 @@ final class Prefetcher {
         || context.isDue(oldest.deadlineNanos, nowNanos);
   }
 
-  void onOldestApplied() {
+  void onOldestStarted() {
     if (!pending.isEmpty()) {
       pendingKeyCount -= pending.remove().keyCount;
     }

@@ -1,7 +1,7 @@
 package io.gridcast.replica.delivery;
 
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.WormholeCall;
 
 /** Tells the wormhole how far this replica is durable, so that it is swapped in and admitted. */
@@ -9,7 +9,7 @@ final class SyncReporter {
   private final ReplicaContext context;
   private final Checkpoints checkpoints;
 
-  /** The last checkpoint whose commit has been applied. */
+  /** The last checkpoint whose commit has been dispatched. */
   private long committedCheckpointIndex;
 
   private boolean isRequested;
@@ -21,10 +21,8 @@ final class SyncReporter {
     this.checkpoints = checkpoints;
   }
 
-  void onApplied(LogEntry entry) {
-    if (entry instanceof LogEntry.CheckpointCommitted commit) {
-      committedCheckpointIndex = commit.checkpoint().index();
-    }
+  void onCheckpointCommitted(Checkpoint checkpoint) {
+    committedCheckpointIndex = checkpoint.index();
   }
 
   /**

@@ -11,10 +11,13 @@ public interface Applications {
    * the version is verified. The mode decides results, so it must depend on the jar alone. Throws
    * if the image lacks {@code version}, which ends the incarnation.
    */
-  @Nullable StateMachine findDirectApplication(Digest version);
+  @Nullable StateMachine findDirectApplication(int group, Digest version);
 
-  /** Starts a worker for a verified version, and returns without waiting for it to load. */
-  default Worker startWorker(Digest version, Worker.Listener listener) {
+  /**
+   * Starts a worker of a verified version for {@code group} alone, and returns without waiting for
+   * it to load.
+   */
+  default Worker startWorker(int group, Digest version, Worker.Listener listener) {
     throw new IllegalStateException("version=" + version + " is direct, and has no worker");
   }
 }

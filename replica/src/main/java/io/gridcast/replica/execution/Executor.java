@@ -4,39 +4,30 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Expiry;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
-import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Outcome;
-import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.StateStore;
-import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.Thresholds;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed entries to the replicated state. Its results depend on the log alone. A direct
+ * Applies one group's committed entries to its state. Its results depend on the log alone. A direct
  * application runs at once, and a verified one's calls wait in {@link Rounds}.
  */
 public final class Executor {
   private static final int STATE_VERSION = Limits.STATE_VERSION;
-
-  /** Bounds the writes that wait in memory for a checkpoint. */
-  private static final int MAX_UNSAVED_BYTES = 12 << 20;
-
-  /** Bounds what a joiner replays, and the batches that are kept for it. */
-  private static final int MAX_REPLAY_BYTES = 32 << 20;
 
   /** Receives what applying produces. */
   public interface Listener {
@@ -50,6 +41,11 @@ public final class Executor {
 
     /** {@code request} needs no more ordering. Its reply follows, at once or at a later entry. */
     default void onOrdered(SignedRequest request) {}
+
+    /** Asked between the operations of an entry. No result depends on the answer. */
+    default boolean shouldYield() {
+      return false;
+    }
   }
 
   private final StateStore store;
@@ -59,48 +55,43 @@ public final class Executor {
   private final RequestRunner runner;
   private final Rounds rounds;
   private final RowServer rowServer;
-  private final AgreedLimits limits = new AgreedLimits();
+
   private final HeldRequests heldRequests = new HeldRequests();
   private final WorkMeter meter = new WorkMeter();
   private final WorkLedger ledger = new WorkLedger();
-  private final HistoryHash history = new HistoryHash();
-  private final long checkpointIntervalMicros;
-  private final long checkpointPhaseMicros;
 
   /** Null while the active version is verified. */
   private @Nullable StateMachine directApplication;
 
+  private GroupOrigin groupOrigin = GroupOrigin.INITIAL;
+  private GroupLimits limits = GroupLimits.DEFAULT;
   private long appliedIndex;
-  private long appliedMicros;
   private long epochMicros;
-  private long checkpointIndex;
-  private long checkpointMicros;
-  private long replayBytes;
-  private boolean isCheckpointDue;
 
-  public Executor(
-      StateStore store,
-      @Nullable StateMachine directApplication,
-      int group,
-      long checkpointIntervalMicros) {
+  /** The newest entry since the last checkpoint, with the group's positions. */
+  private @Nullable LogEntry entry;
+
+  /** The requests of {@code entry} that have not started. */
+  private Iterator<SignedRequest> unstartedRequests = Collections.emptyIterator();
+
+  /** A held request that applies before them. */
+  private @Nullable SignedRequest releasedRequest;
+
+  private RequestRunner.@Nullable RunningRequest runningRequest;
+
+  public Executor(StateStore store, @Nullable StateMachine directApplication, int group) {
     this.directApplication = directApplication;
     this.store = store;
     this.sessions = new Sessions(store);
-    this.streams = new Streams(store, meter, limits::getLimits);
-    this.quota = new StateQuota(store, limits::getLimits);
+    this.streams = new Streams(store, meter, () -> limits);
+    this.quota = new StateQuota(store, () -> limits);
     this.runner = new RequestRunner(store, sessions, streams, quota, meter, ledger);
-    this.rounds = new Rounds(group, store, sessions, runner, limits::getLimits, () -> epochMicros);
+    this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
     this.rowServer = new RowServer(store, streams, quota);
-    this.checkpointIntervalMicros = checkpointIntervalMicros;
-    // Fibonacci hashing spreads the checkpoints of a host's groups over the interval.
-    this.checkpointPhaseMicros =
-        (long) ((group * 0.6180339887498949 % 1) * (double) checkpointIntervalMicros);
   }
 
-  /** Continues from the checkpoint at {@code index}, which the store has restored. */
-  public void resumeFrom(long index) {
-    appliedIndex = index;
-    checkpointIndex = index;
+  /** Continues from the restored checkpoint at {@code index}, with the shard's values there. */
+  public void resumeFrom(long index, long shardEpochMicros, GroupLimits agreedLimits) {
     byte[] metadata = store.get(StateKeys.METADATA);
     if (metadata != null) {
       Decoder decoder = new Decoder(metadata);
@@ -109,13 +100,22 @@ public final class Executor {
             "the replicated state has version=" + metadata[0] + ": run `gridcast upgrade`");
       }
       decoder.expectVersion("replicated state", STATE_VERSION);
-      appliedMicros = decoder.getLong();
-      checkpointMicros = appliedMicros;
-      epochMicros = decoder.getLong();
-      history.resumeFrom(Digest.readFrom(decoder));
-      limits.restoreFrom(decoder);
       ledger.restoreFrom(decoder);
       rounds.restoreState();
+    }
+    byte[] originRow = store.get(StateKeys.ORIGIN);
+    groupOrigin =
+        originRow == null ? GroupOrigin.INITIAL : Decoder.decode(originRow, GroupOrigin::readFrom);
+    appliedIndex = index;
+    epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
+    limits = agreedLimits;
+  }
+
+  /** Sets the limits on which the shard has agreed as of the next entry, which is a view. */
+  public void setLimits(GroupLimits agreedLimits) {
+    if (!limits.equals(agreedLimits)) {
+      limits = agreedLimits;
+      rounds.invalidateRound();
     }
   }
 
@@ -128,57 +128,68 @@ public final class Executor {
     return directApplication;
   }
 
-  /** Applies the next entry. {@code requests} are those of its batch, if it has one. */
-  public void applyEntry(LogEntry entry, List<SignedRequest> requests, Listener listener) {
-    startEntry(entry);
-    if (entry instanceof LogEntry.BatchCommitted batch) {
-      for (SignedRequest request : requests) {
-        replayBytes += request.getEncodedSize();
-        applyInOrder(request, batch, listener);
-      }
-    } else if (entry instanceof LogEntry.ViewCommitted change) {
+  /**
+   * Applies the group's next entry of the shard's log, with the group's {@code requests} in it.
+   *
+   * @return false if the listener has asked to yield, so that {@link #continueEntry} must follow
+   */
+  public boolean applyEntry(LogEntry shardEntry, List<SignedRequest> requests, Listener listener) {
+    LogEntry started = startEntry(shardEntry);
+    unstartedRequests = requests.iterator();
+    if (started instanceof LogEntry.ViewCommitted change) {
       applyView(change);
-    } else if (entry instanceof LogEntry.ApplicationActivated) {
+    } else if (started instanceof LogEntry.ApplicationActivated) {
       rounds.invalidateRound();
     }
-    finishEntry(entry, listener);
+    return continueEntry(listener);
   }
 
-  /**
-   * Returns whether a committed record may change the state. Only the store's own thread knows the
-   * open step, so every compaction record is passed on.
-   */
-  public boolean awaitsRecord(RecordHeader header) {
-    return header.kind() == RecordHeader.Kind.COMPACTION || rounds.awaitsRecord(header);
-  }
-
-  /**
-   * Applies the next entry, whose record {@link #awaitsRecord} accepts. Any other record is an
-   * entry without requests.
-   */
-  public void applyRecord(LogEntry.BatchCommitted entry, MemberRecord record, Listener listener) {
-    startEntry(entry);
-    replayBytes += record.getBodyLength();
-    if (record.header().kind() == RecordHeader.Kind.COMPACTION) {
-      store.applyCompactionRecord(record.getBody());
-    } else {
-      rounds.applyRecord(record, entry, listener);
+  /** Applies more of the started entry, and returns whether it is complete. */
+  public boolean continueEntry(Listener listener) {
+    LogEntry started = Objects.requireNonNull(entry);
+    for (boolean isFirst = true;
+        runningRequest != null || releasedRequest != null || unstartedRequests.hasNext();
+        isFirst = false) {
+      if (!isFirst && listener.shouldYield()) {
+        return false;
+      }
+      if (runningRequest == null) {
+        startNextRequest(started, listener);
+      }
+      RequestRunner.RunningRequest running = runningRequest;
+      if (running != null
+          && runner.runNextOperation(
+              Objects.requireNonNull(directApplication), running, listener)) {
+        runningRequest = null;
+        answerRequest(
+            running.signed, started, ReplicaFrame.Status.APPLIED, running.outcomes, listener);
+      }
     }
-    finishEntry(entry, listener);
+    unstartedRequests = Collections.emptyIterator();
+    finishEntry(started, listener);
+    return true;
   }
 
-  private void startEntry(LogEntry entry) {
-    if (entry.index() != appliedIndex + 1) {
+  /** Applies the group's next entry, whose record {@link Rounds#awaitsRecord} accepts. */
+  public void applyRecord(
+      LogEntry.BatchCommitted shardEntry, MemberRecord record, Listener listener) {
+    LogEntry started = startEntry(shardEntry);
+    rounds.applyRecord(record, started, listener);
+    finishEntry(started, listener);
+  }
+
+  private LogEntry startEntry(LogEntry shardEntry) {
+    if (shardEntry.index() <= appliedIndex) {
       throw new IllegalStateException(
-          "entry index=" + entry.index() + " does not follow appliedIndex=" + appliedIndex);
+          "entry index=" + shardEntry.index() + " does not follow appliedIndex=" + appliedIndex);
     }
-    ledger.startEntry(entry.timestampMicros());
+    ledger.startEntry(shardEntry.timestampMicros());
+    entry = GroupPositions.translateEntry(shardEntry, groupOrigin);
+    return entry;
   }
 
   private void applyView(LogEntry.ViewCommitted change) {
-    GroupLimits previousLimits = limits.getLimits();
-    limits.applyView(change);
-    if (epochMicros != change.epochMicros() || !previousLimits.equals(limits.getLimits())) {
+    if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
     }
     epochMicros = change.epochMicros();
@@ -191,51 +202,25 @@ public final class Executor {
     runner.applyEffects(call, runner.computeEffects(directApplication, call), origin);
   }
 
-  private void finishEntry(LogEntry entry, Listener listener) {
+  private void finishEntry(LogEntry finished, Listener listener) {
     if (rounds.hasWork()) {
       StateMachine application = directApplication;
       if (application == null) {
-        rounds.openNextRound(entry, listener);
+        rounds.openNextRound(finished, listener);
       } else {
         rounds.invalidateRound(); // A direct version has replaced a verified one.
-        rounds.applyQueue(entry, call -> runner.computeEffects(application, call), listener);
+        rounds.applyQueue(finished, call -> runner.computeEffects(application, call), listener);
       }
     }
     if (directApplication != null) {
       rounds.finishDirectEntry();
     }
     streams.finishEntry(listener);
-    appliedIndex = entry.index();
-    appliedMicros = entry.timestampMicros();
-    history.addEntry(entry);
-    isCheckpointDue = hasReachedCheckpointLimit() || isViewWithStoppedReplica(entry);
+    appliedIndex = finished.index() - groupOrigin.indexOffset();
   }
 
-  /** Returns whether a checkpoint must be taken before the next entry. */
-  public boolean isCheckpointDue() {
-    return isCheckpointDue;
-  }
-
-  /**
-   * A host may erase a stopped replica's oversized directory only once a checkpoint includes the
-   * view. An idle group would not take one otherwise.
-   */
-  private static boolean isViewWithStoppedReplica(LogEntry entry) {
-    return entry instanceof LogEntry.ViewCommitted change
-        && IntStream.range(0, Thresholds.SLOT_COUNT).filter(change.view()::isMember).count()
-            >= Thresholds.QUORUM
-        && change.view().slots().stream()
-            .anyMatch(member -> member.state() == Member.State.DOWN && member.incarnation() > 0);
-  }
-
-  private boolean hasReachedCheckpointLimit() {
-    return appliedIndex - checkpointIndex >= Budgets.CHECKPOINT_INTERVAL_ENTRIES
-        || getUnsavedBytes() >= MAX_UNSAVED_BYTES
-        || replayBytes >= MAX_REPLAY_BYTES
-        || getCheckpointPeriod(appliedMicros) != getCheckpointPeriod(checkpointMicros);
-  }
-
-  private long getUnsavedBytes() {
+  /** Returns about how much the next checkpoint would write. It is equal on all replicas. */
+  public long getUnsavedBytes() {
     return store.getMemtableBytes()
         + sessions.getUnflushedBytes()
         + streams.getUnflushedBytes()
@@ -243,38 +228,25 @@ public final class Executor {
   }
 
   /**
-   * Completes the state for a checkpoint. Its root then covers the whole history, so a fork shows.
+   * Completes the state for a checkpoint. Without an entry since the last one, it writes nothing.
    */
   public void sealCheckpoint() {
+    if (entry == null) {
+      return;
+    }
+    long appliedMicros = entry.timestampMicros();
+    entry = null;
     heldRequests.clear();
     rounds.flushChanges(appliedMicros);
     sessions.flushChanges();
     streams.flushChanges();
     quota.flushChanges();
     ledger.removeDebtsRepaidBy(appliedMicros);
-    store.put(
-        StateKeys.METADATA,
-        encodeMetadata(appliedMicros, epochMicros, history.finishBlock(), limits, ledger));
-    replayBytes = 0;
-    isCheckpointDue = false;
-    checkpointIndex = appliedIndex;
-    checkpointMicros = appliedMicros;
+    store.put(StateKeys.METADATA, encodeMetadata(ledger));
   }
 
-  static byte[] encodeMetadata(
-      long appliedMicros,
-      long epochMicros,
-      Digest historyDigest,
-      AgreedLimits limits,
-      WorkLedger ledger) {
-    return new Encoder(256)
-        .putByte(STATE_VERSION)
-        .putLong(appliedMicros)
-        .putLong(epochMicros)
-        .put(historyDigest)
-        .put(limits)
-        .put(ledger)
-        .toBytes();
+  static byte[] encodeMetadata(WorkLedger ledger) {
+    return new Encoder(64).putByte(STATE_VERSION).put(ledger).toBytes();
   }
 
   /** Asks the direct application, for a subscription. */
@@ -294,16 +266,20 @@ public final class Executor {
     return rowServer;
   }
 
+  /**
+   * Returns the shard's index of the group's last complete entry, or of its restored checkpoint.
+   */
   public long getAppliedIndex() {
     return appliedIndex;
   }
 
-  public long getAppliedMicros() {
-    return appliedMicros;
+  /** Returns the group's index of the entry that is being applied. */
+  public long getEntryIndex() {
+    return Objects.requireNonNull(entry).index();
   }
 
-  public Digest getHistoryDigest() {
-    return history.computeDigest();
+  public GroupOrigin getGroupOrigin() {
+    return groupOrigin;
   }
 
   public Sessions getSessions() {
@@ -314,60 +290,58 @@ public final class Executor {
     return streams;
   }
 
-  private long getCheckpointPeriod(long timestampMicros) {
-    return (timestampMicros + checkpointPhaseMicros) / checkpointIntervalMicros;
-  }
-
-  /** Applies {@code committed} and its held successors, or holds it if it is early. */
-  private void applyInOrder(
-      SignedRequest committed, LogEntry.BatchCommitted entry, Listener listener) {
-    for (SignedRequest signed = committed;
-        signed != null;
-        signed = heldRequests.takeSuccessor(signed.request())) {
-      Sessions.SequenceStatus status = sessions.getSequenceStatus(signed.request());
-      if (status == Sessions.SequenceStatus.EARLY) {
-        heldRequests.offerRequest(signed);
-      }
-      if (status != Sessions.SequenceStatus.NEXT) {
-        return;
-      }
-      applyRequest(signed, entry, listener);
+  /** Starts the next request of the entry, or holds it if it is early. */
+  private void startNextRequest(LogEntry batch, Listener listener) {
+    SignedRequest signed = releasedRequest != null ? releasedRequest : unstartedRequests.next();
+    releasedRequest = null;
+    Sessions.SequenceStatus status = sessions.getSequenceStatus(signed.request());
+    if (status == Sessions.SequenceStatus.EARLY) {
+      heldRequests.offerRequest(signed);
+    } else if (status == Sessions.SequenceStatus.NEXT) {
+      releasedRequest = heldRequests.takeSuccessor(signed.request());
+      startRequest(signed, batch, listener);
     }
   }
 
-  private void applyRequest(
-      SignedRequest signed, LogEntry.BatchCommitted entry, Listener listener) {
+  private void startRequest(SignedRequest signed, LogEntry batch, Listener listener) {
     Request request = signed.request();
-    boolean isSessionless = RosterUpdate.isSessionless(request);
-    ReplicaFrame.Status status = ReplicaFrame.Status.APPLIED;
-    List<Outcome> outcomes = List.of();
-    if (isSessionless) {
+    if (RosterUpdate.isSessionless(request)) {
       // Members serve no client until it applies, so it does not wait for the application.
-      rounds.applyRosterUpdate(signed, entry);
-    } else if (directApplication == null || !rounds.isQueueEmpty()) {
-      sessions.consumeSequence(request, entry.index(), null);
-      rounds.addRequest(signed, entry);
+      rounds.applyRosterUpdate(signed, batch);
+      answerRequest(signed, batch, ReplicaFrame.Status.APPLIED, List.of(), listener);
+      return;
+    }
+    if (directApplication == null || !rounds.isQueueEmpty()) {
+      sessions.consumeSequence(request, batch.index(), null);
+      rounds.addRequest(signed, batch);
       listener.onOrdered(signed);
       return;
-    } else {
-      if (request.sequence() == 1) {
-        sessions.applyRosterEntry(Sessions.createSenderEntry(request));
-      }
-      if (Expiry.hasPassed(
-          request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {
-        status = ReplicaFrame.Status.EXPIRED;
-      } else {
-        Origin origin =
-            new Origin(entry.index(), entry.timestampMicros(), epochMicros, request.getClient());
-        outcomes = runner.runRequest(directApplication, request, origin, listener);
-      }
     }
+    if (request.sequence() == 1) {
+      sessions.applyRosterEntry(Sessions.createSenderEntry(request));
+    }
+    if (Expiry.hasPassed(
+        request.epochMicros(), request.expiryMicros(), batch.timestampMicros(), epochMicros)) {
+      answerRequest(signed, batch, ReplicaFrame.Status.EXPIRED, List.of(), listener);
+    } else {
+      Origin origin =
+          new Origin(batch.index(), batch.timestampMicros(), epochMicros, request.getClient());
+      runningRequest = new RequestRunner.RunningRequest(signed, origin);
+    }
+  }
+
+  private void answerRequest(
+      SignedRequest signed,
+      LogEntry batch,
+      ReplicaFrame.Status status,
+      List<Outcome> outcomes,
+      Listener listener) {
     byte[] reply =
         new ReplicaFrame.Reply(
-                signed.getId(), entry.index(), entry.timestampMicros(), status, outcomes)
+                signed.getId(), batch.index(), batch.timestampMicros(), status, outcomes)
             .encode();
-    if (!isSessionless) {
-      sessions.consumeSequence(request, entry.index(), reply);
+    if (!RosterUpdate.isSessionless(signed.request())) {
+      sessions.consumeSequence(signed.request(), batch.index(), reply);
     }
     listener.onOrdered(signed);
     listener.onReply(signed, reply);

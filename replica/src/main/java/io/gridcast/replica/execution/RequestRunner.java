@@ -5,6 +5,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.StateStore;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -25,6 +26,20 @@ final class RequestRunner {
   private static final Set<Operation.Kind> OUTBOX_SCANS =
       EnumSet.of(
           Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
+
+  /** A request of a direct application, and the outcomes of its first operations. */
+  static final class RunningRequest {
+    final SignedRequest signed;
+    final List<Outcome> outcomes;
+    private final Origin origin;
+    private long workNanos;
+
+    RunningRequest(SignedRequest signed, Origin origin) {
+      this.signed = signed;
+      this.origin = origin;
+      outcomes = new ArrayList<>(signed.request().operations().size());
+    }
+  }
 
   private final OperationRunner operationRunner;
   private final CallRunner callRunner;
@@ -47,26 +62,32 @@ final class RequestRunner {
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
   }
 
-  /** Runs and applies all operations of {@code request}, with a direct application. */
-  List<Outcome> runRequest(
-      StateMachine application, Request request, Origin origin, Executor.Listener listener) {
-    long startNanos = getWorkNanos();
-    List<Outcome> outcomes = new ArrayList<>(request.operations().size());
-    for (Operation operation : request.operations()) {
+  /** Runs and applies one more operation, and returns whether the request is complete. */
+  boolean runNextOperation(
+      StateMachine application, RunningRequest running, Executor.Listener listener) {
+    Request request = running.signed.request();
+    List<Outcome> outcomes = running.outcomes;
+    if (outcomes.size() < request.operations().size()) {
+      long startNanos = getWorkNanos();
+      Operation operation = request.operations().get(outcomes.size());
       outcomes.add(
           request.credential().permitsOperation(operation.kind())
-              ? runOperation(application, operation, origin)
+              ? runOperation(application, operation, running.origin)
               : READ_ONLY);
+      running.workNanos += getWorkNanos() - startNanos;
     }
-    reportWork(request.getClient(), startNanos, listener);
-    return outcomes;
+    boolean isComplete = outcomes.size() == request.operations().size();
+    if (isComplete) {
+      reportWork(request.getClient(), running.workNanos, listener);
+    }
+    return isComplete;
   }
 
   /** Applies an operation that needs no call. */
   Outcome runBuiltIn(Operation operation, Origin origin, Executor.Listener listener) {
     long startNanos = getWorkNanos();
     Outcome outcome = runOperation(null, operation, origin);
-    reportWork(Objects.requireNonNull(origin.sender()), startNanos, listener);
+    reportWork(Objects.requireNonNull(origin.sender()), getWorkNanos() - startNanos, listener);
     return outcome;
   }
 
@@ -111,8 +132,7 @@ final class RequestRunner {
     return outcome;
   }
 
-  private void reportWork(ClientId sender, long startNanos, Executor.Listener listener) {
-    long workNanos = getWorkNanos() - startNanos;
+  private static void reportWork(ClientId sender, long workNanos, Executor.Listener listener) {
     if (workNanos > 0) {
       listener.onWorkCharged(sender, workNanos);
     }

@@ -279,7 +279,9 @@ public final class Rounds {
         };
       }
       case TIMEOUT -> () -> applyTimeout(round, entry, listener);
-      case COMPACTION -> throw new IllegalArgumentException("kind=COMPACTION decides no round");
+      case COMPACTION, CHECKPOINT ->
+          throw new IllegalArgumentException(
+              "kind=" + record.header().kind() + " decides no round");
       case THROTTLE -> {
         ClientId sender = Decoder.decode(record.getBody(), ClientIds::read);
         yield () -> applyThrottle(round, sender, entry);

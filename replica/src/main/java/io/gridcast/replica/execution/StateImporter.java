@@ -2,9 +2,9 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
-import io.gridcast.base.Digest;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.storage.RowStore;
@@ -60,10 +60,10 @@ public final class StateImporter {
     applicationBytes += StateQuota.getRowBytes(storeKey, value);
   }
 
-  public void finishImport(long appliedMicros, Digest historyDigest) {
+  public void finishImport() {
     streams.flushChanges();
     store.put(StateKeys.TOTAL_USAGE, new StateQuota.Usage(applicationBytes, 0, 0).encode());
-    writeMetadata(appliedMicros, 0, historyDigest, new AgreedLimits());
+    writeMetadata();
   }
 
   /**
@@ -92,23 +92,12 @@ public final class StateImporter {
     store.put(StateKeys.TOTAL_USAGE, quota.getTotalUsage().addBytes(applicationBytes, 0).encode());
   }
 
-  /**
-   * Rewrites the fields that follow version 3 or 4 in its metadata. It forgives the senders' debts.
-   */
-  public void importMetadata(Decoder metadata) {
-    long appliedMicros = metadata.getLong();
-    long epochMicros = metadata.getLong();
-    Digest historyDigest = Digest.readFrom(metadata);
-    AgreedLimits limits = new AgreedLimits();
-    limits.restoreFrom(metadata);
-    writeMetadata(appliedMicros, epochMicros, historyDigest, limits);
+  /** Writes the current version's metadata, which forgives the senders' debts. */
+  public void writeMetadata() {
+    store.put(StateKeys.METADATA, Executor.encodeMetadata(new WorkLedger()));
   }
 
-  private void writeMetadata(
-      long appliedMicros, long epochMicros, Digest historyDigest, AgreedLimits limits) {
-    store.put(
-        StateKeys.METADATA,
-        Executor.encodeMetadata(
-            appliedMicros, epochMicros, historyDigest, limits, new WorkLedger()));
+  public void writeOrigin(GroupOrigin origin) {
+    store.put(StateKeys.ORIGIN, origin.encode());
   }
 }

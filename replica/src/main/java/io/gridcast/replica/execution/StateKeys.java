@@ -22,6 +22,9 @@ final class StateKeys {
   static final byte[] ROUND = {11};
   static final byte[] HEAD_OUTCOMES = {12};
 
+  /** Absent in a group that began with its shard. */
+  static final byte[] ORIGIN = {13};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

@@ -27,7 +27,7 @@ public final class GroupOrdering {
   private final ProposalSchedule schedule;
   private final DirectVoter directVoter;
   private final RecordVoter recordVoter;
-  private final CompactionVoter compactionVoter;
+
   private final HostRevocations hostRevocations = new HostRevocations();
 
   /** The answered requests, against an equal share of the shard's rate of direct votes. */
@@ -51,7 +51,6 @@ public final class GroupOrdering {
     budgets = new ClientBudgets(status.getGroup(), shard.contention);
     selector = new BatchSelector(context.getSlot(), pool, budgets, status);
     recordVoter = new RecordVoter(context, shard.voter, shard.commits);
-    compactionVoter = new CompactionVoter(status, recordVoter);
   }
 
   public RecordVoter getRecordVoter() {
@@ -209,7 +208,6 @@ public final class GroupOrdering {
   void finishPoll(long nowNanos) {
     PendingRequest first = pool.findFirstTimer();
     context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
-    compactionVoter.addVote(nowNanos);
   }
 
   void runTick(long nowNanos) {

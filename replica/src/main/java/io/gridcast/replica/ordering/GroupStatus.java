@@ -1,7 +1,6 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.replica.execution.Sessions;
-import org.jspecify.annotations.Nullable;
 
 /** What the ordering reads of one group of its shard. */
 public interface GroupStatus {
@@ -14,7 +13,4 @@ public interface GroupStatus {
 
   /** Returns when the group's oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
   long getBacklogStartNanos();
-
-  /** Returns the body of a compaction record whose output has become durable, once. */
-  byte @Nullable [] pollCompactionRecord();
 }

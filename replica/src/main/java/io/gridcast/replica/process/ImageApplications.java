@@ -44,7 +44,7 @@ final class ImageApplications implements Applications {
   }
 
   @Override
-  public @Nullable StateMachine findDirectApplication(Digest version) {
+  public @Nullable StateMachine findDirectApplication(int group, Digest version) {
     if (!versions.contains(version)) {
       throw new IllegalArgumentException(
           "image=" + imageDirectory + " lacks the application version=" + version);
@@ -53,8 +53,8 @@ final class ImageApplications implements Applications {
   }
 
   @Override
-  public Worker startWorker(Digest version, Worker.Listener listener) {
-    return workers.startWorker(getJar(version), listener);
+  public Worker startWorker(int group, Digest version, Worker.Listener listener) {
+    return workers.startWorker(group, getJar(version), listener);
   }
 
   private Path getJar(Digest version) {

@@ -13,6 +13,7 @@ import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.process.worker.WorkerPool;
+import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.ShardStore;
@@ -81,7 +82,10 @@ public final class ReplicaProcess {
   public void run(ReplicaAssembly assembly) throws IOException {
     WormholeSocket wormhole = new WormholeSocket(connection, orderingLoop, this::deliverNotice);
     WorkerPool workers =
-        new WorkerPool(orderingHandle, location -> reportAbort(location, wormhole));
+        new WorkerPool(
+            orderingHandle,
+            config.getShard().groups().size(),
+            (location, group) -> reportAbort(group, location, wormhole));
     Applications applications = new ImageApplications(launch.image(), workers);
     Disk disk =
         FileSystemDisk.openWritable(launch.directory(), fileWatcher, launch.flushedDevice());
@@ -118,9 +122,7 @@ public final class ReplicaProcess {
             BootClock::getNanos,
             CoreWaitMeter.openForThisThread(),
             random::nextLong,
-            new RosterImporter(
-                launch.config().resolve(RosterFile.getFileName(config.descriptor().group()))),
-            new RosterExporter(launch.directory()));
+            new HostFiles(launch.config(), launch.directory()));
     ReplicaHandler core =
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);
@@ -160,8 +162,8 @@ public final class ReplicaProcess {
     }
   }
 
-  private static void reportAbort(String location, WormholeSocket wormhole) {
-    WormholeCall.FailureReport report = new WormholeCall.FailureReport(false, location);
+  private static void reportAbort(int group, String location, WormholeSocket wormhole) {
+    WormholeCall.FailureReport report = RoundDriver.createFailureReport(group, location);
     logLine("the worker aborted an application call: " + report.location());
     wormhole.send(report);
   }

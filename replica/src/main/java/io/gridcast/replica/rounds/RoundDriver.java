@@ -9,6 +9,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Call;
@@ -48,6 +49,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
   private record Failure(long callNumber, String cause, int count) {}
 
   private final ReplicaContext context;
+  private final int group;
   private final Executor executor;
   private final Rounds rounds;
   private final Applications applications;
@@ -73,24 +75,25 @@ public final class RoundDriver implements Rounds.DecisionListener {
   private @Nullable Failure failure;
 
   public RoundDriver(
-      ReplicaContext context,
+      GroupContext groupContext,
       Executor executor,
       Applications applications,
       GroupOrdering ordering) {
-    this.context = context;
+    this.context = groupContext.getShard();
+    this.group = groupContext.getGroup();
     this.executor = executor;
     this.applications = applications;
     this.ordering = ordering;
     rounds = executor.getRounds();
-    clock = new RunningClock(context::pollBy, context.getPorts().clock().getAsLong());
-    supervisor = new WorkerSupervisor(applications, clock);
+    clock = new RunningClock(groupContext::pollBy, context.getPorts().clock().getAsLong());
+    supervisor = new WorkerSupervisor(applications, group, clock);
     speculation = new Speculation(supervisor, executor.getRowServer(), clock, new CostRouter());
     subscriptionChecks = new SubscriptionChecks(supervisor, clock);
   }
 
   /** Makes {@code version} the application of the next entry that is applied. */
   public void activateVersion(Digest version) {
-    StateMachine directApplication = applications.findDirectApplication(version);
+    StateMachine directApplication = applications.findDirectApplication(group, version);
     executor.setDirectApplication(directApplication);
     isVerified = directApplication == null;
     supervisor.setVersion(isVerified ? version : null);
@@ -164,21 +167,27 @@ public final class RoundDriver implements Rounds.DecisionListener {
   public void onCallTimedOut(Call call) {
     if (context.isMember()) {
       ClientId sender = call.origin().sender();
-      context.getPorts().wormhole().send(createAlarm(call, sender, findCause(call)));
+      String location =
+          "index="
+              + call.origin().logIndex()
+              + (sender == null ? "" : " sender=" + sender)
+              + " cause="
+              + findCause(call);
+      context.getPorts().wormhole().send(createFailureReport(group, location));
     }
     if (speculation.hasSent(call)) {
       supervisor.replaceWorker();
     }
   }
 
-  private static WormholeCall createAlarm(Call call, @Nullable ClientId sender, String cause) {
-    String description = (sender == null ? "" : "sender=" + sender + " ") + "cause=" + cause;
-    String location = "index=" + call.origin().logIndex() + " " + description;
+  /**
+   * Names the group before a call's {@code location}, whose index is omitted if it does not fit.
+   */
+  public static WormholeCall.FailureReport createFailureReport(int group, String location) {
+    String text = "group=" + group + " " + location;
+    boolean fits = text.length() <= WormholeCall.FailureReport.MAX_LOCATION_BYTES;
     return new WormholeCall.FailureReport(
-        false,
-        location.length() <= WormholeCall.FailureReport.MAX_LOCATION_BYTES
-            ? location
-            : description);
+        false, fits ? text : text.replaceFirst(" index=\\d+", ""));
   }
 
   private String findCause(Call call) {
@@ -288,8 +297,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
   }
 
   private void castVote(RecordHeader.Kind kind, byte[] body, long nowNanos) {
-    MemberRecord record =
-        MemberRecord.create(context.getSettings().listGroups().get(0), kind, roundIndex, body);
+    MemberRecord record = MemberRecord.create(group, kind, roundIndex, body);
     votes.put(kind, ordering.getRecordVoter().addRecord(record, nowNanos));
   }
 

@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
  * worker, so that time must not count against a call.
  */
 final class RunningClock {
-  /** The core is polled this often while a timer runs. */
+  /** The group is polled this often while a timer runs. */
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long MAX_STEP_NANOS = 3 * POLL_INTERVAL_NANOS;
@@ -40,6 +40,10 @@ final class RunningClock {
       pollBy(deadlineNanos);
     }
     return deadlineNanos <= runningNanos;
+  }
+
+  void requestPoll() {
+    pollScheduler.accept(pollNanos);
   }
 
   void pollBy(long deadlineNanos) {

@@ -32,6 +32,7 @@ final class WorkerSupervisor implements Worker.Listener {
   }
 
   private final Applications applications;
+  private final int group;
   private final RunningClock clock;
 
   /** Null while the active version is direct. */
@@ -49,7 +50,8 @@ final class WorkerSupervisor implements Worker.Listener {
   private boolean hasNewResult;
   private boolean isPredicting;
 
-  WorkerSupervisor(Applications applications, RunningClock clock) {
+  WorkerSupervisor(Applications applications, int group, RunningClock clock) {
+    this.group = group;
     this.applications = applications;
     this.clock = clock;
   }
@@ -86,7 +88,7 @@ final class WorkerSupervisor implements Worker.Listener {
       onExit(TIMEOUT_CAUSE);
     }
     if (worker == null && version != null && clock.isDue(restartNanos)) {
-      worker = applications.startWorker(version, this);
+      worker = applications.startWorker(group, version, this);
     }
   }
 
@@ -119,6 +121,7 @@ final class WorkerSupervisor implements Worker.Listener {
 
   @Override
   public byte @Nullable [] onMessage(byte[] message) {
+    clock.requestPoll();
     try {
       return handleReport(Decoder.decode(message, WorkerMessages.Report::readFrom));
     } catch (MalformedDataException e) {
@@ -129,6 +132,7 @@ final class WorkerSupervisor implements Worker.Listener {
 
   @Override
   public void onExit(String cause) {
+    clock.requestPoll();
     RunListener interrupted = runListener;
     restartNanos = clock.getNanos() + (hasRun ? 0 : RESTART_DELAY_NANOS);
     replaceWorker();

@@ -13,7 +13,7 @@ class ClientLinkTest {
 
   @Test
   void sendsDigestAndWholeReplyOnceEachUntilSessionIsOpenedAgain() {
-    ClientLink link = new ClientLink(null, null, null);
+    ClientLink link = new ClientLink(null, null, null, null);
     link.openSession(new ClientFrame.OpenSession(1, 0));
     link.digestThreshold = REPLY.length;
     byte[] digest = new ReplicaFrame.ReplyDigest(REQUEST_ID, Fingerprint.compute(REPLY)).encode();

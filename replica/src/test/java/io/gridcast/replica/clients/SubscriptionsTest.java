@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
@@ -111,7 +112,7 @@ class SubscriptionsTest {
     List<ClientAccount> accounts = new ArrayList<>();
     ClientBacklog backlog =
         new ClientBacklog(
-            accounts,
+            () -> accounts,
             closed -> {
               closed.account.links.remove(closed);
               subscriptions.unsubscribe(closed, StreamId.GROUP);
@@ -121,7 +122,11 @@ class SubscriptionsTest {
       accounts.add(account);
       for (int count = 0; count < (index == 0 ? 1 : 20); count++) {
         ClientLink added =
-            new ClientLink(new CountingLink(), createClientLink().credential, account);
+            new ClientLink(
+                new CountingLink(),
+                createClientLink().credential,
+                account,
+                () -> GroupOrigin.INITIAL);
         account.links.add(added);
         subscriptions.subscribe(
             added, new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE));
@@ -139,7 +144,8 @@ class SubscriptionsTest {
   private ClientLink createClientLink() {
     Credential credential =
         new Credential(0, CONSOLE, 1, VerificationKey.NONE, new byte[Signer.SIGNATURE_BYTES]);
-    return new ClientLink(link, credential, new ClientAccount(CONSOLE, 0));
+    return new ClientLink(
+        link, credential, new ClientAccount(CONSOLE, 0), () -> GroupOrigin.INITIAL);
   }
 
   private void subscribeConsole() {

@@ -16,6 +16,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.delivery.ShardState;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -32,12 +33,13 @@ import java.util.function.BiConsumer;
 public final class ExecutorFixture implements StateMachine, Executor.Listener {
   final InMemoryStateStore store = new InMemoryStateStore();
   final Map<ClientId, Long> chargedNanos = new HashMap<>();
-  public Executor executor = new Executor(store, this, 0, 10_000_000);
+  public Executor executor = new Executor(store, this, 0);
   BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
   long nowMicros = 1000;
 
   private final Map<List<Object>, Long> sequences = new HashMap<>();
   private final List<Reply> replies = new ArrayList<>();
+  private ShardState shard = new ShardState(0, 1);
   private View view = View.INITIAL;
 
   @Override
@@ -106,6 +108,10 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
     for (int slot : slots) {
       long index = executor.getAppliedIndex() + 1;
       view = view.replaceSlot(slot, new Member(Member.State.JOINING, index, VerificationKey.NONE));
+      shard.addEntry(
+          new LogEntry.ViewCommitted(
+              shard.getLastIndex() + 1, nowMicros, 0, view, limits.toBits()));
+      executor.setLimits(shard.getLimits());
       executor.applyEntry(
           new LogEntry.ViewCommitted(index, nowMicros, 0, view, limits.toBits()), List.of(), this);
     }
@@ -115,8 +121,11 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   void restoreFromCheckpoint() {
     long index = executor.getAppliedIndex();
     executor.sealCheckpoint();
-    executor = new Executor(store, this, 0, 10_000_000);
-    executor.resumeFrom(index);
+    executor = new Executor(store, this, 0);
+    byte[] metadata = shard.sealCheckpoint();
+    shard = new ShardState(0, 1);
+    shard.resumeFrom(index, metadata);
+    executor.resumeFrom(index, 0, shard.getLimits());
   }
 
   List<Event> readStream(StreamKey key) {

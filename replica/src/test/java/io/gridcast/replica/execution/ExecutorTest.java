@@ -16,6 +16,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
@@ -65,7 +66,7 @@ class ExecutorTest {
           }
         }
       };
-  private Executor executor = new Executor(store, counter, 0, 10_000_000);
+  private Executor executor = new Executor(store, counter, 0);
   private long generation = 1;
   private long nowMicros = 1000;
 
@@ -93,10 +94,10 @@ class ExecutorTest {
     SignedRequest request = createUpdate(1, 1);
     Reply reply = commit(request).get(0);
     executor.sealCheckpoint();
-    Digest historyDigest = executor.getHistoryDigest();
-    executor = new Executor(store, counter, 0, 10_000_000);
-    executor.resumeFrom(1);
-    assertThat(executor.getHistoryDigest()).isEqualTo(historyDigest);
+
+    executor = new Executor(store, counter, 0);
+    executor.resumeFrom(1, 0, GroupLimits.DEFAULT);
+
     assertThat(commit(request)).isEmpty();
     assertThat(executor.getSessions().findReply(request)).isEqualTo(reply.encode());
   }
@@ -117,8 +118,8 @@ class ExecutorTest {
   void keepsTheOpenPageOfAStreamAcrossARestore() {
     commit(createRequest(CLIENT, 1, 1, Operation.Kind.MULTICAST, new byte[] {1}));
     executor.sealCheckpoint();
-    executor = new Executor(store, counter, 0, 10_000_000);
-    executor.resumeFrom(1);
+    executor = new Executor(store, counter, 0);
+    executor.resumeFrom(1, 0, GroupLimits.DEFAULT);
     commit(createRequest(CLIENT, 1, 2, Operation.Kind.MULTICAST, new byte[] {2}));
 
     for (int sequence = 1; sequence <= 2; sequence++) {

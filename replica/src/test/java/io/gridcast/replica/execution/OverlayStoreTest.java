@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlayStoreTest {
   private final InMemoryStateStore store = new InMemoryStateStore();
-  private final RowServer server = new Executor(store, null, 0, 1).getRowServer();
+  private final RowServer server = new Executor(store, null, 0).getRowServer();
   private int readCount;
 
   @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
-import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
@@ -156,7 +155,7 @@ class StateQuotaTest {
     byte[] storeKey = StateKeys.getApplicationKey(createKey(0));
     fixture.store.put(storeKey, new byte[LARGE_BYTES]);
     importer.countApplicationRow(storeKey, new byte[LARGE_BYTES]);
-    importer.finishImport(0, Digest.ZERO);
+    importer.finishImport();
 
     assertThat(replaceFirstRow(ClientId.ofConsole(0), LARGE_BYTES + 5).succeeded()).isTrue();
 

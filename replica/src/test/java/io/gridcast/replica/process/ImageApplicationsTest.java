@@ -37,9 +37,9 @@ class ImageApplicationsTest {
   void loadsOnlyADirectVersionInTheReplica() throws IOException {
     ImageApplications applications = openImage(DIRECT, FAULTY);
 
-    assertThat(applications.findDirectApplication(DIRECT)).isInstanceOf(EchoApplication.class);
-    assertThat(applications.findDirectApplication(FAULTY)).isNull();
-    assertThatThrownBy(() -> applications.findDirectApplication(Digest.ZERO))
+    assertThat(applications.findDirectApplication(0, DIRECT)).isInstanceOf(EchoApplication.class);
+    assertThat(applications.findDirectApplication(0, FAULTY)).isNull();
+    assertThatThrownBy(() -> applications.findDirectApplication(0, Digest.ZERO))
         .hasMessageEndingWith("lacks the application version=" + Digest.ZERO);
   }
 
@@ -60,6 +60,7 @@ class ImageApplicationsTest {
     ApplicationLoaderTest.writeServiceJar(
         ImageManifest.getApplicationJar(image, FAULTY), "example.Missing");
     new ImageManifest(1, List.of(versions)).write(image);
-    return new ImageApplications(image, new WorkerPool(loop.createHandle(), location -> {}));
+    return new ImageApplications(
+        image, new WorkerPool(loop.createHandle(), 1, (location, group) -> {}));
   }
 }

@@ -15,6 +15,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.delivery.ShardState;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Call;
 import io.gridcast.replica.execution.Executor;
@@ -52,6 +53,7 @@ final class VerifiedMember
   private final ArrayDeque<Runnable> workerTasks = new ArrayDeque<>();
   private Speculation speculation;
   private long generation = 1;
+  private final ShardState shard = new ShardState(0, 1);
   private View view = View.INITIAL;
 
   VerifiedMember(StateMachine application) {
@@ -106,6 +108,10 @@ final class VerifiedMember
   void commitView(int slot, GroupLimits limits) {
     long index = executor.getAppliedIndex() + 1;
     view = view.replaceSlot(slot, new Member(Member.State.JOINING, slot + 1, VerificationKey.NONE));
+    shard.addEntry(
+        new LogEntry.ViewCommitted(
+            shard.getLastIndex() + 1, nowMicros, epochMicros, view, limits.toBits()));
+    executor.setLimits(shard.getLimits());
     executor.applyEntry(
         new LogEntry.ViewCommitted(index, nowMicros, epochMicros, view, limits.toBits()),
         List.of(),
@@ -156,12 +162,12 @@ final class VerifiedMember
   }
 
   @Override
-  public StateMachine findDirectApplication(Digest version) {
+  public StateMachine findDirectApplication(int group, Digest version) {
     return null;
   }
 
   @Override
-  public Worker startWorker(Digest version, Worker.Listener listener) {
+  public Worker startWorker(int group, Digest version, Worker.Listener listener) {
     WorkerSession.Channel channel =
         new WorkerSession.Channel() {
           private byte[] answer;
@@ -223,11 +229,11 @@ final class VerifiedMember
   public void onCallFailed(Call call, String cause) {}
 
   private void startFrom(long index) {
-    executor = new Executor(store, null, 0, 10_000_000);
-    executor.resumeFrom(index);
+    executor = new Executor(store, null, 0);
+    executor.resumeFrom(index, shard.getEpochMicros(), shard.getLimits());
     executor.getRounds().addListener(this);
     RunningClock clock = new RunningClock(nanos -> {}, 0);
-    WorkerSupervisor supervisor = new WorkerSupervisor(this, clock);
+    WorkerSupervisor supervisor = new WorkerSupervisor(this, 0, clock);
     speculation = new Speculation(supervisor, executor.getRowServer(), clock, this);
     supervisor.setVersion(Digest.ZERO);
     supervisor.maintainWorker();

@@ -17,7 +17,7 @@ class WorkerSupervisorTest implements Applications, Worker {
   private static final ClientId CONSOLE = ClientId.ofConsole(0);
 
   private final RunningClock clock = new RunningClock(nanos -> {}, 0);
-  private final WorkerSupervisor supervisor = new WorkerSupervisor(this, clock);
+  private final WorkerSupervisor supervisor = new WorkerSupervisor(this, 0, clock);
   private final SubscriptionChecks checks = new SubscriptionChecks(supervisor, clock);
   private WorkerSession session;
   private byte[] lastRun;
@@ -105,12 +105,12 @@ class WorkerSupervisorTest implements Applications, Worker {
   }
 
   @Override
-  public StateMachine findDirectApplication(Digest version) {
+  public StateMachine findDirectApplication(int group, Digest version) {
     return null;
   }
 
   @Override
-  public Worker startWorker(Digest version, Worker.Listener listener) {
+  public Worker startWorker(int group, Digest version, Worker.Listener listener) {
     WorkerSession.Channel channel =
         new WorkerSession.Channel() {
           @Override

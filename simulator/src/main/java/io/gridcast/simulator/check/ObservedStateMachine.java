@@ -9,7 +9,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Digest;
-import io.gridcast.replica.ReplicaCore;
+import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.storage.DamagedStateException;
 import java.util.ArrayList;
@@ -92,12 +92,12 @@ public final class ObservedStateMachine implements StateMachine {
     application = new CheckingStateMachine(version);
   }
 
-  /** From now on, an execution has the index of the entry that {@code core} is applying. */
-  public void observeDecisions(ReplicaCore core, ObjLongConsumer<String> coverage) {
-    appliedIndexOf = commitIndex -> core.getAppliedIndex() + 1;
-    core.getRounds()
-        .addListener(
-            new DecisionObserver(this, checker, () -> core.getAppliedIndex() + 1, coverage));
+  /** From now on, an execution has the index of the entry that {@code executor} is applying. */
+  public void observeDecisions(Executor executor, ObjLongConsumer<String> coverage) {
+    appliedIndexOf = commitIndex -> executor.getEntryIndex();
+    executor
+        .getRounds()
+        .addListener(new DecisionObserver(this, checker, executor::getEntryIndex, coverage));
   }
 
   CheckingStateMachine getApplication() {

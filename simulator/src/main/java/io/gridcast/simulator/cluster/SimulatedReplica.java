@@ -3,6 +3,7 @@ package io.gridcast.simulator.cluster;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.HostPort;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
@@ -39,9 +40,12 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation: the production cores on an ordering, a transfer and a worker thread. */
@@ -61,8 +65,8 @@ public final class SimulatedReplica {
   private final SimulatedProcess orderingThread;
   private final SimulatedProcess transferThread;
   private final SimulatedProcess workerThread;
-  private final ObservedStateMachine stateMachine;
-  private @Nullable SimulatedProcess applicationWorker;
+  private final Map<Integer, ObservedStateMachine> stateMachines = new TreeMap<>();
+  private final Map<Integer, SimulatedProcess> applicationWorkers = new TreeMap<>();
   private @Nullable LsmService stateService;
   private @Nullable SegmentedBatchLog batchLog;
   private @Nullable ReplicaCore core;
@@ -90,9 +94,13 @@ public final class SimulatedReplica {
     orderingThread = createThread(name);
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");
-    stateMachine = shard.getFirstGroup().getHistory().createStateMachine(name, () -> !isHostile);
-    stateMachine.setCallListener(
-        message -> orderingThread.chargeCpu(CpuCost.APPLIED_OPERATION, message.payload().length));
+    for (SimulatedGroup group : shard.getGroups()) {
+      ObservedStateMachine stateMachine =
+          group.getHistory().createStateMachine(name, () -> !isHostile);
+      stateMachine.setCallListener(
+          message -> orderingThread.chargeCpu(CpuCost.APPLIED_OPERATION, message.payload().length));
+      stateMachines.put(group.getId(), stateMachine);
+    }
   }
 
   public int getSlot() {
@@ -146,7 +154,7 @@ public final class SimulatedReplica {
 
   /** Returns whether it has applied the newest message or view that any replica has applied. */
   public boolean isCurrent() {
-    return stateMachine.isCurrent();
+    return stateMachines.values().stream().allMatch(ObservedStateMachine::isCurrent);
   }
 
   /** Returns the estimated heap of the production cores. */
@@ -184,7 +192,8 @@ public final class SimulatedReplica {
   }
 
   public boolean isQueueFull() {
-    return core != null && core.getRounds().isQueueFull();
+    return core != null
+        && core.getExecutor(shard.getFirstGroup().getId()).getRounds().isQueueFull();
   }
 
   /** Makes a call that the core did not, as code injected into the process can. */
@@ -213,12 +222,10 @@ public final class SimulatedReplica {
     getThreads().forEach(SimulatedProcess::kill);
   }
 
-  /** Kills the process that runs a verified application, if there is one. */
+  /** Kills the processes that run a verified application, if there are any. */
   public void killWorker() {
-    if (applicationWorker != null) {
-      environment.addCoverage("WORKER_KILLED", 1);
-      applicationWorker.kill();
-    }
+    environment.addCoverage("WORKER_KILLED", applicationWorkers.size());
+    applicationWorkers.values().forEach(SimulatedProcess::kill);
   }
 
   /** Returns the number of the newest view that its wormhole has told it. */
@@ -317,8 +324,7 @@ public final class SimulatedReplica {
             orderingThread::getMonotonicNanos,
             orderingThread::getCoreWaitNanos,
             random::nextLong,
-            List::of,
-            update -> {});
+            HostPort.NONE);
     handler =
         wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
     environment
@@ -340,8 +346,9 @@ public final class SimulatedReplica {
     Applications applications =
         new Applications() {
           @Override
-          public @Nullable StateMachine findDirectApplication(Digest version) {
-            StateMachine application = wrapper.createApplication(version, getApplication(version));
+          public @Nullable StateMachine findDirectApplication(int group, Digest version) {
+            StateMachine application =
+                wrapper.createApplication(version, getApplication(group, version));
             boolean isVerified =
                 environment.hasVerifiedVersions()
                     && !version.equals(
@@ -350,12 +357,12 @@ public final class SimulatedReplica {
           }
 
           @Override
-          public Worker startWorker(Digest version, Worker.Listener listener) {
-            SimulatedProcess process = createThread(orderingThread + ".application");
-            applicationWorker = process;
+          public Worker startWorker(int group, Digest version, Worker.Listener listener) {
+            SimulatedProcess process = createThread(orderingThread + ".application" + group);
+            applicationWorkers.put(group, process);
             return new SimulatedWorker(
                 environment,
-                shard.getFirstGroup().getHistory(),
+                shard.getGroup(group).getHistory(),
                 orderingThread,
                 process,
                 version,
@@ -364,16 +371,19 @@ public final class SimulatedReplica {
         };
     ReplicaCore created = new ReplicaCore(settings, ports, applications);
     if (environment.hasVerifiedVersions()) {
-      stateMachine.observeDecisions(created, environment::addCoverage);
+      stateMachines.forEach(
+          (group, stateMachine) ->
+              stateMachine.observeDecisions(created.getExecutor(group), environment::addCoverage));
     }
     core = created;
     return created;
   }
 
-  private StateMachine getApplication(Digest version) {
+  private StateMachine getApplication(int group, Digest version) {
     if (!image.hasApplication(version)) {
       throw Invariant.AGREEMENT.createViolation("%s lacks application version=%s", this, version);
     }
+    ObservedStateMachine stateMachine = Objects.requireNonNull(stateMachines.get(group));
     stateMachine.setVersion(version);
     return stateMachine;
   }
@@ -402,9 +412,10 @@ public final class SimulatedReplica {
   }
 
   private List<SimulatedProcess> getThreads() {
-    return applicationWorker == null
-        ? List.of(orderingThread, transferThread, workerThread)
-        : List.of(orderingThread, transferThread, workerThread, applicationWorker);
+    return Stream.concat(
+            Stream.of(orderingThread, transferThread, workerThread),
+            applicationWorkers.values().stream())
+        .toList();
   }
 
   @Override

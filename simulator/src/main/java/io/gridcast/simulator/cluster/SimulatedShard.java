@@ -125,6 +125,10 @@ public final class SimulatedShard {
     return Collections.unmodifiableList(groups);
   }
 
+  public SimulatedGroup getGroup(int groupId) {
+    return groups.stream().filter(group -> group.getId() == groupId).findFirst().orElseThrow();
+  }
+
   public SimulatedGroup getFirstGroup() {
     return groups.get(0);
   }

@@ -4,17 +4,19 @@ import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.replica.execution.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Starts a replica's workers. A load can take seconds, for which the group would wait, so the jar
- * in use and each preloaded one have a loaded spare. Ordering thread only.
+ * Starts a replica's workers: one for each group, so that neither a hanging call nor a static field
+ * reaches another group. A load can take seconds, for which a group would wait. So the groups share
+ * a loaded spare of the jar in use, and each has one of every other preloaded jar. Ordering thread
+ * only.
  */
 public final class WorkerPool {
   /** The system property with the largest heap of a worker. */
@@ -24,60 +26,79 @@ public final class WorkerPool {
   public static final String NO_SPARE_PROPERTY = "gridcast.worker.noSpare";
 
   private final CoreHandle core;
-  private final Consumer<String> abortListener;
-  private final Map<Path, WorkerProcess> spares = new HashMap<>();
+  private final ObjIntConsumer<String> abortListener;
+  private final int groupCount;
+  private final Map<Path, ArrayDeque<WorkerProcess>> spares = new HashMap<>();
   private final Set<Path> preloadedJars = new HashSet<>();
-  private @Nullable ConnectedWorker activeWorker;
-  private @Nullable Path activeJar;
+  private final Map<Integer, Assignment> assignments = new HashMap<>();
 
-  /** {@code abortListener} gets the untrusted location of each call that a worker aborts. */
-  public WorkerPool(CoreHandle core, Consumer<String> abortListener) {
+  private record Assignment(Path jar, ConnectedWorker worker) {}
+
+  /**
+   * {@code abortListener} gets the untrusted location and the group of each call that a worker
+   * aborts.
+   */
+  public WorkerPool(CoreHandle core, int groupCount, ObjIntConsumer<String> abortListener) {
     this.core = core;
+    this.groupCount = groupCount;
     this.abortListener = abortListener;
   }
 
-  /** Keeps a spare for {@code jar}, also while another jar is in use. */
+  /** Keeps spares for {@code jar}, also while another jar is in use. */
   public void preloadJar(Path jar) {
     preloadedJars.add(jar);
-    getSpare(jar);
+    addSpares(jar, groupCount);
   }
 
   /** Blocks, so it is only for a replica's start. Throws if {@code jar} cannot be loaded. */
   public void waitUntilLoaded(Path jar) throws IOException {
-    getSpare(jar).waitUntilLoaded();
+    for (WorkerProcess spare : addSpares(jar, 1)) {
+      spare.waitUntilLoaded();
+    }
   }
 
-  public Worker startWorker(Path jar, Worker.Listener listener) {
-    WorkerProcess process = getSpare(jar);
-    spares.remove(jar);
-    activeJar = jar;
-    activeWorker = new ConnectedWorker(process, core, listener, abortListener);
+  /** The caller has closed the previous worker of {@code group}. */
+  public Worker startWorker(int group, Path jar, Worker.Listener listener) {
+    WorkerProcess process = addSpares(jar, 1).removeFirst();
+    ConnectedWorker worker =
+        new ConnectedWorker(
+            process, core, listener, location -> abortListener.accept(location, group));
+    assignments.put(group, new Assignment(jar, worker));
     if (!Boolean.getBoolean(NO_SPARE_PROPERTY)) {
-      // Two loads at once would share the replica's CPU time.
+      // A spare's load would share the CPU with this one, for which the group waits.
       process.addLoadListener(() -> core.getLoop().execute(this::updateSpares));
     }
-    return activeWorker;
+    return worker;
   }
 
   /** Returns whether a worker may be about to read the state. */
   public boolean isExecuting() {
-    return activeWorker != null && activeWorker.isExecuting();
+    return assignments.values().stream().anyMatch(assignment -> assignment.worker.isExecuting());
   }
 
   private void updateSpares() {
-    Set<Path> neededJars = new HashSet<>(preloadedJars);
-    neededJars.add(activeJar);
     for (Path jar : List.copyOf(spares.keySet())) {
-      if (!neededJars.contains(jar)) {
-        getSpare(jar).killProcess();
-        spares.remove(jar);
+      int userCount =
+          (int)
+              assignments.values().stream()
+                  .filter(assignment -> assignment.jar.equals(jar))
+                  .count();
+      int spareCount =
+          Math.max(
+              Math.min(1, userCount), preloadedJars.contains(jar) ? groupCount - userCount : 0);
+      ArrayDeque<WorkerProcess> processes = addSpares(jar, spareCount);
+      while (processes.size() > spareCount) {
+        processes.removeLast().killProcess();
       }
     }
-    neededJars.forEach(this::getSpare);
   }
 
-  private WorkerProcess getSpare(Path jar) {
-    return spares.computeIfAbsent(
-        jar, unused -> WorkerProcess.startProcess(WorkerCommand.createBuilder(jar)));
+  /** Returns the spares of {@code jar}, of which there are at least {@code minCount}. */
+  private ArrayDeque<WorkerProcess> addSpares(Path jar, int minCount) {
+    ArrayDeque<WorkerProcess> processes = spares.computeIfAbsent(jar, unused -> new ArrayDeque<>());
+    while (processes.size() < minCount) {
+      processes.add(WorkerProcess.startProcess(WorkerCommand.createBuilder(jar)));
+    }
+    return processes;
   }
 }

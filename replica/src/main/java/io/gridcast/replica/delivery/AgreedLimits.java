@@ -1,4 +1,4 @@
-package io.gridcast.replica.execution;
+package io.gridcast.replica.delivery;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
@@ -17,7 +17,11 @@ import java.util.Arrays;
 final class AgreedLimits implements Encodable {
   private final long[] incarnations = new long[Thresholds.SLOT_COUNT];
   private final long[] declaredBits = new long[Thresholds.SLOT_COUNT];
-  private GroupLimits limits = GroupLimits.DEFAULT;
+  private GroupLimits limits;
+
+  AgreedLimits(GroupLimits initialLimits) {
+    limits = initialLimits;
+  }
 
   GroupLimits getLimits() {
     return limits;

@@ -1,4 +1,4 @@
-package io.gridcast.replica.execution;
+package io.gridcast.replica.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.gridcast.replica.execution;
+package io.gridcast.replica.delivery;
 
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;

@@ -1,0 +1,195 @@
+package io.gridcast.replica;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.clients.GroupClients;
+import io.gridcast.replica.delivery.DeliveryQueue;
+import io.gridcast.replica.delivery.GroupQueue;
+import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.ordering.Backpressure;
+import io.gridcast.replica.ordering.GroupOrdering;
+import io.gridcast.replica.ordering.GroupStatus;
+import io.gridcast.replica.rounds.RoundDriver;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** One group within a replica: its state, entries, rounds and clients. It sees no other group. */
+final class GroupReplica implements GroupStatus {
+  // The checkpoint that a group asks for has this long to commit before its requests wait.
+  private static final int THROTTLED_UNSAVED_BYTES = 3 * MaintenanceVoter.CHECKPOINT_BYTES / 2;
+  private static final int MAX_UNSAVED_BYTES = 2 * MaintenanceVoter.CHECKPOINT_BYTES;
+
+  private final ShardParts shard;
+  private final GroupContext context;
+  private final Executor executor;
+  private final GroupOrdering ordering;
+  private final RoundDriver roundDriver;
+  private final GroupQueue queue;
+  private final GroupClients clients;
+  private final MaintenanceVoter maintenanceVoter;
+  private final LatencyWindow latencies;
+  private long appliedMessageCount;
+  private boolean isActive;
+
+  /** The group is in {@code activeGroups} from each request for a poll until it has no deadline. */
+  GroupReplica(int group, ShardParts shard, List<GroupReplica> activeGroups) {
+    this.shard = shard;
+    context = new GroupContext(shard.context(), group, () -> addToActive(activeGroups));
+    executor = new Executor(context.getStore(), null, group);
+    ordering = shard.ordering().addGroup(this);
+    roundDriver = new RoundDriver(context, executor, shard.applications(), ordering);
+    executor.getRounds().addListener(roundDriver);
+    queue =
+        new GroupQueue(
+            context,
+            executor,
+            roundDriver::activateVersion,
+            shard.fetcher(),
+            ordering,
+            new ExecutionRouter());
+    shard.scheduler().addGroup(queue);
+    clients = shard.clients().addGroup(context, executor, roundDriver, ordering);
+    maintenanceVoter = new MaintenanceVoter(context, ordering.getRecordVoter());
+    latencies = new LatencyWindow(shard.context().getPorts().clock().getAsLong());
+  }
+
+  @Override
+  public int getGroup() {
+    return context.getGroup();
+  }
+
+  @Override
+  public Sessions getSessions() {
+    return executor.getSessions();
+  }
+
+  @Override
+  public Backpressure getBackpressure() {
+    long lagFactor = queue.getLagFactor();
+    long unsavedBytes = executor.getUnsavedBytes();
+    if (lagFactor >= 2
+        || unsavedBytes >= MAX_UNSAVED_BYTES
+        || executor.getRounds().isQueueFull()
+        || context.getStore().isWriteReserveExhausted()) {
+      return Backpressure.FULL;
+    }
+    return lagFactor == 1
+            || unsavedBytes >= THROTTLED_UNSAVED_BYTES
+            || context.getStore().isWriteThrottled()
+        ? Backpressure.PRIORITY_ONLY
+        : Backpressure.NONE;
+  }
+
+  @Override
+  public long getBacklogStartNanos() {
+    return Math.min(queue.getBacklogStartNanos(), shard.undispatchedStartNanos().getAsLong());
+  }
+
+  GroupContext getContext() {
+    return context;
+  }
+
+  Executor getExecutor() {
+    return executor;
+  }
+
+  RoundDriver getRoundDriver() {
+    return roundDriver;
+  }
+
+  /** Does the work that is due, and returns whether the group leaves the active ones. */
+  boolean pollIfDue(DeliveryQueue delivery, long nowNanos) {
+    if (context.getNextPollNanos() <= nowNanos) {
+      context.clearDeadline();
+      roundDriver.poll(nowNanos);
+      clients.serveClients(nowNanos);
+      if (shard.context().isMember()) {
+        maintenanceVoter.voteForCompaction(nowNanos);
+        maintenanceVoter.voteForCheckpoint(
+            queue.getSealedIndex(), executor.getUnsavedBytes(), delivery, nowNanos);
+      }
+    }
+    shard.context().pollBy(Math.max(nowNanos, context.getNextPollNanos()));
+    isActive = context.getNextPollNanos() != Long.MAX_VALUE;
+    return !isActive;
+  }
+
+  void runTick(long nowNanos) {
+    clients.removeIdleAccounts(nowNanos);
+    roundDriver.runTick(nowNanos);
+    context.requestPoll();
+  }
+
+  GroupCounters sampleCounters(long nowNanos) {
+    latencies.advanceTo(nowNanos);
+    return new GroupCounters(
+        getGroup(),
+        appliedMessageCount,
+        latencies.getLateCount(),
+        latencies.getP50Micros(),
+        latencies.getP99Micros(),
+        context.getStore().getStateBytes());
+  }
+
+  private void addToActive(List<GroupReplica> activeGroups) {
+    if (!isActive) {
+      isActive = true;
+      activeGroups.add(this);
+    }
+  }
+
+  /** Routes the results of applying. A joiner answers nobody. */
+  private final class ExecutionRouter implements Executor.Listener {
+    /** The ordered requests that have no reply yet, of those that arrived at this member. */
+    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+
+    private final ReplicaContext replica = shard.context();
+
+    private record Arrival(long requestId, long arrivalNanos) {}
+
+    @Override
+    public void onOrdered(SignedRequest request) {
+      long nowNanos = replica.getPollNanos();
+      long pendingNanos = replica.isMember() ? ordering.handleOrdered(request, nowNanos) : -1;
+      if (pendingNanos >= 0 && !RosterUpdate.isSessionless(request.request())) {
+        arrivals.add(new Arrival(request.getId(), nowNanos - pendingNanos));
+      }
+    }
+
+    @Override
+    public void onReply(SignedRequest request, byte[] reply) {
+      int messageCount = request.request().operations().size();
+      appliedMessageCount += messageCount;
+      replica.getCounters().add(ReplicaCounter.APPLIED_MESSAGES, messageCount);
+      if (replica.isMember()) {
+        if (!arrivals.isEmpty() && arrivals.element().requestId == request.getId()) {
+          long latencyNanos = replica.getPollNanos() - arrivals.remove().arrivalNanos;
+          latencies.recordLatency(latencyNanos);
+          replica.getCounters().recordLatency(latencyNanos);
+        }
+        clients.sendReply(request, reply);
+      }
+    }
+
+    @Override
+    public void onWorkCharged(ClientId sender, long workNanos) {
+      if (replica.isMember()) {
+        ordering.chargeWork(sender, workNanos, replica.getPollNanos());
+      }
+    }
+
+    @Override
+    public void onStreamChanged(StreamKey stream) {
+      clients.onStreamChanged(stream);
+    }
+
+    @Override
+    public boolean shouldYield() {
+      return shard.scheduler().shouldYield();
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package io.gridcast.replica.clients;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.GroupContext;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.ordering.GroupOrdering;
+import io.gridcast.replica.rounds.RoundDriver;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Serves one group's clients: admits requests within each one's budget, and sends the answers. */
+public final class GroupClients {
+  /** A revoked client is still told so, but at a hundredth of the rate. */
+  private static final int REVOKED_FRAME_COST = 100;
+
+  /** It closes the link, and the client's next one costs a handshake. */
+  private static final int MALFORMED_FRAME_COST = 200;
+
+  private static final long POOL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final ReplicaContext context;
+  private final GroupContext group;
+  private final Clients clients;
+  private final Executor executor;
+  private final GroupOrdering ordering;
+  private final RosterSynchronizer roster;
+  private final Subscriptions subscriptions;
+  private final Map<ClientId, ClientAccount> accounts = new HashMap<>();
+
+  /** A revoked key is told so on a budget of its own, which spares that of the client's new key. */
+  private final Map<ClientId, ClientAccount> revokedAccounts = new HashMap<>();
+
+  private final Set<ClientAccount> pausedAccounts = new LinkedHashSet<>();
+
+  GroupClients(
+      GroupContext group,
+      Clients clients,
+      Executor executor,
+      RoundDriver roundDriver,
+      GroupOrdering ordering) {
+    this.context = group.getShard();
+    this.group = group;
+    this.clients = clients;
+    this.executor = executor;
+    this.ordering = ordering;
+    roster = new RosterSynchronizer(group, executor.getSessions(), ordering);
+    subscriptions =
+        new Subscriptions(
+            group::pollBy,
+            executor.getStreams(),
+            roundDriver::checkAccess,
+            group.getStore()::getDeviceReadCount);
+  }
+
+  /** Sends {@code reply} to one link, since its client has paid for one copy. */
+  public void sendReply(SignedRequest signed, byte[] reply) {
+    roster.exportUpdates(signed, reply); // First, so that the host can find a confirmed update.
+    Request request = signed.request();
+    subscriptions.onRequestApplied(request);
+    ClientAccount account = accounts.get(request.getClient());
+    ClientLink link = account == null ? null : account.findReplyLink(request);
+    // Without a link, the request is answered from the session when it arrives.
+    if (link != null) {
+      clients.send(link, link.prepareReply(request.sequence(), signed.getId(), reply, false));
+    }
+  }
+
+  public void onStreamChanged(StreamKey stream) {
+    subscriptions.onStreamChanged(stream);
+  }
+
+  /** Resumes paused clients and, on a member, sends events. */
+  public void serveClients(long nowNanos) {
+    if (!pausedAccounts.isEmpty()) {
+      pausedAccounts.removeIf(account -> resumeAccount(account, nowNanos));
+    }
+    if (context.isMember() && roster.synchronizeState(nowNanos)) {
+      clients.countQueuedBytes(subscriptions.sendEvents(nowNanos));
+    }
+  }
+
+  /**
+   * An account outlives its links until its budgets are full, so that reconnecting gains nothing.
+   */
+  public void removeIdleAccounts(long nowNanos) {
+    accounts.values().removeIf(account -> account.isIdle(nowNanos));
+    revokedAccounts.values().removeIf(account -> account.isIdle(nowNanos));
+  }
+
+  GroupOrigin getOrigin() {
+    return executor.getGroupOrigin();
+  }
+
+  Collection<ClientAccount> getAccounts() {
+    return accounts.values();
+  }
+
+  ClientAccount openAccount(Credential credential, long nowNanos) {
+    return (isRevoked(credential) ? revokedAccounts : accounts)
+        .computeIfAbsent(credential.client(), client -> new ClientAccount(client, nowNanos));
+  }
+
+  boolean isPaused(ClientAccount account) {
+    return pausedAccounts.contains(account);
+  }
+
+  void removeSubscriptions(ClientLink link) {
+    for (StreamId stream : StreamId.values()) {
+      subscriptions.unsubscribe(link, stream);
+    }
+  }
+
+  void handleFrame(ClientLink sender, byte[] bytes, long nowNanos) {
+    group.requestPoll();
+    ClientAccount account = sender.account;
+    boolean isRevoked = isRevoked(sender.credential);
+    boolean hasSuccessor =
+        isRevoked
+            && account.equals(accounts.get(account.client))
+            && account.links.stream()
+                .anyMatch(other -> other.credential.generation() > sender.credential.generation());
+    if (hasSuccessor) {
+      clients.closeLink(
+          sender); // It must not spend the budget of the client's new key, and will redial.
+      return;
+    }
+
+    account.byteBudget.take(bytes.length, nowNanos);
+    boolean isResend = false;
+    try {
+      isResend = dispatchFrame(sender, Decoder.decode(bytes, ClientFrame::readFrom), nowNanos);
+    } catch (MalformedDataException e) {
+      context.getCounters().increment(ReplicaCounter.REJECTED_MALFORMED);
+      account.frameBudget.take(MALFORMED_FRAME_COST, nowNanos);
+      clients.closeLink(sender);
+    }
+    if (isRevoked || !isResend || !account.resendBudget.tryTake(1, nowNanos)) {
+      account.frameBudget.take(isRevoked ? REVOKED_FRAME_COST : 1, nowNanos);
+    }
+    if ((account.getWaitNanos(nowNanos) > 0 || !hasPoolRoom(account, nowNanos))
+        && pausedAccounts.add(account)) {
+      account.setReading(false);
+    }
+  }
+
+  private boolean isRevoked(Credential credential) {
+    return context.isMember() && executor.getSessions().isRevoked(credential);
+  }
+
+  private boolean resumeAccount(ClientAccount account, long nowNanos) {
+    if (!hasPoolRoom(account, nowNanos)) {
+      group.pollBy(nowNanos + POOL_RETRY_NANOS);
+      return false;
+    }
+    boolean isDue = group.isDue(nowNanos + account.getWaitNanos(nowNanos), nowNanos);
+    if (isDue) {
+      account.setReading(true);
+    }
+    return isDue;
+  }
+
+  private boolean hasPoolRoom(ClientAccount account, long nowNanos) {
+    return ordering.hasRoom(account.client, account.links.size(), nowNanos);
+  }
+
+  /** Returns whether the frame is a request that is already pending or answered. */
+  private boolean dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
+    sender.isActive |= !(frame instanceof ClientFrame.LeaseRequest);
+    if (frame instanceof ClientFrame.Submit submit) {
+      return submitRequest(sender, submit.request(), false, nowNanos);
+    } else if (frame instanceof ClientFrame.CompactSubmit submit) {
+      return submitRequest(
+          sender,
+          submit.expand(sender.credential, sender.getOpenSession()),
+          submit.needsProposal(),
+          nowNanos);
+    } else if (frame instanceof ClientFrame.OpenSession open) {
+      sender.openSession(open);
+    } else if (frame instanceof ClientFrame.FetchReply fetch) {
+      fetchReply(sender, fetch);
+    } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
+      sender.digestThreshold = threshold.minBytes();
+    } else if (frame instanceof ClientFrame.LeaseRequest request) {
+      clients.getLeases().addNonce(sender, request, nowNanos);
+    } else if (frame instanceof ClientFrame.Subscribe request) {
+      subscriptions.subscribe(sender, request);
+    } else if (frame instanceof ClientFrame.Unsubscribe request) {
+      subscriptions.unsubscribe(sender, request.stream());
+    }
+    return false;
+  }
+
+  private boolean submitRequest(
+      ClientLink sender, SignedRequest signed, boolean needsProposal, long nowNanos) {
+    Request request = signed.request();
+    if (!request.credential().equals(sender.credential)) {
+      context.getCounters().increment(ReplicaCounter.REJECTED_UNAUTHORIZED);
+      return false;
+    }
+    if (!context.isMember() || !roster.synchronizeState(nowNanos)) {
+      return false;
+    }
+    sender.session = request.session();
+    if (!executor.getSessions().getSequenceStatus(request).canApply()) {
+      sendStoredReply(sender, request, signed.getId(), false);
+      return true;
+    }
+    if (ordering.addRequest(signed, needsProposal, nowNanos)) {
+      return false;
+    }
+    context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
+    return true;
+  }
+
+  private void fetchReply(ClientLink sender, ClientFrame.FetchReply fetch) {
+    long session = sender.getOpenSession().session();
+    if (context.isMember()) {
+      Request header =
+          new Request(sender.credential, session, fetch.sequence(), 0, 0, false, List.of());
+      sendStoredReply(sender, header, fetch.requestId(), fetch.whole());
+    }
+  }
+
+  private void sendStoredReply(
+      ClientLink sender, Request request, long requestId, boolean needsWhole) {
+    byte[] reply = executor.getSessions().findReply(request, requestId);
+    if (reply != null) {
+      long nowNanos = context.getPorts().clock().getAsLong();
+      sender.account.byteBudget.take(reply.length, nowNanos);
+      // Members' refusals may differ for a while, so each retry gets the current one.
+      boolean isRefusal =
+          executor.getSessions().getSequenceStatus(request) != Sessions.SequenceStatus.CONSUMED;
+      byte[] frame =
+          isRefusal ? reply : sender.prepareReply(request.sequence(), requestId, reply, needsWhole);
+      long workNanos = frame == null ? 0 : Executor.getSendWorkNanos(frame.length);
+      if (workNanos > 0) {
+        ordering.chargeWork(request.getClient(), workNanos, nowNanos);
+      }
+      clients.send(sender, frame);
+    }
+  }
+}

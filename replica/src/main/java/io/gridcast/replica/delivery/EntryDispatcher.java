@@ -1,0 +1,244 @@
+package io.gridcast.replica.delivery;
+
+import io.gridcast.base.Digest;
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.RecordHeader;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.batchlog.BatchLog;
+import io.gridcast.replica.ordering.EncodedBatch;
+import io.gridcast.replica.ordering.Ordering;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes each committed entry, in log order and once its batch is at hand, to the queues of the
+ * groups that it concerns. It starts the shard's checkpoints on the way.
+ */
+final class EntryDispatcher {
+  /** Batches beyond this wait on disk alone. */
+  private static final int MAX_CACHED_BYTES = 2 << 20;
+
+  // The work of one poll, so that a backlog does not hold up votes.
+  private static final int MAX_ENTRIES_PER_POLL = 256;
+  private static final int MAX_READ_BYTES_PER_POLL = 1 << 20;
+
+  private record Queued(LogEntry entry, @Nullable CommittedBatch content, long arrivalNanos) {}
+
+  private final ReplicaContext context;
+  private final BatchLog batchLog;
+  private final BatchFetcher fetcher;
+  private final Ordering ordering;
+  private final ApplyScheduler scheduler;
+  private final Checkpoints checkpoints;
+  private final SyncReporter syncReporter;
+  private final ShardState shardState;
+  private final BatchLoader loader;
+  private final AppliedReporter appliedReporter;
+  private final BatchRetention retention = new BatchRetention();
+  private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  private int cachedBytes;
+
+  /** The commit of a checkpoint, at which batches are released once all groups have passed it. */
+  private @Nullable LogEntry releaseEntry;
+
+  EntryDispatcher(
+      ReplicaContext context,
+      BatchFetcher fetcher,
+      Ordering ordering,
+      ApplyScheduler scheduler,
+      Checkpoints checkpoints,
+      SyncReporter syncReporter) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.ordering = ordering;
+    this.scheduler = scheduler;
+    this.checkpoints = checkpoints;
+    this.syncReporter = syncReporter;
+    batchLog = context.getPorts().batchLog();
+    shardState =
+        new ShardState(
+            context.getSettings().shard(), context.getSettings().checkpointIntervalMicros());
+    loader = new BatchLoader(batchLog, fetcher);
+    appliedReporter = new AppliedReporter(context, shardState);
+  }
+
+  boolean hasCommitted(Digest digest) {
+    return retention.isKept(digest);
+  }
+
+  void addEntry(LogEntry entry, @Nullable EncodedBatch batch, long nowNanos) {
+    CommittedBatch content = null;
+    if (entry instanceof LogEntry.BatchCommitted commit) {
+      retention.onCommitted(commit);
+      if (batch != null) {
+        batchLog.append(commit.digest(), batch.bytes());
+        fetcher.endSearch(commit.digest());
+      } else if (!batchLog.contains(commit.digest())) {
+        fetcher.startSearch(commit.digest(), nowNanos);
+      }
+    }
+    if (batch != null && cachedBytes < MAX_CACHED_BYTES) {
+      content = new CommittedBatch(batch.batch(), null, batch.bytes().length);
+      cachedBytes += content.byteCount();
+    }
+    queue.add(new Queued(entry, content, nowNanos));
+  }
+
+  /**
+   * Drops the entries that a checkpoint at {@code index} includes. Only before the restore ends.
+   */
+  void skipThrough(long index) {
+    while (!queue.isEmpty() && queue.getFirst().entry.index() <= index) {
+      LogEntry skipped = removeOldest().entry;
+      if (skipped instanceof LogEntry.BatchCommitted commit) {
+        retention.onSkipped(commit);
+        if (!retention.isKept(commit.digest())) {
+          fetcher.endSearch(commit.digest());
+        }
+      } else if (skipped instanceof LogEntry.ApplicationActivated activation) {
+        scheduler.updateAllQueues(group -> group.activateVersion(activation.version()));
+      }
+    }
+  }
+
+  void resumeFrom(long index, byte[] metadata) {
+    shardState.resumeFrom(index, metadata);
+    scheduler.updateAllQueues(group -> group.resumeFrom(shardState));
+  }
+
+  void dispatchEntries(long nowNanos) {
+    int readBytes = 0;
+    for (int count = 0; startDueCheckpoint() && !queue.isEmpty() && !isJoinerAhead(); count++) {
+      if (count == MAX_ENTRIES_PER_POLL || readBytes >= MAX_READ_BYTES_PER_POLL) {
+        context.pollBy(nowNanos);
+        return;
+      }
+      CommittedBatch content = queue.getFirst().content;
+      if (content == null && queue.getFirst().entry instanceof LogEntry.BatchCommitted commit) {
+        content = loader.loadBatch(commit.digest(), nowNanos);
+        if (content == null) {
+          return;
+        }
+        readBytes += content.byteCount();
+      }
+      dispatchEntry(removeOldest(), content, nowNanos);
+    }
+  }
+
+  /** A joiner answers nobody, so it waits for a lagging group rather than read a batch twice. */
+  boolean isJoinerAhead() {
+    return !context.isMember() && scheduler.hasFullCache();
+  }
+
+  /** Does what has waited for the slowest group. */
+  void followApplied(long nowNanos) {
+    long appliedIndex = getAppliedIndex();
+    appliedReporter.sendReports(appliedIndex, nowNanos);
+    if (releaseEntry != null && releaseEntry.index() <= appliedIndex) {
+      releaseBatches(releaseEntry.timestampMicros());
+      releaseEntry = null;
+    }
+  }
+
+  /** Returns the index through which all groups have applied the log. */
+  long getAppliedIndex() {
+    GroupQueue oldest = scheduler.findOldestQueue();
+    return oldest == null ? shardState.getLastIndex() : oldest.getOldestIndex() - 1;
+  }
+
+  Digest getHistoryDigest() {
+    return shardState.getHistoryDigest();
+  }
+
+  /** Returns when the oldest entry that no group has yet arrived, or {@code Long.MAX_VALUE}. */
+  long getBacklogStartNanos() {
+    return queue.isEmpty() ? Long.MAX_VALUE : queue.getFirst().arrivalNanos;
+  }
+
+  /** Returns the chunk or batch that the first unapplied entry needs, if any. */
+  @Nullable Digest findAwaitedDigest() {
+    GroupQueue oldest = scheduler.findOldestQueue();
+    if (oldest != null) {
+      return oldest.findMissingDigest();
+    }
+    return !queue.isEmpty() && queue.getFirst().entry instanceof LogEntry.BatchCommitted commit
+        ? commit.digest()
+        : null;
+  }
+
+  private Queued removeOldest() {
+    Queued oldest = queue.removeFirst();
+    cachedBytes -= oldest.content == null ? 0 : oldest.content.byteCount();
+    return oldest;
+  }
+
+  /** Starts the checkpoint that is due, if any. Returns false if it has to wait. */
+  private boolean startDueCheckpoint() {
+    if (shardState.isCheckpointDue() && checkpoints.canStart()) {
+      long index = shardState.getLastIndex();
+      checkpoints.start(index, shardState.sealCheckpoint());
+      scheduler.updateAllQueues(group -> group.addCheckpoint(index));
+    }
+    return !shardState.isCheckpointDue();
+  }
+
+  private void dispatchEntry(Queued queued, @Nullable CommittedBatch content, long nowNanos) {
+    LogEntry entry = queued.entry;
+    appliedReporter.captureBefore(entry, nowNanos);
+    if (content != null) {
+      shardState.addBatch(entry, content);
+      dispatchBatch((LogEntry.BatchCommitted) entry, content, queued.arrivalNanos, nowNanos);
+      return;
+    }
+    shardState.addEntry(entry);
+    if (entry instanceof LogEntry.CheckpointCommitted commit) {
+      syncReporter.onCheckpointCommitted(commit.checkpoint());
+      releaseEntry = releaseEntry == null ? entry : releaseEntry;
+    } else {
+      scheduler.updateAllQueues(
+          group -> group.addEntry(entry, null, shardState.getLimits(), queued.arrivalNanos));
+    }
+  }
+
+  private void dispatchBatch(
+      LogEntry.BatchCommitted entry, CommittedBatch content, long arrivalNanos, long nowNanos) {
+    retention.onApplied(entry, content.byteCount());
+    Batch batch = content.batch();
+    RecordHeader header = content.header();
+    if (batch != null) {
+      for (SignedRequest signed : batch.requests()) {
+        queueEntry(CommittedBatch.getGroup(signed), entry, content, arrivalNanos);
+      }
+      if (context.isMember()) {
+        ordering.handleDispatched(batch, entry.timestampMicros(), nowNanos);
+      }
+    } else if (header != null && header.kind() != RecordHeader.Kind.CHECKPOINT) {
+      for (Digest digest : header.chunkDigests()) {
+        LogEntry.BatchCommitted chunk =
+            new LogEntry.BatchCommitted(entry.index(), entry.timestampMicros(), digest);
+        retention.onCommitted(chunk);
+        retention.onApplied(chunk, RecordHeader.CHUNK_BYTES);
+      }
+      queueEntry(header.group(), entry, content, arrivalNanos);
+    }
+  }
+
+  /** No correct member votes for a group that the shard lacks. Every replica ignores one. */
+  private void queueEntry(int group, LogEntry entry, CommittedBatch content, long arrivalNanos) {
+    GroupQueue groupQueue = scheduler.activateGroup(group);
+    if (groupQueue != null) {
+      groupQueue.addEntry(entry, content, shardState.getLimits(), arrivalNanos);
+    }
+  }
+
+  /** A member has read past its predecessor's removal, so it knows every vote that committed. */
+  private void releaseBatches(long nowMicros) {
+    if (context.isMember()) {
+      retention.releaseThrough(
+          Math.min(checkpoints.getOlderCommittedIndex(), getAppliedIndex()), nowMicros);
+      batchLog.truncate(digest -> retention.isKept(digest) || ordering.hasOpenVote(digest));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.gridcast.replica.process;
+
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.replica.GroupCounters;
+import io.gridcast.replica.HostPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** A {@link HostPort} on the configuration directory, and on the replica's own directory. */
+final class HostFiles implements HostPort {
+  private final Path configDirectory;
+  private final Path directory;
+  private final Map<Integer, RosterImporter> importers = new HashMap<>();
+  private final Map<Integer, RosterExporter> exporters = new HashMap<>();
+
+  /** Keeps only the newest waiting write. */
+  private final Executor counterWriter =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(1),
+          HostFiles::createThread,
+          new ThreadPoolExecutor.DiscardOldestPolicy());
+
+  private List<GroupCounters> exportedCounters = List.of();
+
+  HostFiles(Path configDirectory, Path directory) {
+    this.configDirectory = configDirectory;
+    this.directory = directory;
+  }
+
+  /** Replaces {@code file} atomically, without a sync. Other hosts have its content too. */
+  static void exportFile(Path file, byte[] content) {
+    try {
+      Path temporary = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), content);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      System.err.println("replica: cannot export " + file.getFileName() + ": " + e);
+    }
+  }
+
+  @Override
+  public List<RosterUpdate> readRosterUpdates(int group) {
+    return importers
+        .computeIfAbsent(
+            group,
+            unused -> new RosterImporter(configDirectory.resolve(RosterFile.getFileName(group))))
+        .get();
+  }
+
+  @Override
+  public void exportRosterUpdate(int group, RosterUpdate update) {
+    exporters.computeIfAbsent(group, unused -> new RosterExporter(directory, group)).accept(update);
+  }
+
+  @Override
+  public void exportCounters(List<GroupCounters> counters) {
+    if (!counters.equals(exportedCounters)) {
+      exportedCounters = counters;
+      Path file = directory.resolve(GroupCountersFile.FILE_NAME);
+      counterWriter.execute(() -> exportFile(file, GroupCountersFile.encodeCounters(counters)));
+    }
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "counters");
+    thread.setDaemon(true);
+    return thread;
+  }
+}
