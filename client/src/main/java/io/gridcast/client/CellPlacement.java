@@ -4,13 +4,23 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The newest verified placement of one cell. The cores of one thread may share it. */
 final class CellPlacement {
+  /** How long the other groups wait for the first one's shard, which may be down. */
+  private static final long DISCOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final VerificationKey authorityKey;
   private final Verifier verifier;
   private @Nullable Placement placement;
+  private int firstGroup = -1;
+  private long discoveryEndNanos;
 
   CellPlacement(VerificationKey authorityKey, Verifier verifier) {
     this.authorityKey = authorityKey;
@@ -19,6 +29,29 @@ final class CellPlacement {
 
   @Nullable Placement findPlacement() {
     return placement;
+  }
+
+  /** Has {@code listener} run after each newer placement. Thread-safe. */
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void removeListener(Runnable listener) {
+    listeners.remove(listener);
+  }
+
+  /** Returns when {@code group} may dial. Without a placement, each would need its own links. */
+  long reserveFirstDial(int group, long nowNanos) {
+    if (firstGroup < 0) {
+      firstGroup = group;
+      discoveryEndNanos = nowNanos + DISCOVERY_NANOS;
+    }
+    return placement != null || group == firstGroup ? nowNanos : discoveryEndNanos;
+  }
+
+  /** See {@link Placement#findShardAt}. */
+  Placement.@Nullable Shard findShardAt(int slot, InetSocketAddress address) {
+    return placement == null ? null : placement.findShardAt(slot, address);
   }
 
   long getVersion() {
@@ -40,5 +73,6 @@ final class CellPlacement {
           "invalid placement with version=" + candidate.version() + " for group=" + group);
     }
     placement = candidate;
+    listeners.forEach(Runnable::run);
   }
 }

@@ -71,11 +71,8 @@ public final class ClientCore {
       RedialLimiter limiter,
       CellPlacement placement,
       long nowNanos) {
+    access.checkKey(signer.getKey());
     Credential credential = access.credential();
-    if (!credential.key().equals(signer.getKey())) {
-      throw new IllegalArgumentException(
-          "the credential of " + credential.client() + " is for another key");
-    }
     budget = new MessageBudget(settings);
     completions = new Completions(budget);
     lease = new Lease(access.descriptor(), verifier, random);

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that serve any number of {@link GroupClient}s. It is thread-safe, and its threads are
@@ -47,6 +48,7 @@ public final class ClientRuntime implements AutoCloseable {
 
   // Guarded by this.
   private final Set<CoreDriver> drivers = new LinkedHashSet<>();
+  private final List<CellTransport> transports = new ArrayList<>();
   private int nextLoopIndex;
   private long closedSentBytes;
   private boolean isClosed;
@@ -135,14 +137,18 @@ public final class ClientRuntime implements AutoCloseable {
   public GroupClient connect(ClientBundle bundle, int group, ClientSettings settings) {
     GroupAccess access = bundle.getGroup(group);
     Identity identity = Identity.parsePrivateKey(bundle.privateKey());
+    access.checkKey(identity.getKey());
+    boolean hasSeveralGroups = bundle.groups().stream().filter(access::isInCellOf).count() > 1;
     CoreDriver driver;
     synchronized (this) {
       if (isClosed) {
         throw new ClientClosedException();
       }
+      CellTransport transport = hasSeveralGroups ? joinTransport(identity, access) : null;
       driver =
           new CoreDriver(
-              loops.get(nextLoopIndex),
+              transport == null ? selectLoop() : transport.getLoop(),
+              transport,
               identity,
               access,
               settings,
@@ -150,9 +156,9 @@ public final class ClientRuntime implements AutoCloseable {
               redialLimiter,
               callbackExecutor,
               listenerExecutor);
-      nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+
       drivers.add(driver);
-      driver.getTermination().thenRun(() -> removeDriver(driver));
+      driver.getTermination().thenRun(() -> removeDriver(driver, transport, group));
       driver.start();
     }
     OutboxObservers observers =
@@ -164,7 +170,9 @@ public final class ClientRuntime implements AutoCloseable {
 
   /** Returns the bytes that all clients of this runtime have sent, handshakes excluded. */
   public synchronized long getSentBytes() {
-    return closedSentBytes + drivers.stream().mapToLong(CoreDriver::getSentBytes).sum();
+    return closedSentBytes
+        + drivers.stream().mapToLong(CoreDriver::getSentBytes).sum()
+        + transports.stream().mapToLong(CellTransport::getSentBytes).sum();
   }
 
   /** Closes every client. Unless it is called on an I/O thread, it waits until those have ended. */
@@ -194,9 +202,32 @@ public final class ClientRuntime implements AutoCloseable {
             });
   }
 
-  private synchronized void removeDriver(CoreDriver driver) {
+  private EventLoop selectLoop() {
+    EventLoop loop = loops.get(nextLoopIndex);
+    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+    return loop;
+  }
+
+  private CellTransport joinTransport(Identity identity, GroupAccess access) {
+    CellTransport transport =
+        transports.stream().filter(other -> other.canServe(access)).findFirst().orElse(null);
+    if (transport == null) {
+      transport = new CellTransport(selectLoop(), identity, access);
+      transports.add(transport);
+    }
+    transport.groups.add(access.getGroup());
+    return transport;
+  }
+
+  private synchronized void removeDriver(
+      CoreDriver driver, @Nullable CellTransport transport, int group) {
     drivers.remove(driver);
     closedSentBytes += driver.getSentBytes();
+    if (transport != null && transport.groups.remove(group) && transport.groups.isEmpty()) {
+      transports.remove(transport);
+      closedSentBytes += transport.getSentBytes();
+      transport.close();
+    }
   }
 
   /** A loop that fails closes the runtime, so that no future waits for ever. */

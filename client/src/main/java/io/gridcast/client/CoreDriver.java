@@ -6,9 +6,12 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.link.Network;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.wormhole.api.Verifier;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link ClientCore} on an event loop, and passes work to it from other threads. */
 final class CoreDriver {
@@ -25,7 +30,8 @@ final class CoreDriver {
   private static final int MAX_DEFERRED_BYTES = 2048;
 
   private final CoreHandle handle;
-  private final TlsNetwork network;
+  private final Runnable networkCloser;
+  private final LongSupplier sentBytes;
   private final ClientCore core;
   private final Executor callbackExecutor;
   private final Executor listenerExecutor;
@@ -46,8 +52,13 @@ final class CoreDriver {
   private volatile ClientStatus status;
   private boolean wasReady;
 
+  /**
+   * {@code transport} is null for a client with links of its own, and otherwise runs on {@code
+   * loop}.
+   */
   CoreDriver(
       EventLoop loop,
+      @Nullable CellTransport transport,
       Identity identity,
       GroupAccess access,
       ClientSettings settings,
@@ -59,25 +70,27 @@ final class CoreDriver {
     this.callbackExecutor = callbackExecutor;
     this.listenerExecutor = listenerExecutor;
     handle = loop.createHandle();
-    network =
-        new TlsNetwork(
-            handle, new TlsContext(identity), access.descriptor().listEndpointAddresses());
-    try {
-      core =
-          new ClientCore(
-              access,
-              settings,
-              network,
-              identity,
-              new Ed25519Verifier(),
-              random,
-              limiter,
-              new CellPlacement(access.descriptor().authorityKey(), new Ed25519Verifier()),
-              nowNanos);
-    } catch (IllegalArgumentException e) {
-      network.close();
-      throw e;
+    Verifier verifier = new Ed25519Verifier();
+    List<InetSocketAddress> addresses = access.descriptor().listEndpointAddresses();
+    Network network;
+    CellPlacement placement;
+    if (transport == null) {
+      TlsNetwork ownNetwork = new TlsNetwork(handle, new TlsContext(identity), addresses);
+      network = ownNetwork;
+      networkCloser = ownNetwork::close;
+      sentBytes = ownNetwork::getSentBytes;
+      placement = new CellPlacement(access.descriptor().authorityKey(), verifier);
+    } else {
+      SharedLinks.GroupNetwork sharedNetwork =
+          transport.getLinks().createNetwork(addresses, handle::wake);
+      network = sharedNetwork;
+      networkCloser = sharedNetwork::close;
+      sentBytes = () -> 0;
+      placement = transport.getPlacement();
     }
+    core =
+        new ClientCore(
+            access, settings, network, identity, verifier, random, limiter, placement, nowNanos);
     status = core.getStatus(nowNanos);
   }
 
@@ -119,7 +132,7 @@ final class CoreDriver {
   }
 
   long getSentBytes() {
-    return network.getSentBytes();
+    return sentBytes.getAsLong();
   }
 
   CompletableFuture<Void> getReadiness() {
@@ -180,6 +193,7 @@ final class CoreDriver {
       return;
     }
     try {
+      networkCloser.run();
       runTasks();
       core.close();
     } finally {
@@ -188,7 +202,6 @@ final class CoreDriver {
         deadlineNanos = core.poll(BootClock.getNanos());
       } while (deadlineNanos != Long.MAX_VALUE);
       status = core.getStatus(Long.MAX_VALUE);
-      network.close();
       handle.close();
       runCallback(() -> readiness.completeExceptionally(new ClientClosedException()));
       termination.complete(null);

@@ -211,6 +211,9 @@ final class ReplicaLinks implements LinkListener {
   void poll(long nowNanos) {
     blockedUntilNanos = isBlocked(nowNanos) ? blockedUntilNanos : Long.MIN_VALUE;
     followPlacement(nowNanos);
+    if (route.isWaiting(nowNanos)) {
+      return;
+    }
     updateActiveMask(nowNanos);
     for (int slot = 0; slot < links.length; slot++) {
       if (nowNanos >= links[slot].getAnswerDueNanos()) {
@@ -225,6 +228,9 @@ final class ReplicaLinks implements LinkListener {
   }
 
   long getDeadlineNanos() {
+    if (route.getWaitEndNanos() != Long.MIN_VALUE) {
+      return route.getWaitEndNanos();
+    }
     long deadlineNanos = activeMask != 0 ? lease.getExpiryNanos() : Long.MAX_VALUE;
     if (blockedUntilNanos != Long.MIN_VALUE) {
       deadlineNanos = Math.min(deadlineNanos, blockedUntilNanos);
@@ -259,7 +265,8 @@ final class ReplicaLinks implements LinkListener {
     int slot = findSlot(link);
 
     links[slot].onOpen(link.getRemoteKey(), nowNanos);
-    estimate.recordHandshake(links[slot].getHandshakeNanos());
+    estimate.recordHandshake(
+        Math.max(links[slot].getHandshakeNanos(), link.getSharedHandshakeNanos()));
     updateLinkMasks();
     updateActiveMask(nowNanos);
     listener.onLinkOpen(slot, Slots.contains(knownKeyMask, slot), nowNanos);

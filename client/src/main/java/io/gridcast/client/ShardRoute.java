@@ -18,6 +18,7 @@ final class ShardRoute {
   private GroupDescriptor descriptor;
   private long placementVersion = Placement.NO_VERSION;
   private int shardId = NO_SHARD;
+  private long waitEndNanos = Long.MIN_VALUE;
 
   ShardRoute(GroupDescriptor descriptor, CellPlacement cell, Network network) {
     this.descriptor = descriptor;
@@ -40,6 +41,18 @@ final class ShardRoute {
   /** See {@link CellPlacement#acceptPlacement}. */
   void acceptPlacement(Placement placement) {
     cell.acceptPlacement(placement, descriptor.group());
+  }
+
+  /** Returns whether to dial nothing yet, since another group's links may bring the placement. */
+  boolean isWaiting(long nowNanos) {
+    long dialAtNanos = cell.reserveFirstDial(descriptor.group(), nowNanos);
+    waitEndNanos = nowNanos < dialAtNanos ? dialAtNanos : Long.MIN_VALUE;
+    return nowNanos < dialAtNanos;
+  }
+
+  /** Returns {@code Long.MIN_VALUE} unless the last {@link #isWaiting} was true. */
+  long getWaitEndNanos() {
+    return waitEndNanos;
   }
 
   boolean isCurrent() {

@@ -6,6 +6,7 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.multiplex.LinkDemultiplexer;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
@@ -35,12 +36,19 @@ abstract class LoopbackFixture {
   @BeforeEach
   void startReplicas() throws IOException {
     List<InetSocketAddress> addresses = new ArrayList<>();
+    List<LinkDemultiplexer> demultiplexers = new ArrayList<>();
     for (ScriptedReplica replica : group.replicas) {
       TlsNetwork network = new TlsNetwork(groupHandle, new TlsContext(replica.identity), List.of());
+      LinkDemultiplexer listener = new LinkDemultiplexer(replica, network, groupHandle::wake);
+      demultiplexers.add(listener);
       addresses.add(
-          network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), replica));
+          network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), listener));
     }
-    groupHandle.start(group.scheduler::runDueTasks);
+    groupHandle.start(
+        nowNanos -> {
+          demultiplexers.forEach(listener -> listener.serveLinks(nowNanos));
+          return group.scheduler.runDueTasks(nowNanos);
+        });
     bundle =
         new ClientBundle(
             group.clientIdentity.formatPrivateKey(),

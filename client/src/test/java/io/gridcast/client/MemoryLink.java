@@ -18,6 +18,10 @@ final class MemoryLink implements Link {
   /** While true, frames stay in this end's queue. */
   boolean isBlocked;
 
+  /** The time for which each byte stays in this end's queue. */
+  long nanosPerByte;
+
+  private long drainedAtNanos = Long.MIN_VALUE;
   private int queuedBytes;
 
   MemoryLink(Scheduler scheduler, LinkListener listener, VerificationKey remoteKey) {
@@ -46,7 +50,22 @@ final class MemoryLink implements Link {
   public void send(byte[] frame) {
     if (isBlocked) {
       queuedBytes += frame.length;
-    } else if (!isClosed) {
+    } else if (nanosPerByte == 0) {
+      transmitFrame(frame);
+    } else {
+      queuedBytes += frame.length;
+      drainedAtNanos = Math.max(drainedAtNanos, scheduler.nowNanos) + frame.length * nanosPerByte;
+      scheduler.schedule(
+          drainedAtNanos - scheduler.nowNanos,
+          () -> {
+            queuedBytes -= frame.length;
+            transmitFrame(frame);
+          });
+    }
+  }
+
+  private void transmitFrame(byte[] frame) {
+    if (!isClosed) {
       peer.scheduleEvent(target -> target.onFrame(peer, frame, scheduler.nowNanos));
     }
   }

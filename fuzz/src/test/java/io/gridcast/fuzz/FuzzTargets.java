@@ -19,7 +19,10 @@ final class FuzzTargets {
     return Stream.of(
             WireTargets.listTargets(),
             FileTargets.listTargets(),
-            List.of(Iec104Target.createTarget(), ReplicaScript.createTarget()),
+            List.of(
+                Iec104Target.createTarget(),
+                ReplicaScript.createTarget(),
+                MultiplexScript.createTarget()),
             LogTargets.listTargets(),
             CoreTargets.listTargets(),
             FramingTargets.listTargets(),

@@ -2,7 +2,9 @@ package io.gridcast.fuzz;
 
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -29,6 +31,8 @@ final class WireTargets {
         FuzzTarget.createCodec("client-frame", ClientFrame.class, ClientFrame::readFrom),
         FuzzTarget.createCodec("replica-frame", ReplicaFrame.class, ReplicaFrame::readFrom),
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),
+        FuzzTarget.createCodec("group-origin", GroupOrigin.class, GroupOrigin::readFrom),
+        FuzzTarget.createCodec("placement", Placement.class, Placement::readFrom),
         FuzzTarget.createCodec("request", Request.class, Request::readFrom),
         FuzzTarget.createCodec("batch", Batch.class, Batch::readProposal),
         FuzzTarget.createCodec("record-header", RecordHeader.class, RecordHeader::readFrom),

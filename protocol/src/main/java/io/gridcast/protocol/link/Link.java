@@ -42,6 +42,11 @@ public interface Link {
     return false;
   }
 
+  /** Returns how long the handshake of a connection took that this link shares, or else 0. */
+  default long getSharedHandshakeNanos() {
+    return 0;
+  }
+
   /**
    * Makes heartbeats, if the link has any, {@link #SPARSE_HEARTBEAT_FACTOR} times rarer, and
    * extends the silence timeout by two of them. Both ends of a client's link call it.

@@ -4,6 +4,7 @@ import io.gridcast.base.BootClock;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.multiplex.LinkDemultiplexer;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
@@ -127,8 +128,9 @@ public final class ReplicaProcess {
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);
     handler = core;
+    LinkDemultiplexer demultiplexer = new LinkDemultiplexer(core, network, orderingHandle::wake);
     for (InetSocketAddress address : config.listListenAddresses(launch.slot(), launch.endpoint())) {
-      network.listen(address, core);
+      network.listen(address, demultiplexer);
     }
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
     RoundPacer pacer =
@@ -144,6 +146,7 @@ public final class ReplicaProcess {
           orderingLoop.pauseUntil(workers.isExecuting() ? nowNanos : nextRoundNanos);
           runPeriodicTasks(counters, shardStore, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
+          demultiplexer.serveLinks(nowNanos);
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
     // The wormhole kills a replica whose socket closes, so the failure is printed first.
