@@ -76,7 +76,7 @@ final class AlarmList {
               entry.withAcknowledgement(update.occurrenceNumber(), actor), row.staleVersion());
       writeRow(row, transaction);
     }
-    return row.readEntry(message, transaction);
+    return row.readEntry(message, transaction::get);
   }
 
   static AlarmEntry shelveAlarm(
@@ -96,17 +96,18 @@ final class AlarmList {
     }
     row = new AlarmRow(row.entry().withShelving(shelving), row.staleVersion());
     writeRow(row, transaction);
-    return row.readEntry(message, transaction);
+    return row.readEntry(message, transaction::get);
   }
 
   static byte @Nullable [] readAlarm(
       GridQuery.ReadAlarm query, Message message, StateReader state) {
     AlarmRow row = readRow(query.substation(), query.point(), state);
-    return hasOccurrence(row) ? row.readEntry(message, state).encode() : null;
+    return hasOccurrence(row) ? row.readEntry(message, state::get).encode() : null;
   }
 
   static Page<AlarmEntry> listAlarms(
       GridQuery.ListAlarms query, Message message, StateReader state) {
+    PointCursor points = new PointCursor(state);
     return Pages.readPage(
         Table.ALARM_ENTRIES,
         query.range(),
@@ -117,7 +118,7 @@ final class AlarmList {
               && (row.entry().isAcknowledged() || row.isShelvedAt(message))) {
             return List.of();
           }
-          AlarmEntry entry = row.readEntry(message, state);
+          AlarmEntry entry = row.readEntry(message, points::readRow);
           return entry.isActive() || !entry.isAcknowledged() || entry.isShelved()
               ? List.of(entry)
               : List.of();

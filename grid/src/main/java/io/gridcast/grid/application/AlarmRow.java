@@ -1,7 +1,6 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.Message;
-import io.gridcast.api.StateReader;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -14,6 +13,8 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.SwitchState;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored alarm entry. Rows are never deleted, so an occurrence's number is never reused. It is
@@ -74,14 +75,16 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
   /**
    * Returns what a read shows. It reads the point, so that plain telemetry need not touch this row.
    */
-  AlarmEntry readEntry(Message message, StateReader state) {
-    AlarmEntry current = entry.withOccurrence(entry.lastOccurrence(), isActive(state));
+  AlarmEntry readEntry(Message message, Function<byte[], byte @Nullable []> pointReader) {
+    AlarmEntry current = entry.withOccurrence(entry.lastOccurrence(), isActive(pointReader));
     return isShelvedAt(message) ? current : current.withShelving(null);
   }
 
-  private boolean isActive(StateReader state) {
+  private boolean isActive(Function<byte[], byte @Nullable []> pointReader) {
     byte[] stored =
-        hasPoint() ? state.get(Table.POINTS.createKey(entry.substation(), entry.point())) : null;
+        hasPoint()
+            ? pointReader.apply(Table.POINTS.createKey(entry.substation(), entry.point()))
+            : null;
     PointState point = stored == null ? null : PointState.readFrom(new Decoder(stored));
     if (point == null) {
       return entry.isActive();

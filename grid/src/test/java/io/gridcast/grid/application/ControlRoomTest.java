@@ -18,12 +18,14 @@ import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -184,6 +186,22 @@ class ControlRoomTest extends ConnectionFixture {
     assertThat(listEntries())
         .map(entry -> entry.point().number())
         .isEqualTo(IntStream.range(2500, 5000).boxed().toList());
+  }
+
+  @Test
+  void listReadsActivityOfScatteredPoints() {
+    Random random = new Random(1);
+    List<Boolean> expected = new ArrayList<>();
+    for (int index = 0; index < 5000; index++) {
+      PointId point = PointId.ofNumber(index);
+      int value = random.nextInt(2);
+      if (random.nextInt(40) == 0) {
+        raiseAlarm(point);
+        expected.add(value == 1);
+      }
+      group.applyUpdate(SUBSTATION, new PointUpdate(point, value).withType(PointType.SINGLE));
+    }
+    assertThat(listEntries()).map(AlarmEntry::isActive).isEqualTo(expected);
   }
 
   @Test
