@@ -1,5 +1,6 @@
 package io.gridcast.upgrade;
 
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.application.AlarmRow;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
@@ -24,7 +25,12 @@ final class AlarmListMigration {
       byte[] historyRow,
       Function<byte[], byte @Nullable []> rowReader,
       BiConsumer<byte[], byte[]> rowWriter) {
-    HistoryEntry entry = GridFormat.decode(historyRow, HistoryEntry::readFrom);
+    HistoryEntry entry;
+    try {
+      entry = GridFormat.decode(historyRow, HistoryEntry::readFrom);
+    } catch (MalformedDataException e) {
+      return; // A modified grid application has stored a row of its own.
+    }
     if (entry.event() instanceof GridEvent.Alarm alarm) {
       PointId point = alarm.update().point();
       byte[] key = AlarmRow.createKey(alarm.substation(), point);
