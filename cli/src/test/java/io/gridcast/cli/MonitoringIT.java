@@ -40,7 +40,8 @@ class MonitoringIT {
           "the rebuild's metric",
           () ->
               fetchText("http://127.0.0.1:" + basePort + "/metrics")
-                  .contains("event=\"rebuild_finished\",group=\"0\",host=\"host-0\"} 1.0"));
+                  .contains(
+                      "event=\"rebuild_finished\",group=\"0\",host=\"host-0\",shard=\"0\"} 1.0"));
       assertThat(
               installation
                   .getOutput("audit", "--dir", cell, "--json", "--event", "rebuild_finished")

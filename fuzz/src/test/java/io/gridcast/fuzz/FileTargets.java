@@ -10,6 +10,7 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.crypto.Identity;
@@ -108,7 +109,9 @@ final class FileTargets {
     if (!AuditEvent.parseLine(event.formatLine()).equals(event)) {
       throw new AssertionError("event=" + event + " changes in a round trip");
     }
-    if (AuditFormat.formatText(event).chars().anyMatch(Character::isISOControl)) {
+    if (AuditFormat.formatText(event, new Placement.Shard(0, List.of(0), List.of(1)))
+        .chars()
+        .anyMatch(Character::isISOControl)) {
       throw new AssertionError("the text of event=" + event + " has a control character");
     }
   }

@@ -91,7 +91,9 @@ public final class Host implements AutoCloseable {
       containment.startPolling(tasks, alarms, adminClient, this::findWormholeProcess);
     }
     tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
-    rosterCollector.startPolling();
+    tasks.repeatTask(RosterCollector.POLL_INTERVAL, rosterCollector::pollFiles);
+    CounterCollector counterCollector = new CounterCollector(bundle, options.log());
+    tasks.repeatTask(CounterCollector.POLL_INTERVAL, counterCollector::publishCounters);
   }
 
   /** Checks the bundle and the ports, and locks and configures the host. It starts nothing. */

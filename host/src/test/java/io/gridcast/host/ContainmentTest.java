@@ -134,7 +134,7 @@ class ContainmentTest {
 
     assertThat(LOG_LINES)
         .isNotEmpty()
-        .allMatch(line -> line.startsWith("host-0: killed the replica of group=0: " + limitName));
+        .allMatch(line -> line.startsWith("host-0: killed the replica of shard=0: " + limitName));
     cell.waitForStatus(
         status ->
             status.getAlarms().stream()

@@ -44,7 +44,7 @@ class HostMonitorTest {
   @Test
   void countsEachNewAuditEventOnceAcrossRotationAndPartialLines() throws IOException {
     String series =
-        "gridcast_audit_events_total{cell=\"0\",event=\"excluded\",group=\"0\",host=\"host-0\"} ";
+        "gridcast_audit_events_total{cell=\"0\",event=\"excluded\",group=\"0\",host=\"host-0\",shard=\"0\"} ";
     appendText(LINE);
     try (HostMonitor monitor = createMonitor(0)) {
       appendText(LINE.substring(0, 20));
@@ -64,10 +64,10 @@ class HostMonitorTest {
 
   @Test
   void formatsAuditEventWithItsReason() {
-    assertThat(AuditFormat.formatText(EXCLUSION).split(" +", -1))
+    assertThat(AuditFormat.formatText(EXCLUSION, host.getShards().get(0)).split(" +", -1))
         .containsExactly(
-            "1970-01-01T00:00:01.000Z", "0", "2", "3", "4", "excluded", "reactive", "silent");
-    assertThat(AuditFormat.formatJson(EXCLUSION))
+            "1970-01-01T00:00:01.000Z", "0", "2", "3", "4", "excluded", "reactive", "silent", "0");
+    assertThat(AuditFormat.formatJson(EXCLUSION, 0, 0))
         .contains("\"event\":\"excluded\"", "\"reason\":\"silent\"");
   }
 
@@ -92,7 +92,8 @@ class HostMonitorTest {
         StatusFixtures.createBundle(
             StatusFixtures.createInventory(StatusFixtures.STALLED_GROUP + 1, 1), 0, directory);
     String latencySeries = "latency_seconds{cell=\"0\",group=\"%s\"";
-    String series = "gridcast_group_available{cell=\"0\",group=\"%s\",host=\"host-0\"} %s";
+    String series =
+        "gridcast_group_available{cell=\"0\",group=\"%s\",host=\"host-0\",shard=\"%<s\"} %s";
     try (HostMonitor monitor = createMonitor(0)) {
       assertThat(scrapeMetrics(monitor))
           .contains(

@@ -4,12 +4,15 @@ import io.gridcast.base.Digest;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
 import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.LogStatus;
@@ -22,10 +25,12 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +59,8 @@ final class StatusFixtures {
                         "127.0.0.1",
                         7400))
             .toList();
-    return new Inventory(groupCount, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts);
+    return new Inventory(groupCount, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts)
+        .withShardsPerCell(groupCount);
   }
 
   static HostBundle createBundle(Inventory inventory, int hostIndex, Path directory) {
@@ -105,10 +111,19 @@ final class StatusFixtures {
             1_360_000,
             new RolloutStatus(Digest.ZERO, Digest.ZERO, false, 1, false, ""),
             alarms,
-            host.getGroups().stream()
+            host.getShardIds().stream()
                 .map(group -> createGroup(group, counterValue, incarnations, host.getSlot()))
                 .toList(),
             new Diagnostics(0, 500, "", "", Map.of(), "", List.of(), List.of()));
+    Map<ReplicaEndpoint, List<GroupCounters>> counters = new HashMap<>();
+    for (Placement.Shard shard : host.getShards()) {
+      int group = shard.groups().get(0); // The shard's other groups are idle.
+      counters.put(
+          new ReplicaEndpoint(shard.id(), 0),
+          List.of(
+              new GroupCounters(
+                  group, counterValue, counterValue, counterValue, counterValue, counterValue)));
+    }
     return new HostReport(
         host,
         1L,
@@ -121,7 +136,10 @@ final class StatusFixtures {
             new WormholeStatus.Channel(0, 0, 0, 0, 0, 1000),
             new WormholeStatus.Lateness(0, 0, 0),
             1000),
-        "");
+        "",
+        alarms,
+        host.getShards(),
+        new HostCounters(counters));
   }
 
   static DeploymentStatus createStatus(HostBundle host, long counterValue) {

@@ -3,15 +3,16 @@ package io.gridcast.cli.operations;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.monitoring.status.AuditReader;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AuditEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +26,10 @@ import picocli.CommandLine.Option;
 public final class AuditCommand extends OperatorCommand {
   @Mixin private DeploymentOption deployment = new DeploymentOption();
 
-  @Option(names = "--group", paramLabel = "G", description = "Only this group.")
+  @Option(
+      names = "--group",
+      paramLabel = "G",
+      description = "Only the events of this group's shard.")
   private @Nullable Integer group;
 
   @Option(
@@ -36,7 +40,7 @@ public final class AuditCommand extends OperatorCommand {
           "Only these events: ${COMPLETION-CANDIDATES}. REBUILD_SKIPPED is only in the logs of 0.1.0.")
   private List<AuditEvent.Type> types = new ArrayList<>();
 
-  @Option(names = "--json", description = "Print JSON Lines.")
+  @Option(names = "--json", description = "Print JSON Lines, one for each event and group.")
   private boolean json;
 
   @Override
@@ -55,10 +59,16 @@ public final class AuditCommand extends OperatorCommand {
               + ", so it has no audit log");
     }
     // The hosts of a cell log the same events, but one that was down may lack some.
-    Set<AuditEvent> events = new LinkedHashSet<>();
+    Map<AuditEvent, Placement.Shard> events = new LinkedHashMap<>();
     for (HostBundle host : hosts) {
       try (AuditReader reader = new AuditReader(host.getLogDirectory())) {
-        reader.readNewEvents().stream().filter(this::isSelected).forEach(events::add);
+        List<Placement.Shard> shards = host.getShards();
+        for (AuditReader.Entry entry : reader.readNewEntries()) {
+          entry
+              .findShard(shards)
+              .filter(shard -> isSelected(entry.event(), shard))
+              .ifPresent(shard -> events.put(entry.event(), shard));
+        }
         if (reader.getMalformedLineCount() > 0) {
           printNote(
               "warning: skipped malformedLineCount="
@@ -71,17 +81,27 @@ public final class AuditCommand extends OperatorCommand {
     if (!json) {
       printLine(AuditFormat.formatHeading());
     }
-    events.stream()
+    events.entrySet().stream()
         .sorted(
-            Comparator.comparingLong(AuditEvent::timestampMicros)
-                .thenComparingLong(AuditEvent::cellIndex))
-        .map(json ? AuditFormat::formatJson : AuditFormat::formatText)
-        .forEach(this::printLine);
+            Map.Entry.comparingByKey(
+                Comparator.comparingLong(AuditEvent::timestampMicros)
+                    .thenComparingLong(AuditEvent::cellIndex)))
+        .forEach(entry -> printEvent(entry.getKey(), entry.getValue()));
     return 0;
   }
 
-  private boolean isSelected(AuditEvent event) {
-    return (group == null || group == event.shard())
+  private void printEvent(AuditEvent event, Placement.Shard shard) {
+    if (!json) {
+      printLine(AuditFormat.formatText(event, shard));
+      return;
+    }
+    for (int affectedGroup : group == null ? shard.groups() : List.of(group)) {
+      printLine(AuditFormat.formatJson(event, shard.id(), affectedGroup));
+    }
+  }
+
+  private boolean isSelected(AuditEvent event, Placement.Shard shard) {
+    return (group == null || shard.groups().contains(group))
         && (types.isEmpty() || types.contains(event.type()));
   }
 }

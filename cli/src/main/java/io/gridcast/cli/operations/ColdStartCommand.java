@@ -12,21 +12,22 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Starts a cell, and its groups, without the data that no running host has. */
+/** Starts a cell, and its shards, without the data that no running host has. */
 @Command(
     name = "cold-start",
     description = {
       "Force a stopped cell to start from the best log among its reachable hosts.",
-      "Then truncate each group's log before the first entry that no running replica can supply."
+      "Then truncate each shard's log before the first entry that no running replica can supply."
     },
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
-      "0:The cell has a coordinator, and each group has a quorum of members.",
+      "0:The cell has a coordinator, and each shard has a quorum of members.",
       "1:The timeout passed before that.",
       "2:The order was refused, or the command could not run."
     })
@@ -41,9 +42,17 @@ public final class ColdStartCommand extends OperatorCommand {
   private boolean dataLossAccepted;
 
   @Option(
+      names = "--shard",
+      paramLabel = "N",
+      split = ",",
+      description =
+          "Truncate only these shards. A shard with several groups is truncated only if named.")
+  private List<Integer> namedShards = new ArrayList<>();
+
+  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to wait for the groups. Default: ${DEFAULT-VALUE}.")
+      description = "How long to wait for the shards. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 300;
 
   @Override
@@ -52,6 +61,7 @@ public final class ColdStartCommand extends OperatorCommand {
       throw new ConfigurationException("--timeout=" + timeoutSeconds + ": expected at least 1");
     }
     List<HostBundle> hosts = deployment.openHostBundles();
+    namedShards.forEach(id -> getLocalShard(hosts, id));
     DeploymentStatus status = StatusCollector.collectStatus(hosts);
     boolean hasCoordinator =
         !status.cells().isEmpty()
@@ -59,23 +69,23 @@ public final class ColdStartCommand extends OperatorCommand {
     if (!hasCoordinator) {
       status = StatusCollector.waitForCoordinator(hosts, forceColdStart(status));
     }
-    GroupRecoverer recoverer = new GroupRecoverer(hosts, status, this::printLine);
+    ShardRecoverer recoverer = new ShardRecoverer(hosts, status, namedShards, this::printLine);
     if (!hasCoordinator && recoverer.isFinished()) {
-      printNote("this host hears no coordinator; check the groups on a host that has not halted");
+      printNote("this host hears no coordinator; check the shards on a host that has not halted");
     }
     if (hasCoordinator) {
-      recoverer.pollGroups(false);
+      recoverer.pollShards(false);
       if (recoverer.isFinished()) {
         throw new ConfigurationException("the cell has a coordinator and needs no cold start");
       } else if (!dataLossAccepted) {
         throw new ConfigurationException(
-            recoverer.describeGroups() + "; confirm with --accept-data-loss");
+            recoverer.describeShards() + "; confirm with --accept-data-loss");
       }
     }
-    if (recoverer.recoverGroups(Duration.ofSeconds(timeoutSeconds))) {
+    if (recoverer.recoverShards(Duration.ofSeconds(timeoutSeconds))) {
       return 0;
     }
-    printNote("not finished after --timeout=" + timeoutSeconds + ": " + recoverer.describeGroups());
+    printNote("not finished after --timeout=" + timeoutSeconds + ": " + recoverer.describeShards());
     return 1;
   }
 

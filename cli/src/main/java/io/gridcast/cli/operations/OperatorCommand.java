@@ -2,7 +2,9 @@ package io.gridcast.cli.operations;
 
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +40,16 @@ abstract class OperatorCommand implements Callable<Integer> {
       hosts.get(0).requireGroup(group);
     }
     return cell;
+  }
+
+  /** Refuses a shard that none of {@code hosts} carries. */
+  static Placement.Shard getLocalShard(List<HostBundle> hosts, int id) {
+    List<Integer> ids =
+        hosts.stream().flatMap(host -> host.getShardIds().stream()).distinct().sorted().toList();
+    if (!ids.contains(id)) {
+      throw new ConfigurationException("--shard=" + id + ": expected one of " + ids);
+    }
+    return hosts.get(0).inventory().getShard(id);
   }
 
   /** Returns a client of a wormhole of {@code cell} that hears a coordinator. */

@@ -2,6 +2,7 @@ package io.gridcast.monitoring.audit;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.gridcast.monitoring.Labels;
+import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
 import java.time.Instant;
@@ -10,12 +11,13 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The text and JSON forms of an audit event. */
 public final class AuditFormat {
   private static final int JSON_VERSION = 1;
-  private static final String LINE_FORMAT = "%-24s  %5s  %4s  %11s  %5s  %-16s  %-8s  %s";
+  private static final String LINE_FORMAT = "%-24s  %5s  %4s  %11s  %5s  %-16s  %-8s  %-16s  %s";
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
@@ -24,29 +26,31 @@ public final class AuditFormat {
 
   public static String formatHeading() {
     return LINE_FORMAT.formatted(
-        "TIME", "GROUP", "SLOT", "INCARNATION", "VIEW", "EVENT", "REBUILD", "REASON");
+        "TIME", "SHARD", "SLOT", "INCARNATION", "VIEW", "EVENT", "REBUILD", "REASON", "GROUPS");
   }
 
-  public static String formatText(AuditEvent event) {
+  public static String formatText(AuditEvent event, Placement.Shard shard) {
     return LINE_FORMAT.formatted(
         TIME_FORMAT.format(getTime(event)),
-        event.shard(),
+        shard.id(),
         event.slot(),
         event.incarnation(),
         event.viewNumber(),
         Labels.formatLabel(event.type()),
         Objects.requireNonNullElse(findKind(event), "-"),
-        Objects.requireNonNullElse(findReason(event), "-").replaceAll("[^\\p{Graph}]", "?"));
+        Objects.requireNonNullElse(findReason(event), "-").replaceAll("[^\\p{Graph}]", "?"),
+        shard.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
-  public static String formatJson(AuditEvent event) {
+  public static String formatJson(AuditEvent event, int shard, int group) {
     return JsonNodeFactory.instance
         .objectNode()
         .put("version", JSON_VERSION)
         .put("time", getTime(event).toString())
         .put("cell_index", event.cellIndex())
         .put("event", Labels.formatLabel(event.type()))
-        .put("group", event.shard())
+        .put("group", group)
+        .put("shard", shard)
         .put("slot", event.slot())
         .put("incarnation", event.incarnation())
         .put("view", event.viewNumber())

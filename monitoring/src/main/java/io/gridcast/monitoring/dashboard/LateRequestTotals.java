@@ -32,7 +32,7 @@ final class LateRequestTotals {
   synchronized void recordStatus(DeploymentStatus status) {
     for (GroupReport group : status.groups()) {
       Long earlierTotal = findTotal(group.getGroup());
-      group.replicas().forEach(replica -> recordReplica(group.getGroup(), replica, earlierTotal));
+      group.replicas().forEach(replica -> recordReplica(group, replica, earlierTotal));
     }
   }
 
@@ -42,7 +42,8 @@ final class LateRequestTotals {
         slotsByGroup.getOrDefault(group, Map.of()).values().stream().map(SlotTotal::getTotal));
   }
 
-  private void recordReplica(int group, ReplicaReport replica, @Nullable Long earlierTotal) {
+  private void recordReplica(
+      GroupReport group, ReplicaReport replica, @Nullable Long earlierTotal) {
     ShardStatus.Local local = replica.local();
     if (local == null
         || !replica.isMember()
@@ -51,7 +52,7 @@ final class LateRequestTotals {
     }
     SlotTotal slot =
         slotsByGroup
-            .computeIfAbsent(group, key -> new HashMap<>())
+            .computeIfAbsent(group.getGroup(), key -> new HashMap<>())
             .computeIfAbsent(replica.committed().slot(), key -> new SlotTotal());
     if (local.incarnation() != slot.incarnation) {
       // A successor continues from the group's total: with the slot's own, successive liars would
@@ -60,7 +61,8 @@ final class LateRequestTotals {
       slot.currentCount = 0;
       slot.incarnation = local.incarnation();
     }
-    long count = Math.min(replica.getCounter(ReplicaCounter.LATE_REQUESTS), MAX_REPORTED_COUNT);
+    long count =
+        Math.min(group.getCounter(replica, ReplicaCounter.LATE_REQUESTS), MAX_REPORTED_COUNT);
     slot.currentCount = Math.max(slot.currentCount, count);
   }
 }

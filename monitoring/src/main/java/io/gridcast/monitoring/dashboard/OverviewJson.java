@@ -39,6 +39,13 @@ final class OverviewJson {
             .map(OverviewJson::getDisplayedHealth)
             .reduce(status.getHealth(), Health::getWorse)
             .getLabel());
+    ArrayNode alarms = root.putArray("alarms");
+    for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {
+      // One line for a whole shard, unlike in the status.
+      Integer group = alarm.groups().size() == 1 ? alarm.groups().get(0) : null;
+      StatusJson.writeAlarm(alarm, group, alarms.addObject());
+    }
+
     ArrayNode groups = root.putArray("groups");
     // A cell in which no wormhole answers has no report, but its groups are the most urgent.
     status.hosts().stream()
@@ -69,7 +76,7 @@ final class OverviewJson {
 
   private static void writeGroup(
       GroupReport group, LateRequestTotals lateTotals, Instant now, ObjectNode node) {
-    node.put("group", group.getGroup()).put("cell", group.cell());
+    node.put("group", group.getGroup()).put("shard", group.getShard()).put("cell", group.cell());
     node.put("health", getDisplayedHealth(group).getLabel());
     node.put("view", group.committed().view().number());
     node.put("tolerable_faults", group.findTolerableFaultCount());
@@ -88,7 +95,7 @@ final class OverviewJson {
     return ReplicaReport.findCorroboratedValue(
         group.replicas().stream()
             .filter(group::hasCurrentLatency)
-            .map(replica -> Math.max(0, replica.getCounter(counter))));
+            .map(replica -> Math.max(0, group.getCounter(replica, counter))));
   }
 
   private static void writeSlot(ReplicaReport replica, ObjectNode node) {

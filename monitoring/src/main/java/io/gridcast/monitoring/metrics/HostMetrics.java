@@ -43,16 +43,19 @@ final class HostMetrics {
     if (wormhole != null) {
       addWormhole(metrics, labels, wormhole);
       for (GroupReport group : status.groups()) {
-        Labels groupLabels = labels.add("group", String.valueOf(group.getGroup()));
+        Labels groupLabels =
+            labels
+                .add("group", String.valueOf(group.getGroup()))
+                .add("shard", String.valueOf(group.getShard()));
         // Without a coordinator the views are stale, and would contradict the other hosts'.
         if (group.isCurrent()) {
           addGroup(metrics, groupLabels, group);
         }
         addEvents(metrics, groupLabels, group.getShard());
         ReplicaReport replica = group.replicas().get(host.bundle().getSlot());
-        addReplica(metrics, groupLabels, replica);
+        addReplica(metrics, groupLabels, group, replica);
         if (group.hasCurrentLatency(replica)) {
-          addLatency(metrics, groupLabels, replica);
+          addLatency(metrics, groupLabels, group, replica);
         }
       }
     }
@@ -189,20 +192,22 @@ final class HostMetrics {
     }
   }
 
-  private static void addLatency(MetricsBuilder metrics, Labels labels, ReplicaReport replica) {
+  private static void addLatency(
+      MetricsBuilder metrics, Labels labels, GroupReport group, ReplicaReport replica) {
     metrics.addGauge(
         "replica_median_latency_seconds",
         "Median request latency over 5 s, as the replica reports.",
         labels,
-        replica.getCounter(ReplicaCounter.LATENCY_P50_MICROS) / 1e6);
+        group.getCounter(replica, ReplicaCounter.LATENCY_P50_MICROS) / 1e6);
     metrics.addGauge(
         "replica_p99_latency_seconds",
         "99th percentile of request latency over 5 s, as the replica reports.",
         labels,
-        replica.getCounter(ReplicaCounter.LATENCY_P99_MICROS) / 1e6);
+        group.getCounter(replica, ReplicaCounter.LATENCY_P99_MICROS) / 1e6);
   }
 
-  private static void addReplica(MetricsBuilder metrics, Labels labels, ReplicaReport replica) {
+  private static void addReplica(
+      MetricsBuilder metrics, Labels labels, GroupReport group, ReplicaReport replica) {
     metrics.addFlag(
         "replica_up",
         "1 if the host's replica runs and is a member.",
@@ -212,12 +217,12 @@ final class HostMetrics {
         "replica_applied_messages",
         "Messages applied, as the replica reports.",
         labels,
-        replica.getCounter(ReplicaCounter.APPLIED_MESSAGES));
+        group.getCounter(replica, ReplicaCounter.APPLIED_MESSAGES));
     metrics.addCounter(
         "replica_late_requests",
         "Requests answered after over 200 ms, as the replica reports.",
         labels,
-        replica.getCounter(ReplicaCounter.LATE_REQUESTS));
+        group.getCounter(replica, ReplicaCounter.LATE_REQUESTS));
     metrics.addCounter(
         "replica_hedged_batches",
         "Batches proposed for a late proposer, as the replica reports.",
@@ -232,7 +237,7 @@ final class HostMetrics {
         "replica_state_bytes",
         "The size of the state, as the replica reports.",
         labels,
-        (double) replica.getCounter(ReplicaCounter.STATE_BYTES));
+        (double) group.getCounter(replica, ReplicaCounter.STATE_BYTES));
     ReplicaReport.Successor successor = replica.successor();
     metrics.addGauge(
         "replica_transfer_remaining_bytes",

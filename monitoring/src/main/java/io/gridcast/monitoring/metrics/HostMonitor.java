@@ -1,9 +1,11 @@
 package io.gridcast.monitoring.metrics;
 
 import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
+import io.gridcast.monitoring.source.HostAnswer;
 import io.gridcast.monitoring.source.RemoteHosts;
 import io.gridcast.monitoring.status.AuditReader;
 import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.WormholeStatus;
@@ -52,12 +54,14 @@ public final class HostMonitor implements AutoCloseable {
   }
 
   private byte[] encodeStatus() throws IOException {
-    WormholeStatus status = statusSource.get().hosts().get(0).status();
+    HostReport host = statusSource.get().hosts().get(0);
+    WormholeStatus status = host.status();
     if (status == null) {
       throw new IOException("the wormhole does not answer");
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    AdminCodec.writeMessage(new DataOutputStream(output), status);
+    AdminCodec.writeMessage(
+        new DataOutputStream(output), new HostAnswer(status, host.shards(), host.counters()));
     return output.toByteArray();
   }
 }

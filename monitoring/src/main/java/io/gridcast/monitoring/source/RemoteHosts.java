@@ -10,9 +10,7 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.admin.AdminCodec;
-import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -101,9 +99,18 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
   private void pollHost(HostBundle host, URI uri) {
     HostReport report;
     try {
-      WormholeStatus status = fetchStatusFromAnyAddress(uri);
-      checkStatus(host, status);
-      report = new HostReport(host, status.pid(), status, "");
+      HostAnswer answer = fetchStatusFromAnyAddress(uri);
+      checkAnswer(host, answer);
+      WormholeStatus status = answer.status();
+      report =
+          new HostReport(
+              host,
+              status.pid(),
+              status,
+              "",
+              status.cell().alarms(),
+              answer.shards(),
+              answer.counters());
     } catch (IOException e) {
       report = new HostReport(host, null, null, uri + ": " + e.getMessage());
     }
@@ -111,18 +118,18 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
   }
 
   /** Begins with the address that answered last, so that a silent one delays only one poll. */
-  private WormholeStatus fetchStatusFromAnyAddress(URI uri) throws IOException {
+  private HostAnswer fetchStatusFromAnyAddress(URI uri) throws IOException {
     List<InetAddress> addresses = new ArrayList<>(HostAddresses.listAll(uri.getHost()));
     Collections.rotate(addresses, -Math.max(0, addresses.indexOf(lastAddresses.get(uri))));
     for (int index = 0; ; index++) {
       InetAddress address = addresses.get(index);
       try {
-        WormholeStatus status =
+        HostAnswer answer =
             fetchStatus(
                 ListenAddress.toUri(
                     new InetSocketAddress(address.getHostAddress(), uri.getPort()), STATUS_PATH));
         lastAddresses.put(uri, address);
-        return status;
+        return answer;
       } catch (IOException e) {
         if (index == addresses.size() - 1) {
           throw e;
@@ -131,7 +138,7 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
     }
   }
 
-  private static WormholeStatus fetchStatus(URI uri) throws IOException {
+  private static HostAnswer fetchStatus(URI uri) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
@@ -141,24 +148,20 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
         throw new IOException("HTTP status=" + connection.getResponseCode());
       }
       return AdminCodec.readMessage(
-          new DataInputStream(connection.getInputStream()), WormholeStatus.class);
+          new DataInputStream(connection.getInputStream()), HostAnswer.class);
     } finally {
       connection.disconnect();
     }
   }
 
   /** Rejects the answer of another host, and one that the merge could not index. */
-  private static void checkStatus(HostBundle host, WormholeStatus status) throws IOException {
-    List<ShardStatus> groups = status.cell().shards();
-    if (status.host() != host.getSlot()
-        || !groups.stream().map(ShardStatus::shard).sorted().toList().equals(host.getShardIds())) {
+  private static void checkAnswer(HostBundle host, HostAnswer answer) throws IOException {
+    List<Integer> groups =
+        answer.shards().stream().flatMap(shard -> shard.groups().stream()).sorted().toList();
+    if (answer.status().host() != host.getSlot() || !groups.equals(host.getGroups())) {
       throw new IOException(
           "the answer's slot or groups are not those of host=" + host.host().name());
     }
-    for (ShardStatus group : groups) {
-      if (group.slots().size() != Thresholds.SLOT_COUNT) {
-        throw new IOException("group=" + group.shard() + " has slotCount=" + group.slots().size());
-      }
-    }
+    StatusCollector.checkShards(answer.status(), answer.shards());
   }
 }

@@ -1,5 +1,6 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.admin.AuditEvent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one host's audit log from its oldest retained line, and follows it across rotations. */
@@ -22,13 +24,33 @@ public final class AuditReader implements AutoCloseable {
   private String partialLine = "";
   private long malformedLineCount;
 
+  /** {@code namesGroup} holds for a line from before shards, whose id is that of one group. */
+  public record Entry(AuditEvent event, boolean namesGroup) {
+    /** Returns the event's shard with the groups that it concerns, unless the cell lacks it. */
+    public Optional<Placement.Shard> findShard(List<Placement.Shard> shards) {
+      int id = event.shard();
+      return shards.stream()
+          .filter(shard -> namesGroup ? shard.groups().contains(id) : shard.id() == id)
+          .map(
+              shard ->
+                  namesGroup
+                      ? new Placement.Shard(shard.id(), List.of(id), shard.portOffsets())
+                      : shard)
+          .findFirst();
+    }
+  }
+
   public AuditReader(Path logDirectory) {
     file = logDirectory.resolve(FILE_NAME);
   }
 
   /** Returns the events of the lines that were completed since the last call. */
   public List<AuditEvent> readNewEvents() throws IOException {
-    List<AuditEvent> events = new ArrayList<>();
+    return readNewEntries().stream().map(Entry::event).toList();
+  }
+
+  public List<Entry> readNewEntries() throws IOException {
+    List<Entry> events = new ArrayList<>();
     Object fileKey = findFileKey(file);
     readOpenFile(events);
     if (fileKey == null || !fileKey.equals(inputFileKey)) {
@@ -50,7 +72,7 @@ public final class AuditReader implements AutoCloseable {
     }
   }
 
-  private void switchFile(Path path, List<AuditEvent> events) throws IOException {
+  private void switchFile(Path path, List<Entry> events) throws IOException {
     Object fileKey = findFileKey(path);
     if (fileKey != null && !fileKey.equals(inputFileKey)) {
       InputStream nextInput = Files.newInputStream(path);
@@ -62,7 +84,7 @@ public final class AuditReader implements AutoCloseable {
     }
   }
 
-  private void readOpenFile(List<AuditEvent> events) throws IOException {
+  private void readOpenFile(List<Entry> events) throws IOException {
     if (input == null) {
       return;
     }
@@ -71,7 +93,7 @@ public final class AuditReader implements AutoCloseable {
     partialLine = text.substring(endIndex);
     for (String line : text.substring(0, endIndex).lines().toList()) {
       try {
-        events.add(AuditEvent.parseLine(line));
+        events.add(new Entry(AuditEvent.parseLine(line), line.contains(" group=")));
       } catch (IllegalArgumentException e) {
         malformedLineCount++;
       }

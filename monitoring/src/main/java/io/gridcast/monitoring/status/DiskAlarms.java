@@ -36,13 +36,13 @@ public final class DiskAlarms {
   static WormholeStatus addAlarms(HostBundle bundle, WormholeStatus status) {
     List<Alarm> alarms = new ArrayList<>(HostAlarms.readAlarms(bundle));
     long maxStateBytes = 0;
-    for (ShardStatus group : status.cell().shards()) {
-      List<Long> counters = group.local().counters();
+    for (ShardStatus shard : status.cell().shards()) {
+      List<Long> counters = shard.local().counters();
       maxStateBytes = Math.max(maxStateBytes, counters.get(ReplicaCounter.STATE_BYTES.ordinal()));
       long fileState = counters.get(ReplicaCounter.DATA_FILE_STATE.ordinal());
       if (fileState != State.INTACT.ordinal()) {
         State state = fileState == State.RESTORED.ordinal() ? State.RESTORED : State.LOST;
-        alarms.add(Alarm.createForFiles(state, group.shard(), status.host()));
+        alarms.add(Alarm.createForFiles(state, shard.shard(), status.host()));
       }
     }
     for (WormholeStatus.ReplicaProcess replica : status.replicas()) {

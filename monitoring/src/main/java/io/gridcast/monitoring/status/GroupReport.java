@@ -1,12 +1,15 @@
 package io.gridcast.monitoring.status;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +25,34 @@ public record GroupReport(
     ShardStatus committed,
     CellLogState logState,
     List<ReplicaReport> replicas,
-    List<CellStatus.Alarm> alarms) {
+    List<CellStatus.Alarm> alarms,
+    Map<Integer, GroupCounters> countersBySlot) {
   public int getGroup() {
     return group;
   }
 
   public int getShard() {
     return committed.shard();
+  }
+
+  /**
+   * Returns the replica's own word for this group. A counter that {@link GroupCounters} lacks is
+   * that of the whole shard.
+   */
+  public long getCounter(ReplicaReport replica, ReplicaCounter counter) {
+    long shardValue = replica.getCounter(counter);
+    GroupCounters counters =
+        countersBySlot.getOrDefault(
+            replica.committed().slot(), new GroupCounters(group, 0, 0, 0, 0, 0));
+    // The shard's sums begin at 0 with each incarnation, while its predecessor's file may remain.
+    return switch (counter) {
+      case APPLIED_MESSAGES -> Math.min(shardValue, counters.appliedMessages());
+      case LATE_REQUESTS -> Math.min(shardValue, counters.lateRequests());
+      case LATENCY_P50_MICROS -> counters.latencyP50Micros();
+      case LATENCY_P99_MICROS -> counters.latencyP99Micros();
+      case STATE_BYTES -> counters.stateBytes();
+      default -> shardValue;
+    };
   }
 
   public boolean isCurrent() {

@@ -1,5 +1,6 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -16,18 +17,30 @@ import org.jspecify.annotations.Nullable;
  * @param status the answer, or null if there was none
  * @param error why there was no answer, or empty
  * @param alarms those of {@code status}, or without it those that need no wormhole
+ * @param shards those of the host's placement
  */
 public record HostReport(
     HostBundle bundle,
     @Nullable Long pid,
     @Nullable WormholeStatus status,
     String error,
-    List<Alarm> alarms) {
+    List<Alarm> alarms,
+    List<Placement.Shard> shards,
+    HostCounters counters) {
   private static final Pattern GROUP_FIELD = Pattern.compile("\\bgroup=(\\d{1,9})\\b");
 
   public HostReport(
       HostBundle bundle, @Nullable Long pid, @Nullable WormholeStatus status, String error) {
     this(bundle, pid, status, error, status == null ? List.of() : status.cell().alarms());
+  }
+
+  public HostReport(
+      HostBundle bundle,
+      @Nullable Long pid,
+      @Nullable WormholeStatus status,
+      String error,
+      List<Alarm> alarms) {
+    this(bundle, pid, status, error, alarms, bundle.getShards(), HostCounters.EMPTY);
   }
 
   public int getCell() {
@@ -36,7 +49,7 @@ public record HostReport(
 
   /** Returns the groups of {@code shard}, or none if the host's placement lacks it. */
   public List<Integer> listGroups(int shard) {
-    return bundle.getShards().stream()
+    return shards.stream()
         .filter(found -> found.id() == shard)
         .flatMap(found -> found.groups().stream())
         .toList();

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One slot of a group.
+ * One slot of a shard.
  *
  * @param committed the slot as the cell log has it
  * @param pid the replica's process, or null if none is running or its wormhole did not answer

@@ -1,10 +1,13 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,12 +107,41 @@ public final class StatusCollector {
                       alarms.stream()
                           .filter(alarm -> alarm.groups().contains(group))
                           .map(DeploymentStatus.CellAlarm::alarm)
-                          .toList()));
+                          .toList(),
+                      collectCounters(group, shard, hostsBySlot)));
             }
           }
         });
     groups.sort(Comparator.comparingInt(GroupReport::getGroup));
     return new DeploymentStatus(hosts, cells, List.copyOf(groups));
+  }
+
+  /** Rejects a status that lacks a slot of {@code shards}, since its groups would go unreported. */
+  public static void checkShards(WormholeStatus status, List<Placement.Shard> shards)
+      throws IOException {
+    List<Integer> expectedIds = shards.stream().map(Placement.Shard::id).sorted().toList();
+    List<Integer> ids = status.cell().shards().stream().map(ShardStatus::shard).sorted().toList();
+    if (!ids.equals(expectedIds)) {
+      throw new IOException(
+          "the wormhole has shards=" + ids + ", and the placement " + expectedIds);
+    }
+    for (ShardStatus shard : status.cell().shards()) {
+      if (shard.slots().size() != Thresholds.SLOT_COUNT) {
+        throw new IOException("shard=" + shard.shard() + " has slotCount=" + shard.slots().size());
+      }
+    }
+  }
+
+  private static Map<Integer, GroupCounters> collectCounters(
+      int group, ShardStatus shard, Map<Integer, HostReport> hostsBySlot) {
+    Map<Integer, GroupCounters> countersBySlot = new HashMap<>();
+    hostsBySlot.forEach(
+        (slot, host) ->
+            host.counters()
+                .findCounters(
+                    new ReplicaEndpoint(shard.shard(), shard.slots().get(slot).endpoint()), group)
+                .ifPresent(counters -> countersBySlot.put(slot, counters)));
+    return countersBySlot;
   }
 
   private static ReplicaReport describeReplica(
@@ -157,7 +189,16 @@ public final class StatusCollector {
   private static HostReport queryHost(HostBundle bundle) {
     try {
       WormholeStatus status = bundle.createAdminClient(ANSWER_TIMEOUT).getStatus();
-      return new HostReport(bundle, status.pid(), DiskAlarms.addAlarms(bundle, status), "");
+      checkShards(status, bundle.getShards());
+      status = DiskAlarms.addAlarms(bundle, status);
+      return new HostReport(
+          bundle,
+          status.pid(),
+          status,
+          "",
+          status.cell().alarms(),
+          bundle.getShards(),
+          HostCounters.readCounters(bundle));
     } catch (IOException | RefusedException e) {
       return new HostReport(
           bundle,

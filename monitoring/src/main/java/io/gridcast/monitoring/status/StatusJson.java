@@ -30,7 +30,12 @@ public final class StatusJson {
     boolean bounded = cell != null && cell.exposureBoundMillis() != 0;
     root.put("exposure_bound_s", cell != null && bounded ? cell.exposureBoundMillis() / 1e3 : null);
     ArrayNode alarms = root.putArray("alarms");
-    status.getAlarms().forEach(alarm -> writeAlarm(alarm, alarms.addObject()));
+    for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {
+      if (alarm.groups().isEmpty()) {
+        writeAlarm(alarm, null, alarms.addObject());
+      }
+      alarm.groups().forEach(group -> writeAlarm(alarm, group, alarms.addObject()));
+    }
     ArrayNode cells = root.putArray("cells");
     status
         .cells()
@@ -48,10 +53,12 @@ public final class StatusJson {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private static void writeAlarm(DeploymentStatus.CellAlarm cellAlarm, ObjectNode node) {
+  public static void writeAlarm(
+      DeploymentStatus.CellAlarm cellAlarm, @Nullable Integer group, ObjectNode node) {
     CellStatus.Alarm alarm = cellAlarm.alarm();
     node.put("type", formatLabel(alarm.type())).put("cell", cellAlarm.cell());
-    node.put("group", alarm.shard() < 0 ? null : Integer.valueOf(alarm.shard()));
+    node.put("group", group);
+    node.put("shard", alarm.shard() < 0 ? null : Integer.valueOf(alarm.shard()));
     node.put("slot", alarm.slot() < 0 ? null : Integer.valueOf(alarm.slot()));
     node.put("message", alarm.message());
   }
@@ -90,7 +97,7 @@ public final class StatusJson {
   }
 
   private static void writeGroup(GroupReport group, ObjectNode node) {
-    node.put("group", group.getGroup()).put("cell", group.cell());
+    node.put("group", group.getGroup()).put("shard", group.getShard()).put("cell", group.cell());
     node.put("view", group.committed().view().number());
     node.put("health", group.getHealth().getLabel());
     node.put("members", group.getMemberCount());

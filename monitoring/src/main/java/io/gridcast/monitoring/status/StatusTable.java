@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 /** The text form of a status: alarms, wormholes, and one line for each group, unhealthy first. */
 public final class StatusTable {
   private static final int MAX_ALARM_LINES = 20;
-  private static final String GROUP_FORMAT = "%5s  %-11s  %6s  %7s  %6s  %s";
+  private static final String GROUP_FORMAT = "%5s  %-11s  %6s  %7s  %6s  %5s  %s";
 
   private StatusTable() {}
 
@@ -58,7 +58,7 @@ public final class StatusTable {
       lines.add("");
       lines.add(
           GROUP_FORMAT.formatted(
-              "GROUP", "HEALTH", "VIEW", "MEMBERS", "FAULTS", "AGE OF SLOTS 0 TO 6"));
+              "GROUP", "HEALTH", "VIEW", "MEMBERS", "FAULTS", "SHARD", "AGE OF SLOTS 0 TO 6"));
       status.groups().stream()
           .sorted(
               Comparator.comparing(GroupReport::getHealth)
@@ -83,10 +83,11 @@ public final class StatusTable {
   }
 
   public static String formatAlarm(DeploymentStatus.CellAlarm alarm) {
-    return "ALARM %s in cell %s: %s"
+    return "ALARM %s in cell %s%s: %s"
         .formatted(
             StatusJson.formatLabel(alarm.alarm().type()),
             alarm.cell(),
+            alarm.alarm().shard() < 0 ? "" : ", shard " + alarm.alarm().shard(),
             alarm.alarm().message().replaceAll("\\p{Cntrl}", "?"));
   }
 
@@ -117,15 +118,17 @@ public final class StatusTable {
   private static String formatRollout(DeploymentStatus status, int cell, RolloutStatus rollout) {
     List<GroupReport> groups =
         status.groups().stream().filter(group -> group.cell() == cell).toList();
+    List<GroupReport> shards =
+        status.listShards().stream().filter(shard -> shard.cell() == cell).toList();
     return "cell %s: image %.12s in %s of %s slots, application %.12s active in %s of %s groups"
         .formatted(
             cell,
             rollout.pinnedImage(),
-            groups.stream()
-                .flatMap(group -> group.committed().slots().stream())
+            shards.stream()
+                .flatMap(shard -> shard.committed().slots().stream())
                 .filter(slot -> slot.image().equals(rollout.pinnedImage()))
                 .count(),
-            groups.size() * Thresholds.SLOT_COUNT,
+            shards.size() * Thresholds.SLOT_COUNT,
             rollout.application(),
             groups.stream()
                 .filter(group -> group.getApplication().equals(rollout.application()))
@@ -140,6 +143,7 @@ public final class StatusTable {
         group.committed().view().number(),
         group.getMemberCount() + "/" + Thresholds.SLOT_COUNT,
         Objects.toString(group.findTolerableFaultCount(), "-"),
+        group.getShard(),
         group.replicas().stream()
             .map(replica -> "%-6s".formatted(formatSlot(replica)))
             .collect(Collectors.joining(" "))

@@ -31,6 +31,9 @@ function formatDuration(totalSeconds) {
 // A replica reports 0 for a window without requests.
 const formatLatency = (micros) => (micros > 0 ? (micros / 1000).toFixed(1) : null);
 
+const describeLocation = (object, keys) =>
+  keys.filter((key) => object[key] != null).map((key) => `${key} ${object[key]}`).join(", ");
+
 function formatNextRebuild(seconds) {
   if (seconds == null) return "off";
   return seconds >= 1 ? `in ${formatDuration(seconds)}` : "due";
@@ -80,7 +83,7 @@ function createGroupRow(group, exposureBoundSeconds) {
   const row = createElement(
     "tr",
     { id: `group-${group.group}` },
-    createElement("th", { scope: "row" }, `${group.group} `, createElement("span", { className: "muted" }, `cell ${group.cell}`)),
+    createElement("th", { scope: "row" }, `${group.group} `, createElement("span", { className: "muted" }, describeLocation(group, ["cell", "shard"]))),
     createElement("td", {}, createBadge(group.health, group.health)),
   );
   if (group.health === "unknown") {
@@ -136,8 +139,8 @@ function renderHosts(hosts) {
 function renderAlarms(alarms) {
   getElement("alarm-section").hidden = alarms.length === 0;
   const items = alarms.slice(0, MAX_ALARM_COUNT).map((alarm) => {
-    const subject = ["cell", "group", "slot"].filter((key) => alarm[key] != null).map((key) => `${key} ${alarm[key]}`);
-    return createElement("li", {}, createBadge("unavailable", alarm.type.replaceAll("_", " ")), `${subject.join(", ")}: ${alarm.message}`);
+    const subject = describeLocation(alarm, ["cell", "shard", "group", "slot"]);
+    return createElement("li", {}, createBadge("unavailable", alarm.type.replaceAll("_", " ")), `${subject}: ${alarm.message}`);
   });
   if (alarms.length > MAX_ALARM_COUNT) {
     items.push(createElement("li", {}, `and ${alarms.length - MAX_ALARM_COUNT} more`));
@@ -149,7 +152,7 @@ function formatSchedule(overview) {
   if (overview.rebuild_deadline_s == null) return "";
   const deadline = `deadline ${formatDuration(overview.rebuild_deadline_s)}`;
   return overview.rebuild_interval_s
-    ? `One rebuild per group every ${formatDuration(overview.rebuild_interval_s)} · ${deadline} · exposure bound ${formatDuration(overview.exposure_bound_s)}`
+    ? `One rebuild per shard every ${formatDuration(overview.rebuild_interval_s)} · ${deadline} · exposure bound ${formatDuration(overview.exposure_bound_s)}`
     : `Planned rebuilds are off, so exposure is unbounded · ${deadline}`;
 }
 

@@ -75,7 +75,13 @@ class GroupReportTest {
     assertThat(
             isReady(
                 new GroupReport(
-                    0, 0, remote.committed(), CellLogState.CURRENT, List.of(local), List.of())))
+                    0,
+                    0,
+                    remote.committed(),
+                    CellLogState.CURRENT,
+                    List.of(local),
+                    List.of(),
+                    Map.of())))
         .isFalse();
   }
 
@@ -91,7 +97,8 @@ class GroupReportTest {
           slot, new ReplicaReport(replicas.get(slot).committed(), 1L, Path.of("d"), running, null));
     }
     GroupReport group =
-        new GroupReport(0, 0, remote.committed(), CellLogState.CURRENT, replicas, List.of());
+        new GroupReport(
+            0, 0, remote.committed(), CellLogState.CURRENT, replicas, List.of(), Map.of());
 
     GroupReport other = createReport(1, "MMMMMMM", true);
     assertThat(new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group, other)).isReady())
@@ -141,6 +148,7 @@ class GroupReportTest {
             Optional.empty()),
         current ? CellLogState.CURRENT : CellLogState.STOPPED,
         slots.stream().map(slot -> new ReplicaReport(slot, null, null, null, null)).toList(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 }

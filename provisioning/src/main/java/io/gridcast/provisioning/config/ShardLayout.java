@@ -52,9 +52,11 @@ public final class ShardLayout {
     return shards.stream().mapToInt(shard -> shard.groups().size()).max().orElse(0);
   }
 
-  /** Returns text such as {@code shard=1 (groups=[2, 3])}. */
+  /** Returns text such as {@code shard=1 (groups=[2, 3])}, or {@code group=2} for a sole group. */
   public static String describeShard(Placement.Shard shard) {
-    return "shard=" + shard.id() + " (groups=" + shard.groups() + ")";
+    return shard.groups().size() == 1
+        ? "group=" + shard.groups().get(0)
+        : "shard=" + shard.id() + " (groups=" + shard.groups() + ")";
   }
 
   private static int computeMaxGroupCount(int groupCount, int shardCount) {

@@ -11,13 +11,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class GroupRecovererTest {
+class ShardRecovererTest {
   @Test
   void printsTheLossOnceIfTheMissingBatchEndsTheMissingCheckpoint() {
     List<String> lines = new ArrayList<>();
-    GroupRecoverer recoverer =
-        new GroupRecoverer(
-            List.of(), new DeploymentStatus(List.of(), new TreeMap<>(), List.of()), lines::add);
+    ShardRecoverer recoverer =
+        new ShardRecoverer(
+            List.of(),
+            new DeploymentStatus(List.of(), new TreeMap<>(), List.of()),
+            List.of(),
+            lines::add);
     Map<Integer, Long> missingIndexes = Map.of(0, 20L);
     ShardRecovery truncation = new ShardRecovery(Step.TRUNCATE_LOG, missingIndexes, 19, 49, 0);
 

@@ -3,7 +3,9 @@ package io.gridcast.cli.operations;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ShardLayout;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.admin.ShardRecovery.Step;
@@ -22,41 +24,54 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Orders the steps of {@link ShardRecovery} for the groups of the cells that have a coordinator.
+ * Orders the steps of {@link ShardRecovery} for the shards of the cells that have a coordinator.
  */
-final class GroupRecoverer {
+final class ShardRecoverer {
   private static final long POLL_INTERVAL_MILLIS = 250;
 
   private final List<HostBundle> hosts;
   private final Consumer<String> output;
+  private final Map<Integer, Placement.Shard> shardsById = new HashMap<>();
+  private final List<Integer> namedShards;
 
-  /** The groups that have not been seen to serve. One that has is never ordered anything. */
-  private final Map<Integer, Integer> cellsByGroup = new TreeMap<>();
+  /** The shards that have not been seen to serve. One that has is never ordered anything. */
+  private final Map<Integer, Integer> cellsByShard = new TreeMap<>();
 
   private final Map<Integer, ShardRecovery> lastSteps = new HashMap<>();
   private final Map<Integer, ShardRecovery> printedSteps = new HashMap<>();
   private String lastError = "";
 
-  GroupRecoverer(List<HostBundle> hosts, DeploymentStatus status, Consumer<String> output) {
+  /** Without {@code namedShards} it covers all shards, but truncates only those of one group. */
+  ShardRecoverer(
+      List<HostBundle> hosts,
+      DeploymentStatus status,
+      List<Integer> namedShards,
+      Consumer<String> output) {
     this.hosts = hosts;
     this.output = output;
+    this.namedShards = namedShards;
     for (HostReport host : status.hosts()) {
       if (host.status() != null && host.status().cell().log().coordinatorHost() >= 0) {
-        host.bundle().getGroups().forEach(group -> cellsByGroup.put(group, host.getCell()));
+        for (Placement.Shard shard : host.shards()) {
+          shardsById.put(shard.id(), shard);
+          if (namedShards.isEmpty() || namedShards.contains(shard.id())) {
+            cellsByShard.put(shard.id(), host.getCell());
+          }
+        }
       }
     }
   }
 
   boolean isFinished() {
-    return cellsByGroup.isEmpty();
+    return cellsByShard.isEmpty();
   }
 
-  /** Returns false if a group has no quorum after {@code timeout}. */
-  boolean recoverGroups(Duration timeout) throws InterruptedException {
+  /** Returns false if a shard has no quorum after {@code timeout}. */
+  boolean recoverShards(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (pollGroups(true); !isFinished(); pollGroups(true)) {
-      if (cellsByGroup.keySet().stream().allMatch(this::isUnrecoverable)) {
-        throw new RefusedException(describeGroups());
+    for (pollShards(true); !isFinished(); pollShards(true)) {
+      if (cellsByShard.keySet().stream().allMatch(this::isBlocked)) {
+        throw new RefusedException(describeShards());
       } else if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
@@ -65,18 +80,19 @@ final class GroupRecoverer {
     return true;
   }
 
-  void pollGroups(boolean acceptsDataLoss) {
+  void pollShards(boolean acceptsDataLoss) {
     DeploymentStatus status = StatusCollector.collectStatus(hosts);
     lastError = "";
-    for (Map.Entry<Integer, Integer> entry : new TreeMap<>(cellsByGroup).entrySet()) {
+    for (Map.Entry<Integer, Integer> entry : new TreeMap<>(cellsByShard).entrySet()) {
       try {
         AdminClient wormhole = OperatorCommand.selectWormhole(status, entry.getValue());
-        int group = entry.getKey();
+        int shard = entry.getKey();
         // A step is printed before it is ordered, since the order's answer can be lost.
-        ShardRecovery planned = wormhole.recoverShard(group, false);
-        handleStep(group, planned, acceptsDataLoss);
-        if (acceptsDataLoss && needsOrder(planned)) {
-          handleStep(group, wormhole.recoverShard(group, true), true);
+        ShardRecovery planned = wormhole.recoverShard(shard, false);
+        boolean isOrdered = acceptsDataLoss && !lacksConfirmation(shard);
+        handleStep(shard, planned, isOrdered);
+        if (isOrdered && needsOrder(planned)) {
+          handleStep(shard, wormhole.recoverShard(shard, true), true);
         }
       } catch (IOException | RefusedException e) {
         lastError = "; " + e.getMessage(); // An election or a restart ends before the timeout.
@@ -84,31 +100,43 @@ final class GroupRecoverer {
     }
   }
 
-  String describeGroups() {
-    return cellsByGroup.keySet().stream().map(this::describeGroup).collect(Collectors.joining("; "))
+  String describeShards() {
+    return cellsByShard.keySet().stream().map(this::describeShard).collect(Collectors.joining("; "))
         + lastError;
   }
 
-  private boolean isUnrecoverable(int group) {
-    ShardRecovery recovery = lastSteps.get(group);
-    return recovery != null && recovery.step() == Step.IMPOSSIBLE;
+  private boolean lacksConfirmation(int id) {
+    Placement.Shard shard = shardsById.get(id);
+    return namedShards.isEmpty() && shard != null && shard.groups().size() > 1;
   }
 
-  void handleStep(int group, ShardRecovery recovery, boolean isOrdered) {
-    lastSteps.put(group, recovery);
-    ShardRecovery printed = printedSteps.get(group);
+  private String formatName(int id) {
+    Placement.Shard shard = shardsById.get(id);
+    return shard == null ? "shard=" + id : ShardLayout.describeShard(shard);
+  }
+
+  private boolean isBlocked(int shard) {
+    ShardRecovery recovery = lastSteps.get(shard);
+    return recovery != null
+        && (recovery.step() == Step.IMPOSSIBLE
+            || (needsOrder(recovery) && lacksConfirmation(shard)));
+  }
+
+  void handleStep(int shard, ShardRecovery recovery, boolean isOrdered) {
+    lastSteps.put(shard, recovery);
+    ShardRecovery printed = printedSteps.get(shard);
     if (recovery.step() == Step.NONE) {
-      cellsByGroup.remove(group);
+      cellsByShard.remove(shard);
       if (printed != null) {
-        output.accept("group=" + group + " serves clients again");
+        output.accept(formatName(shard) + " serves clients again");
       }
     } else if (isOrdered
         && needsOrder(recovery)
         && (printed == null
             || printed.step() != recovery.step()
             || printed.keptIndex() != recovery.keptIndex())) {
-      printedSteps.put(group, recovery);
-      output.accept(describeGroup(group));
+      printedSteps.put(shard, recovery);
+      output.accept(describeShard(shard));
     }
   }
 
@@ -116,12 +144,17 @@ final class GroupRecoverer {
     return recovery.step() == Step.TRUNCATE_LOG || recovery.step() == Step.RESTORE_OLDER_CHECKPOINT;
   }
 
-  private String describeGroup(int group) {
-    ShardRecovery recovery = lastSteps.get(group);
-    return "group="
-        + group
+  private String describeShard(int shard) {
+    ShardRecovery recovery = lastSteps.get(shard);
+    if (recovery == null) {
+      return formatName(shard) + " has no known state";
+    }
+    return formatName(shard)
         + " "
-        + (recovery == null ? "has no known state" : describeStep(recovery));
+        + describeStep(recovery)
+        + (needsOrder(recovery) && lacksConfirmation(shard)
+            ? "; that affects all those groups, and needs --shard " + shard
+            : "");
   }
 
   private static String describeStep(ShardRecovery recovery) {
