@@ -39,7 +39,7 @@ final class Containment implements AutoCloseable {
   private final PortReservations ports = new PortReservations();
   private final List<ControlGroups> createdGroups = new ArrayList<>();
   private final @Nullable CpuGroups cpuGroups;
-  private final @Nullable CpuShares cpuShares;
+
   private final @Nullable ControlGroups memoryGroups;
   private final @Nullable IoController ioController;
   private volatile List<SandboxProcesses> sandboxes = List.of();
@@ -56,10 +56,7 @@ final class Containment implements AutoCloseable {
     cpuGroups =
         createOrWarn(
             "CPU", () -> CpuGroups.create(bundle.host().basePort(), bundle.listEndpoints()));
-    cpuShares =
-        cpuGroups == null
-            ? null
-            : new CpuShares(cpuGroups::setShare, cpuGroups::raiseBackgroundShare);
+
     memoryGroups = createOrWarn("memory", this::createMemoryGroups);
     ioController = createOrWarn("I/O", this::createIoController);
   }
@@ -67,12 +64,7 @@ final class Containment implements AutoCloseable {
   /** Returns the files through which the sandbox enters the control groups, in its order. */
   List<String> listGroupFiles() {
     return List.of(
-        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getForegroundFile().toString(),
-        cpuGroups == null
-            ? NO_GROUP_FILE
-            : cpuGroups
-                .getJoinerFile(bundle.inventory().recovery().getRebuildDeadline().toMillis() / 1e3)
-                .toString(),
+        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getEntryFile().toString(),
         getEntryFile(memoryGroups),
         getEntryFile(ioController == null ? null : ioController.groups()));
   }
@@ -107,8 +99,11 @@ final class Containment implements AutoCloseable {
           monitor.enforceLimits(sandboxes);
         });
     tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
-    if (cpuShares != null) {
-      cpuShares.startPolling(adminClient);
+    if (cpuGroups != null) {
+      CpuShares cpuShares = new CpuShares(cpuGroups::setShare);
+      tasks.repeatTask(
+          CpuShares.POLL_INTERVAL,
+          () -> cpuShares.updateShares(bundle, adminClient.getStatus().cell()));
     }
   }
 
@@ -116,9 +111,6 @@ final class Containment implements AutoCloseable {
   @Override
   public void close() throws IOException {
 
-    if (cpuShares != null) {
-      cpuShares.close();
-    }
     if (cpuGroups != null) {
       cpuGroups.close();
     }

@@ -27,7 +27,7 @@ public final class Isolation implements AutoCloseable {
   private static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
   private static final String REAL_TIME_PRIORITY = "10";
-  static final List<String> NO_GROUP_FILES = Collections.nCopies(4, Containment.NO_GROUP_FILE);
+  static final List<String> NO_GROUP_FILES = Collections.nCopies(3, Containment.NO_GROUP_FILE);
   private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
   private static final Path OWN_NAMESPACE =
       Path.of("/proc", Long.toString(ProcessHandle.current().pid()), "ns", "net");

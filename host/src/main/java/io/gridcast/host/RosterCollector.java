@@ -22,7 +22,7 @@ final class RosterCollector implements AutoCloseable {
   RosterCollector(HostBundle bundle, Consumer<String> log) {
     reader = new ReplicaFileReader(RosterExporter.MAX_FILE_BYTES, log);
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
-      for (int group : bundle.inventory().getShard(endpoint.shard()).groups()) {
+      for (int group : bundle.getShard(endpoint.shard()).groups()) {
         reader.addFile(
             bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.getFileName(group)),
             content ->

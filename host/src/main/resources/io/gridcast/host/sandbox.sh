@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: sandbox.sh ROOT USER_ID_EXPRESSION MEMORY_BYTES THREAD_COUNT DIRECTORY SOCKET \
 #          DESCRIPTOR_COUNT LINKED_FILE_COUNT LINKED_BYTES \
-#          FOREGROUND_PROCESSES BACKGROUND_THREADS MEMORY_THREADS IO_THREADS \
+#          CPU_THREADS MEMORY_THREADS IO_THREADS \
 #          [READ_ONLY_PATH...] -- COMMAND...
 #
 # Runs as root and as PID 1 of new PID, mount, IPC and UTS namespaces. It builds a file system on the
@@ -9,9 +9,8 @@
 # unprivileged user. This shell remains PID 1: COMMAND could clear its own parent-death signal, but
 # not this shell's, and the kernel kills every process of the namespace when PID 1 exits.
 #
-# Writing an ID to FOREGROUND_PROCESSES moves a process to the replica's own CPU control group.
-# BACKGROUND_THREADS moves a thread to the group that joiners share, and MEMORY_THREADS and
-# IO_THREADS to the replica's groups of those controllers.
+# Writing an ID to one of the three THREADS files moves a thread to the replica's control group of
+# that controller.
 #
 # The two LINKED limits bound what COMMAND inherits from its --previous-directory; see seal.pl.
 #
@@ -23,8 +22,8 @@ PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
 root=$1 user_id=$(($2)) memory_bytes=$3 thread_count=$4 directory=$5 socket=$6
 descriptor_count=$7 linked_file_count=$8 linked_bytes=$9
-foreground_processes=${10} background_threads=${11} memory_threads=${12} io_threads=${13}
-shift 13
+cpu_threads=${10} memory_threads=${11} io_threads=${12}
+shift 12
 tmp_size=64m
 [ -n "$directory" ] || tmp_size=512m
 
@@ -104,13 +103,10 @@ echo 500 >/proc/self/oom_score_adj
 } 2>/dev/null || :
 ulimit -n "$descriptor_count" 2>/dev/null || : # It fails only if the inherited limit is lower.
 
-admission_pipe=$root/admitted
-mkfifo -m 622 "$admission_pipe"
 {
   echo 0 >"$memory_threads"
   echo 0 >"$io_threads"
-  echo 0 >"$background_threads" || : # The CPU groups affect only latency.
-  echo >&3
+  echo 0 >"$cpu_threads" || : # The CPU groups affect only latency.
   # After chroot the kernel also refuses the creation of user namespaces.
   exec env -i PATH="$PATH" LANG=C.UTF-8 "${seal_command[@]}" \
     prlimit --nproc="$thread_count" --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
@@ -118,18 +114,5 @@ mkfifo -m 622 "$admission_pipe"
     setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
     --inh-caps=-all --bounding-set=-all \
     perl /restrict.pl "$socket" setsid "$@"
-} <&0 3>"$admission_pipe" &
-replica_pid=$!
-exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
-
-# A joiner gets less CPU time than a member, up to a timeout. COMMAND may end at any point.
-set +e
-read -r -n 1 <&3 # A move to the foreground before that to the background would be undone.
-read -r -n 1 -t 3 <&3
-# The second pass finds a worker that was started during the first.
-for _ in 1 2; do
-  for process in "$root"/proc/[0-9]*; do
-    [ "${process##*/}" = 1 ] || echo "${process##*/}" 2>/dev/null >"$foreground_processes"
-  done
-done
-wait "$replica_pid"
+} <&0 &
+wait $!

@@ -25,7 +25,6 @@ class CpuGroupsTest {
 
       assertThat(readWeight(groups, "3_1")).isEqualTo(fullWeight / 4);
       assertThat(readWeight(groups, "3_0")).isEqualTo(fullWeight);
-      assertThat(readWeight(groups, "background")).isEqualTo(fullWeight / 2);
     }
   }
 
@@ -34,18 +33,8 @@ class CpuGroupsTest {
     try (CpuGroups groups = createGroups(1)) {
       double fullWeight = readWeight(groups, "3_0");
       groups.setShare(new ReplicaEndpoint(3, 1), 250);
-      groups.raiseBackgroundShare(250);
 
       assertThat(readWeight(groups, "3_1")).isEqualTo(100 * fullWeight);
-      assertThat(readWeight(groups, "background")).isEqualTo(100 * fullWeight);
-    }
-  }
-
-  @Test
-  void joinerWithAShortDeadlineStartsInItsOwnGroup() {
-    try (CpuGroups groups = createGroups(1)) {
-      assertThat(groups.getJoinerFile(60)).hasParentRaw(groups.getDirectory("background"));
-      assertThat(groups.getJoinerFile(5)).hasParentRaw(groups.getForegroundFile().getParent());
     }
   }
 
@@ -65,7 +54,7 @@ class CpuGroupsTest {
       process.destroyForcibly();
     }
 
-    for (String suffix : List.of("3_1", "3_0", "background")) {
+    for (String suffix : List.of("3_1", "3_0")) {
       assertThat(groups.getDirectory(suffix)).doesNotExist();
     }
   }

@@ -135,7 +135,7 @@ class IsolationTest {
   }
 
   @Test
-  void replicaStartsInTheBackgroundCpuGroupAndEndsInItsOwn() throws Exception {
+  void replicaStartsAndStaysInItsOwnCpuGroup() throws Exception {
     LocalCell cell = getIsolatedCell();
     assumeTrue(
         LOG_LINES.stream().noneMatch(line -> line.contains("CPU control groups")),
@@ -150,7 +150,7 @@ class IsolationTest {
     int endpoint = getProbedReplica(cell).committed().endpoint();
     Path tasks = getProcFile(getReplicaPid(cell, 0), "task");
 
-    assertThat(Files.readString(startFile)).contains(prefix + "background\n");
+    assertThat(Files.readString(startFile)).contains(prefix + "0_" + endpoint + "\n");
     assertThat(
             ChildProcesses.waitUntil(
                 () -> areAllThreadsInGroup(tasks, prefix + "0_" + endpoint + "\n"), TIMEOUT))

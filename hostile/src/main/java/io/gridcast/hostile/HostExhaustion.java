@@ -65,9 +65,9 @@ final class HostExhaustion {
     }
   }
 
-  /** The sandbox's root directory holds the admission pipe. */
+  /** The sandbox's root directory holds its seccomp script. */
   private static boolean isSandboxed() {
-    return Files.exists(Path.of("/admitted"));
+    return Files.exists(Path.of("/restrict.pl"));
   }
 
   private void startTask(Task task) {

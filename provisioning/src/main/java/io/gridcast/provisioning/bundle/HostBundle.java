@@ -124,6 +124,10 @@ public record HostBundle(
     return inventory.getCellShards(host.cell());
   }
 
+  public Placement.Shard getShard(int id) {
+    return getShards().stream().filter(shard -> shard.id() == id).findFirst().orElseThrow();
+  }
+
   public List<Integer> getShardIds() {
     return getShards().stream().map(Placement.Shard::id).toList();
   }

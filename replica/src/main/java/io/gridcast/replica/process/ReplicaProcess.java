@@ -51,7 +51,6 @@ public final class ReplicaProcess {
   private final CoreHandle orderingHandle = orderingLoop.createHandle();
   private final DataFileWatcher fileWatcher = new DataFileWatcher(ReplicaProcess::logLine);
   private final HeapGovernor heapGovernor;
-  private final AdmissionSignal admissionSignal;
   private @Nullable ReplicaHandler handler;
   private long nextReportNanos = Long.MAX_VALUE;
 
@@ -63,7 +62,6 @@ public final class ReplicaProcess {
         Identity.importKey(connection.key().seed().encode(), connection.key().publicKey());
     this.tls = new TlsContext(identity);
     this.heapGovernor = HeapGovernor.createForThisJvm(launch.slot());
-    this.admissionSignal = new AdmissionSignal(launch.slot(), identity.getKey());
   }
 
   public ReplicaLaunch getLaunch() {
@@ -177,7 +175,6 @@ public final class ReplicaProcess {
 
   private void deliverNotice(WormholeNotice notice) {
     long nowNanos = BootClock.getNanos();
-    admissionSignal.onNotice(notice);
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
     } else if (notice instanceof LogEntry.ViewCommitted change) {
@@ -194,7 +191,6 @@ public final class ReplicaProcess {
     }
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
     heapGovernor.collectIfDue(nowNanos);
-    admissionSignal.checkTransfer(shardStore);
     counters.reportChanges(nowNanos);
   }
 }
