@@ -139,7 +139,8 @@ class GridcastCommandTest {
   @Test
   void planExitsWithOneWhenTheDeadlineCannotBeMet() {
     Installation.Outcome feasible =
-        runCommand("plan --inventory ../packaging/inventory.toml --state-mib 4096");
+        runCommand(
+            "plan --inventory ../packaging/inventory.toml --state-mib 4096 --rebuild-interval 180");
     assertThat(feasible.exitCode()).isZero();
     assertThat(feasible.output()).contains("1330 s (22m10s)", "818 Mbit/s");
     Installation.Outcome refused =
@@ -151,9 +152,9 @@ class GridcastCommandTest {
   @Test
   void planCountsTheWritesOfUpdatesAndOfRebuilds() {
     String command =
-        "plan --state-mib 4096 --groups-per-host 60 --update-bytes 1000 --update-rate ";
+        "plan --state-mib 4096 --groups-per-host 60 --shards 5 --update-bytes 1000 --update-rate ";
     assertThat(runCommand(command + 100).output())
-        .contains("7.83 TB a day for 100 updates/s", "25.50 TB a day with planned rebuilds");
+        .contains("7.01 TB a day for 100 updates/s", "25.72 TB a day with planned rebuilds");
     assertThat(runCommand(command + -1).exitCode()).isEqualTo(2);
   }
 

@@ -56,7 +56,7 @@ public final class DevCommand extends OperatorCommand {
   @Option(
       names = "--rebuild-interval",
       paramLabel = "SECONDS",
-      description = "The time between a shard's planned rebuilds; 0 disables them. Default: 180.")
+      description = "The time between a shard's planned rebuilds; 0 disables them. Default: 170.")
   private @Nullable Double rebuildIntervalSeconds;
 
   @Option(names = "--no-isolation", description = "Run all processes as the calling user.")

@@ -1,13 +1,16 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.monitoring.status.StatusTable;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.LoadPlan;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.config.ShardLayout;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -16,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Prints a {@link RecoveryPlan}. */
+/** Prints a {@link RecoveryPlan} and a {@link LoadPlan}. */
 @Command(
     name = "plan",
     description = {
-      "Compute the exposure bound and the bandwidth that rebuilds need.",
+      "Compute a cell's shards, its exposure bound, and what each host needs.",
       "Options override the inventory's values, which override the defaults."
     },
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
-      "0:Rebuilds meet their deadline.",
-      "1:They do not, so `init`, `start` and `dev` refuse the configuration.",
+      "0:Rebuilds meet their deadline, and a host carries the updates.",
+      "1:One of those fails. `init`, `start` and `dev` refuse late rebuilds.",
       "2:The command could not run."
     })
 public final class PlanCommand extends OperatorCommand {
@@ -36,7 +39,7 @@ public final class PlanCommand extends OperatorCommand {
   @Option(
       names = "--state-mib",
       paramLabel = "MIB",
-      description = "One replica's state. Default: 5120.")
+      description = "One group's state. Default: 5120.")
   private @Nullable Long stateMib;
 
   @Option(
@@ -58,6 +61,24 @@ public final class PlanCommand extends OperatorCommand {
   private @Nullable Long groupsPerHost;
 
   @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "The shards of one cell. Default: as for a new deployment.")
+  private @Nullable Long shardsPerHost;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "A host's cores. Default: ${DEFAULT-VALUE}.")
+  private long coreCount = 8;
+
+  @Option(
+      names = "--memory-gib",
+      paramLabel = "GIB",
+      description = "A host's memory. Default: ${DEFAULT-VALUE}.")
+  private long memoryGib = 32;
+
+  @Option(
       names = "--transfers-per-host",
       paramLabel = "N",
       description = "Concurrent rebuilds on a host. Default: 8.")
@@ -66,8 +87,15 @@ public final class PlanCommand extends OperatorCommand {
   @Option(
       names = "--rebuild-interval",
       paramLabel = "SECONDS",
-      description = "The time between a group's rebuilds. Default: 180.")
+      description = "The time between a shard's rebuilds. Default: 170.")
   private @Nullable Double rebuildIntervalSeconds;
+
+  @Option(
+      names = "--rebuild-deadline",
+      paramLabel = "SECONDS",
+      description =
+          "The time for one rebuild. Default: 120, or a third of a given interval and at most 60.")
+  private @Nullable Double rebuildDeadlineSeconds;
 
   @Option(
       names = "--update-rate",
@@ -84,7 +112,30 @@ public final class PlanCommand extends OperatorCommand {
   @Override
   public Integer call() {
     Inventory inventory = inventoryFile == null ? null : InventoryFile.read(inventoryFile);
-    RecoverySpec base = inventory == null ? RecoverySpec.DEFAULT : inventory.recovery();
+    checkOptions();
+    RecoverySpec spec = createSpec(inventory == null ? RecoverySpec.DEFAULT : inventory.recovery());
+    List<Placement.Shard> shards = createShards(inventory, spec);
+    long transferBytesPerSecond =
+        RecoveryPlan.computeUsableRate(
+            Math.min(
+                spec.getLinkBytesPerSecond(),
+                diskMbPerSecond == null ? Long.MAX_VALUE : diskMbPerSecond * 1_000_000));
+    RecoveryPlan plan = RecoveryPlan.compute(spec, shards, transferBytesPerSecond);
+    LoadPlan load = new LoadPlan(shards, updatesPerSecond, updateBytes, spec.stateMib());
+
+    printPlan(spec, transferBytesPerSecond, plan, load);
+    List<String> violations = new ArrayList<>(plan.violations());
+    violations.addAll(load.listViolations(coreCount, memoryGib, plan.concurrentTransfers()));
+    violations.forEach(violation -> printLine("refused: " + violation));
+    if (violations.isEmpty()) {
+      printLine("feasible: rebuilds meet their deadline");
+    }
+    return violations.isEmpty() ? 0 : 1;
+  }
+
+  private void checkOptions() {
+    checkRange("--cores", coreCount, 1, 1 << 20);
+    checkRange("--memory-gib", memoryGib, 1, 1 << 20);
     checkRange("--state-mib", stateMib, 0, RecoverySpec.MAX_STATE_MIB);
     checkRange("--link-mbit", linkMbitPerSecond, 1, RecoverySpec.MAX_LINK_MBIT_PER_SECOND);
     checkRange("--disk-mb", diskMbPerSecond, 1, 1_000_000);
@@ -96,44 +147,45 @@ public final class PlanCommand extends OperatorCommand {
         transfersPerHost,
         RecoverySpec.MIN_TRANSFERS_PER_HOST,
         RecoverySpec.MAX_TRANSFERS_PER_HOST);
-    RecoverySpec spec =
-        new RecoverySpec(
-            Objects.requireNonNullElse(rebuildIntervalSeconds, base.rebuildIntervalSeconds()),
-            Objects.requireNonNullElse(stateMib, base.stateMib()),
-            base.streamMib(),
-            base.retentionSeconds(),
-            linkMbitPerSecond == null ? base.linkMbitPerSecond() : linkMbitPerSecond.doubleValue(),
-            transfersPerHost == null ? base.transfersPerHost() : transfersPerHost.intValue(),
-            List.of(),
-            List.of());
-    int defaultGroupCount = inventory == null ? 1 : inventory.getCellGroups(0).size();
-    long transferBytesPerSecond =
-        RecoveryPlan.computeUsableRate(
-            Math.min(
-                spec.getLinkBytesPerSecond(),
-                diskMbPerSecond == null ? Long.MAX_VALUE : diskMbPerSecond * 1_000_000));
-    int groupCount = groupsPerHost == null ? defaultGroupCount : groupsPerHost.intValue();
-    RecoveryPlan plan =
-        RecoveryPlan.compute(
-            spec,
-            ShardLayout.divideGroups(
-                IntStream.range(0, groupCount).boxed().toList(),
-                ShardLayout.computeDefaultShardCount(spec, groupCount)),
-            transferBytesPerSecond);
-    printPlan(spec, transferBytesPerSecond, plan);
-    plan.violations().forEach(violation -> printLine("refused: " + violation));
-    if (plan.isFeasible()) {
-      printLine("feasible: rebuilds meet their deadline");
-    }
-    return plan.isFeasible() ? 0 : 1;
   }
 
-  private void printPlan(RecoverySpec spec, long transferBytesPerSecond, RecoveryPlan plan) {
-    printFormatted("state per replica    %d MiB", spec.stateMib());
+  private RecoverySpec createSpec(RecoverySpec stored) {
+    RecoverySpec base =
+        rebuildIntervalSeconds == null ? stored : stored.withInterval(rebuildIntervalSeconds);
+    return new RecoverySpec(
+        base.rebuildIntervalSeconds(),
+        Objects.requireNonNullElse(rebuildDeadlineSeconds, base.rebuildDeadlineSeconds()),
+        Objects.requireNonNullElse(stateMib, base.stateMib()),
+        base.streamMib(),
+        base.retentionSeconds(),
+        linkMbitPerSecond == null ? base.linkMbitPerSecond() : linkMbitPerSecond.doubleValue(),
+        transfersPerHost == null ? base.transfersPerHost() : transfersPerHost.intValue(),
+        List.of(),
+        List.of());
+  }
+
+  /** Returns the shards of cell 0, which has the most groups. */
+  private List<Placement.Shard> createShards(@Nullable Inventory inventory, RecoverySpec spec) {
+    List<Integer> groups = inventory == null ? List.of(0) : inventory.getCellGroups(0);
+    if (groupsPerHost != null) {
+      groups = IntStream.range(0, groupsPerHost.intValue()).boxed().toList();
+    }
+    checkRange("--shards", shardsPerHost, 1, groups.size());
+    int shardCount = inventory == null ? 0 : inventory.shardsPerCell();
+    return ShardLayout.divideGroups(
+        spec, groups, shardsPerHost == null ? shardCount : shardsPerHost.intValue());
+  }
+
+  private void printPlan(
+      RecoverySpec spec, long transferBytesPerSecond, RecoveryPlan plan, LoadPlan load) {
+    printFormatted("state per group      %d MiB", spec.stateMib());
     printFormatted(
         "transfer rate        %.0f MB/s, %.0f%% of the slower of link and disk",
         transferBytesPerSecond / 1e6, 100 * RecoveryPlan.TRANSFER_EFFICIENCY);
     printFormatted("groups per host      %d", plan.groupsPerHost());
+    for (Placement.Shard shard : load.shards()) {
+      printFormatted("shard %-14d groups %s", shard.id(), shard.groups());
+    }
     printFormatted("rebuild interval     %.1f s", spec.rebuildIntervalSeconds());
     printFormatted("rebuild deadline     %.1f s", plan.deadlineSeconds());
     printFormatted(
@@ -148,7 +200,13 @@ public final class PlanCommand extends OperatorCommand {
     printFormatted(
         "reactive rebuilds    up to %.0f Mbit/s more, if all exclusions fall on one host",
         plan.reactiveMbitPerSecond());
-    printDiskWrites(plan);
+    printFormatted(
+        "cores                %d, of which %d updates/s use %.1f",
+        load.getRequiredCores(), load.getCellUpdatesPerSecond(), load.getUsedCores());
+    printFormatted(
+        "memory               %d GiB, without cached files",
+        load.getRequiredMemoryGib(plan.concurrentTransfers()));
+    printDiskWrites(plan, load);
     printLine(
         "exposure bound       "
             + (plan.exposureBoundSeconds() == 0
@@ -160,8 +218,8 @@ public final class PlanCommand extends OperatorCommand {
                     StatusTable.formatDuration(Math.round(plan.exposureBoundSeconds() * 1000)))));
   }
 
-  private void printDiskWrites(RecoveryPlan plan) {
-    double updateTerabytes = plan.computeDailyUpdateBytes(updatesPerSecond, updateBytes) / 1e12;
+  private void printDiskWrites(RecoveryPlan plan, LoadPlan load) {
+    double updateTerabytes = load.getDailyWriteBytes() / 1e12;
     double plannedTerabytes = RecoveryPlan.computeDailyBytes(plan.plannedMbitPerSecond()) / 1e12;
     double reactiveTerabytes = RecoveryPlan.computeDailyBytes(plan.reactiveMbitPerSecond()) / 1e12;
     printFormatted(

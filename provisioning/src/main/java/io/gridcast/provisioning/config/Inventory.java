@@ -192,12 +192,7 @@ public record Inventory(
     if (placement != null) {
       return placement.shards();
     }
-    List<Integer> groups = getCellGroups(cell);
-    return ShardLayout.divideGroups(
-        groups,
-        shardsPerCell == 0
-            ? ShardLayout.computeDefaultShardCount(recovery, groups.size())
-            : Math.min(shardsPerCell, groups.size()));
+    return ShardLayout.divideGroups(recovery, getCellGroups(cell), shardsPerCell);
   }
 
   /** Returns the shards of all cells, by id. */
@@ -277,7 +272,7 @@ public record Inventory(
         lan.host(),
         lan.shards(),
         lan.rebuildInterval(),
-        lan.rebuildDeadline(),
+        recovery.getRebuildDeadline(),
         Duration.ofMillis(electionMillis),
         Duration.ofMillis(Math.max(lan.hostTimeout().toMillis(), 10 * electionMillis)),
         lan.coldStartTimeout(),

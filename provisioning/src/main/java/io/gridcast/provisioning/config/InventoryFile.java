@@ -47,7 +47,7 @@ public final class InventoryFile {
         round_trip_ms = %s%s
 
         [recovery]
-        rebuild_interval_s = %s
+        rebuild_interval_s = %s%s
         state_mib = %s
         stream_mib = %s
         retention_s = %s
@@ -68,8 +68,9 @@ public final class InventoryFile {
                 inventory.consoleCount(),
                 inventory.groupsPerConsole(),
                 formatNumber(inventory.roundTripMillis()),
-                inventory.shardsPerCell() == 0 ? "" : "\nshards = " + inventory.shardsPerCell(),
+                formatUnlessZero("shards", inventory.shardsPerCell()),
                 formatNumber(recovery.rebuildIntervalSeconds()),
+                formatUnlessZero("rebuild_deadline_s", recovery.rebuildDeadlineSeconds()),
                 recovery.stateMib(),
                 recovery.streamMib(),
                 recovery.retentionSeconds(),
@@ -106,6 +107,11 @@ public final class InventoryFile {
     return values.stream()
         .map(value -> "\"" + Toml.tomlEscape(value.toString()) + "\"")
         .collect(Collectors.joining(", ", "[", "]"));
+  }
+
+  /** Returns a further line, or nothing for a value that is derived from the others. */
+  private static String formatUnlessZero(String key, double value) {
+    return value == 0 ? "" : "\n" + key + " = " + formatNumber(value);
   }
 
   private static String formatNumber(double value) {
@@ -182,6 +188,11 @@ public final class InventoryFile {
             0,
             RecoverySpec.MAX_INTERVAL_SECONDS,
             defaults.rebuildIntervalSeconds()),
+        section.getDouble(
+            "rebuild_deadline_s",
+            1,
+            RecoverySpec.MAX_INTERVAL_SECONDS,
+            section.hasKey("rebuild_interval_s") ? 0 : defaults.rebuildDeadlineSeconds()),
         section.getLong("state_mib", 0, RecoverySpec.MAX_STATE_MIB, defaults.stateMib()),
         section.getInt(
             "stream_mib", GroupLimits.MIN_STREAM_MIB, GroupLimits.MAX_VALUE, defaults.streamMib()),

@@ -2,6 +2,7 @@ package io.gridcast.provisioning.config;
 
 import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,12 +45,6 @@ public record RecoveryPlan(
   /** The share of a host's link and transfer limit for planned rebuilds; suspects get the rest. */
   private static final double PLANNED_SHARE = 0.5;
 
-  /** Checkpoints and compaction write each byte of state this often; see journal/lsm-store.md. */
-  private static final int WRITE_AMPLIFICATION = 10;
-
-  /** At a low rate each update is a batch, which writes one block of the batch log. */
-  private static final int LOG_BLOCK_BYTES = 4096;
-
   private static final double MBIT_PER_MIB = 8 * 1024 * 1024 / 1e6;
 
   public RecoveryPlan {
@@ -63,7 +58,7 @@ public record RecoveryPlan(
 
   public static RecoveryPlan compute(Inventory inventory, int cell) {
     RecoverySpec spec = inventory.recovery();
-    checkInterval(spec.rebuildIntervalSeconds());
+
     return compute(
         spec, inventory.getCellShards(cell), computeUsableRate(spec.getLinkBytesPerSecond()));
   }
@@ -75,9 +70,7 @@ public record RecoveryPlan(
     int groupsPerShard = ShardLayout.getMaxGroupCount(shards);
     double meanShardMbit = spec.stateMib() * MBIT_PER_MIB * groupsPerHost / shards.size();
     double intervalSeconds = spec.rebuildIntervalSeconds();
-    checkInterval(intervalSeconds);
-    CoreSettings settings = CoreSettings.createDefault(0, List.of(0), spec.getRebuildInterval());
-    double deadlineSeconds = settings.rebuildDeadline().toMillis() / 1e3;
+    double deadlineSeconds = spec.getRebuildDeadline().toMillis() / 1e3;
     double usableMbitPerSecond = transferBytesPerSecond * 8 / 1e6;
     double transferSeconds = groupsPerShard * spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
     // A wormhole admits what its host transfers in a third of the deadline, or one state.
@@ -129,18 +122,18 @@ public record RecoveryPlan(
     }
     double secondsPerRebuild = worstSeconds / concurrentCount;
     double spareRebuildsPerSecond = Math.max(0, 1 / secondsPerRebuild - rebuildsPerSecond);
-    // A cell may exclude as many replicas per interval as it has shards.
+    // A cell may exclude as many replicas per budget period as it has shards.
     double exclusionsPerSecond =
         shards.size()
-            / (intervalSeconds == 0
-                ? RecoverySpec.DEFAULT.rebuildIntervalSeconds()
-                : intervalSeconds);
+            / (CoreSettings.computeBudgetPeriod(spec.getRebuildInterval()).toMillis() / 1e3);
     return new RecoveryPlan(
         groupsPerHost,
         shards.size(),
         groupsPerShard,
         deadlineSeconds,
-        settings.getExposureBound().toMillis() / 1e3,
+        intervalSeconds == 0
+            ? 0
+            : Thresholds.SLOT_COUNT * intervalSeconds + deadlineSeconds + Budgets.LEASE_NANOS / 1e9,
         START_SECONDS + transferSeconds,
         concurrentCount,
         worstSeconds,
@@ -164,15 +157,6 @@ public record RecoveryPlan(
     return mbitPerSecond * 1e6 / 8 * TimeUnit.DAYS.toSeconds(1);
   }
 
-  /**
-   * Returns what a host's batch logs, checkpoints and compaction write in a day, if each group
-   * applies {@code updatesPerSecond} updates that each store {@code updateBytes}.
-   */
-  public double computeDailyUpdateBytes(long updatesPerSecond, long updateBytes) {
-    double bytesPerUpdate = LOG_BLOCK_BYTES + (1.0 + WRITE_AMPLIFICATION) * updateBytes;
-    return bytesPerUpdate * updatesPerSecond * groupsPerHost * TimeUnit.DAYS.toSeconds(1);
-  }
-
   public boolean isFeasible() {
     return violations.isEmpty();
   }
@@ -181,15 +165,6 @@ public record RecoveryPlan(
     if (!isFeasible()) {
       throw new ConfigurationException(
           "rebuilds cannot meet their deadline: " + String.join("; ", violations));
-    }
-  }
-
-  private static void checkInterval(double intervalSeconds) {
-    if (intervalSeconds != 0
-        && !(intervalSeconds >= 1 && intervalSeconds <= RecoverySpec.MAX_INTERVAL_SECONDS)) {
-      throw new ConfigurationException(
-          "rebuild_interval_s=%s: expected 0, or 1 to %s"
-              .formatted(intervalSeconds, RecoverySpec.MAX_INTERVAL_SECONDS));
     }
   }
 }

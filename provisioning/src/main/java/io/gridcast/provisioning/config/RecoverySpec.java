@@ -9,6 +9,7 @@ import java.util.List;
  * The rebuild schedule, and the figures that determine whether rebuilds meet their deadline.
  *
  * @param rebuildIntervalSeconds the time between a shard's planned rebuilds; 0 disables them
+ * @param rebuildDeadlineSeconds T_D; 0 selects a third of the interval, and at most 60 s
  * @param stateMib the limit of a group's state; 0 plans for no state, and applies the default limit
  * @param streamMib see {@link GroupLimits}
  * @param retentionSeconds see {@link GroupLimits}
@@ -20,6 +21,7 @@ import java.util.List;
  */
 public record RecoverySpec(
     double rebuildIntervalSeconds,
+    double rebuildDeadlineSeconds,
     long stateMib,
     int streamMib,
     int retentionSeconds,
@@ -32,9 +34,12 @@ public record RecoverySpec(
   public static final int MAX_LINK_MBIT_PER_SECOND = 1_000_000;
   public static final int MIN_TRANSFERS_PER_HOST = 2;
   public static final int MAX_TRANSFERS_PER_HOST = 64;
+
+  /** Its deadline lets a shard of 12 full groups cross a link of 10 Gbit/s. */
   public static final RecoverySpec DEFAULT =
       new RecoverySpec(
-          180,
+          170,
+          120,
           GroupLimits.DEFAULT.stateMib(),
           GroupLimits.DEFAULT.streamMib(),
           GroupLimits.DEFAULT.retentionSeconds(),
@@ -48,12 +53,45 @@ public record RecoverySpec(
     replicaWrapper = List.copyOf(replicaWrapper);
   }
 
-  public Duration getRebuildInterval() {
-    return Duration.ofMillis((long) Math.ceil(rebuildIntervalSeconds * 1000));
+  /** Creates a spec whose deadline follows from its interval. */
+  public RecoverySpec(
+      double rebuildIntervalSeconds,
+      long stateMib,
+      int streamMib,
+      int retentionSeconds,
+      double linkMbitPerSecond,
+      int transfersPerHost,
+      List<String> reimageCommand,
+      List<String> replicaWrapper) {
+    this(
+        rebuildIntervalSeconds,
+        0,
+        stateMib,
+        streamMib,
+        retentionSeconds,
+        linkMbitPerSecond,
+        transfersPerHost,
+        reimageCommand,
+        replicaWrapper);
   }
 
+  public Duration getRebuildInterval() {
+    return convertSeconds(rebuildIntervalSeconds);
+  }
+
+  /** Throws {@link ConfigurationException} if the interval or the deadline is out of range. */
   public Duration getRebuildDeadline() {
-    return CoreSettings.createDefault(0, List.of(0), getRebuildInterval()).rebuildDeadline();
+    checkSeconds("rebuild_interval_s", rebuildIntervalSeconds);
+    if (rebuildDeadlineSeconds == 0) {
+      return CoreSettings.createDefault(0, List.of(0), getRebuildInterval()).rebuildDeadline();
+    }
+    checkSeconds("rebuild_deadline_s", rebuildDeadlineSeconds);
+    if (rebuildIntervalSeconds != 0 && rebuildDeadlineSeconds > rebuildIntervalSeconds) {
+      throw new ConfigurationException(
+          "rebuild_deadline_s=%s exceeds rebuild_interval_s=%s"
+              .formatted(rebuildDeadlineSeconds, rebuildIntervalSeconds));
+    }
+    return convertSeconds(rebuildDeadlineSeconds);
   }
 
   public long getLinkBytesPerSecond() {
@@ -67,9 +105,19 @@ public record RecoverySpec(
         retentionSeconds);
   }
 
+  /** Also selects the deadline that follows from {@code seconds}. */
   public RecoverySpec withInterval(double seconds) {
+    return withSchedule(seconds, 0);
+  }
+
+  public RecoverySpec withDeadline(double seconds) {
+    return withSchedule(rebuildIntervalSeconds, seconds);
+  }
+
+  private RecoverySpec withSchedule(double intervalSeconds, double deadlineSeconds) {
     return new RecoverySpec(
-        seconds,
+        intervalSeconds,
+        deadlineSeconds,
         stateMib,
         streamMib,
         retentionSeconds,
@@ -82,6 +130,7 @@ public record RecoverySpec(
   public RecoverySpec withStateMib(long mib) {
     return new RecoverySpec(
         rebuildIntervalSeconds,
+        rebuildDeadlineSeconds,
         mib,
         streamMib,
         retentionSeconds,
@@ -89,5 +138,16 @@ public record RecoverySpec(
         transfersPerHost,
         reimageCommand,
         replicaWrapper);
+  }
+
+  private static Duration convertSeconds(double seconds) {
+    return Duration.ofMillis((long) Math.ceil(seconds * 1000));
+  }
+
+  private static void checkSeconds(String key, double seconds) {
+    if (seconds != 0 && !(seconds >= 1 && seconds <= MAX_INTERVAL_SECONDS)) {
+      throw new ConfigurationException(
+          "%s=%s: expected 0, or 1 to %s".formatted(key, seconds, MAX_INTERVAL_SECONDS));
+    }
   }
 }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** The rule that divides a new cell's groups into shards. See journal/shard-placement.md. */
 public final class ShardLayout {
   /** Fewer shards cost less CPU for each message, but one failure then affects more groups. */
-  public static final int DEFAULT_SHARDS_PER_CELL = Inventory.MAX_GROUPS_PER_CELL;
+  public static final int DEFAULT_SHARDS_PER_CELL = 5;
 
   /** The part of the rebuild deadline that fetching a full shard from its peers may take. */
   private static final double MAX_DEADLINE_FRACTION = 2.0 / 3;
@@ -16,7 +16,7 @@ public final class ShardLayout {
   private ShardLayout() {}
 
   /** Returns the default count, or a higher one if a shard's state needs too long to transfer. */
-  public static int computeDefaultShardCount(RecoverySpec spec, int groupCount) {
+  private static int computeDefaultShardCount(RecoverySpec spec, int groupCount) {
     long bytesPerSecond = RecoveryPlan.computeUsableRate(spec.getLinkBytesPerSecond());
     double maxSeconds = MAX_DEADLINE_FRACTION * spec.getRebuildDeadline().toMillis() / 1e3;
     int shardCount = Math.min(groupCount, DEFAULT_SHARDS_PER_CELL);
@@ -30,10 +30,17 @@ public final class ShardLayout {
   }
 
   /**
-   * Divides a cell's {@code groups} into {@code shardCount} runs whose lengths differ by at most 1.
-   * Shard k gets the id of the k-th group, which is unique in the deployment.
+   * Divides a cell's {@code groups} into runs whose lengths differ by at most 1. Shard k gets the
+   * id of the k-th group, which is unique in the deployment.
+   *
+   * @param configuredCount the number of shards, or 0 for the default
    */
-  public static List<Placement.Shard> divideGroups(List<Integer> groups, int shardCount) {
+  public static List<Placement.Shard> divideGroups(
+      RecoverySpec spec, List<Integer> groups, int configuredCount) {
+    int shardCount =
+        configuredCount == 0
+            ? computeDefaultShardCount(spec, groups.size())
+            : Math.min(configuredCount, groups.size());
     List<Placement.Shard> shards = new ArrayList<>();
     for (int index = 0; index < shardCount; index++) {
       int start = index * groups.size() / shardCount;

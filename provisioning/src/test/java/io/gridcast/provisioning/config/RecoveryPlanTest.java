@@ -8,9 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecoveryPlanTest {
+  private static final RecoverySpec SPEC =
+      RecoverySpec.DEFAULT.withInterval(180).withStateMib(4096);
+
   @Test
-  void computesBoundAndBandwidthOfDefaultCell() {
-    RecoveryPlan plan = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 60);
+  void computesBoundAndBandwidthOfSixtyShards() {
+    RecoveryPlan plan = computePlan(SPEC, 60);
     assertThat(plan.violations()).isEmpty();
     assertThat(plan.deadlineSeconds()).isEqualTo(60);
     assertThat(plan.exposureBoundSeconds()).isEqualTo(7 * 180 + 60 + 10);
@@ -20,10 +23,10 @@ class RecoveryPlanTest {
 
   @Test
   void admitsOnlyTheTransfersThatTheMeasuredRateCarriesInTime() {
-    RecoveryPlan plan = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 20, 500_000_000);
+    RecoveryPlan plan = computePlan(SPEC, 20, 500_000_000);
     assertThat(plan.concurrentTransfers()).isEqualTo(2);
     assertThat(plan.violations()).isEmpty();
-    assertThat(computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 1, 70_000_000).violations())
+    assertThat(computePlan(SPEC, 1, 70_000_000).violations())
         .singleElement()
         .asString()
         .contains("62.9 s", "560 Mbit/s");
@@ -31,13 +34,13 @@ class RecoveryPlanTest {
 
   @Test
   void boundsReactiveRebuildsByTheExclusionBudgetAndByTheHost() {
-    RecoveryPlan small = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 6);
+    RecoveryPlan small = computePlan(SPEC, 6);
     assertThat(small.reactiveMbitPerSecond())
         .isCloseTo(7 * small.plannedMbitPerSecond(), within(0.1));
     // 6 groups x 4 GiB, every 1,260 s.
     assertThat(RecoveryPlan.computeDailyBytes(small.plannedMbitPerSecond()))
         .isCloseTo(1.767e12, within(1e9));
-    RecoveryPlan full = computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 60);
+    RecoveryPlan full = computePlan(SPEC, 60);
     assertThat(full.plannedMbitPerSecond() + full.reactiveMbitPerSecond())
         .isBetween(7000.0, 8000.0);
   }
@@ -52,7 +55,7 @@ class RecoveryPlanTest {
 
   @Test
   void refusesScheduleThatLeavesNoBandwidthForSuspects() {
-    assertThat(computePlan(RecoverySpec.DEFAULT.withStateMib(4096), 200).violations())
+    assertThat(computePlan(SPEC, 200).violations())
         .singleElement()
         .asString()
         .contains("5454 Mbit/s");
