@@ -1,12 +1,19 @@
-# A serialized `Random` of 0.2.0 is refused (open)
+# A serialized `Random` of 0.2.0 was refused
 
 **Found by.** A developer (a model), while converting the jars of 0.3.0.
 
 **Cause.** Instrumentation replaces `new Random()` with `UnseededRandom`, so that class's name and `serialVersionUID` enter an application's rows. It had no declared
 `serialVersionUID`, and its computed one changed in 0.3.0. Moving it to the package of the module `worker` would have broken the rows of 0.3.0 too.
 
-**Done.** The class keeps its package, and declares the value of 0.3.0. A class has only one, so the rows of 0.2.0 stay refused, as they were in 0.3.0.
+**First fix.** The class keeps its package, and declares the value of 0.3.0. A class has only one, so the rows of 0.2.0 stayed refused, as they were in 0.3.0.
 
-**Not done.** The upgrade could replace those 8 bytes in place. It would have to search every row, would miss compressed ones, and would break an application's own checksums.
+**Rejected.** The upgrade could replace those 8 bytes in place. It would have to search every row, would miss compressed ones, and would break an application's own checksums.
 
-**Test.** `SerializedRandomTest`.
+Adding a lenient stream only to the jar that the upgrade converts would have lasted until the operator's next build.
+
+**Fix.** Instrumentation replaces `ObjectInputStream`, also as a superclass, with `RowInputStream`. That accepts any `serialVersionUID` for this one class
+if the fields are equal. No row changes, and the worker knows no old number.
+
+**Cost.** One comparison for each class descriptor. A stream that is constructed by reflection, or inside the JDK as in `SealedObject`, is not replaced.
+
+**Test.** `SerializedRandomTest`. It now reads through instrumented code, as an application does; a plain stream cannot accept two numbers.

@@ -4,10 +4,12 @@ import static io.gridcast.worker.instrument.ExternalMethod.compilePatterns;
 
 import io.gridcast.replica.budget.UnseededRandom;
 import io.gridcast.worker.budget.OrderedCollections;
+import io.gridcast.worker.budget.RowInputStream;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -57,6 +59,30 @@ final class CallSubstitutions {
       }
     }
     type.superName = replacement;
+  }
+
+  /**
+   * Makes every {@code ObjectInputStream} that {@code type} constructs a {@link RowInputStream}.
+   */
+  static void replaceObjectStreams(ClassNode type) {
+    String original = "java/io/ObjectInputStream";
+    String replacement = Type.getInternalName(RowInputStream.class);
+    if (original.equals(type.superName)) {
+      type.superName = replacement;
+    }
+    for (MethodNode method : type.methods) {
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof TypeInsnNode allocation
+            && allocation.getOpcode() == Opcodes.NEW
+            && allocation.desc.equals(original)) {
+          allocation.desc = replacement;
+        } else if (instruction instanceof MethodInsnNode call
+            && call.name.equals("<init>")
+            && call.owner.equals(original)) {
+          call.owner = replacement;
+        }
+      }
+    }
   }
 
   /** Empties a finalizer, which the JVM would call on its own thread. Returns whether it is one. */

@@ -55,6 +55,7 @@ public final class JarInstrumenter {
       }
     }
     CallSubstitutions.replaceSuperclass(type);
+    CallSubstitutions.replaceObjectStreams(type);
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     type.accept(writer);
     return writer.toByteArray();
