@@ -4,34 +4,51 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gridcast.base.Decoder;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.GroupClient;
 import io.gridcast.client.RevokedException;
+import io.gridcast.client.StreamStart;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.host.Ports;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.upgrade.ReleaseFixture;
+import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Opens the data of each earlier release, and compares it with what that release printed. */
+/**
+ * Opens both groups of each earlier release in one shard, and compares them with what that release
+ * printed.
+ */
 class UpgradeIT {
   @TempDir Path scratch;
   private Installation gridcast;
@@ -40,12 +57,12 @@ class UpgradeIT {
   @EnumSource
   void hostsThatAreUpgradedSeparatelyServeAllData(ReleaseFixture fixture) throws Exception {
     unpackFixture(fixture);
+    Deployment.open(scratch.resolve("grid")).writePlacements(1);
     // Only a checkpoint and batches from the other hosts' directories can replace these.
     FileTrees.deleteTree(scratch.resolve("grid/hosts/host-2/state/replicas/group-0"));
     assertThat(upgradeHost(0, 5).errors()).contains("intactLogCount=5");
     Set<String> states = new HashSet<>();
-    for (int host = 0; host < 7; host++) {
-      Outcome outcome = upgradeHost(host, 7);
+    for (Outcome outcome : upgradeAllHosts()) {
       assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
       states.add(outcome.errors().substring(outcome.errors().indexOf("state=")));
     }
@@ -57,18 +74,21 @@ class UpgradeIT {
 
     try (Run dev = gridcast.startCommand("dev", "--dir", "grid", "--base-port", findBasePort(2))) {
       dev.waitUntilReady();
+      Map<String, List<String>> outputs = new HashMap<>();
       for (int substation = 0; substation < 3; substation++) {
-        assertPrints(
-            readExpected("points-" + substation), "read --json --substation " + substation);
-        assertPrints(
-            readExpected("history-" + substation), "read --history --substation " + substation);
+        outputs.put("read --json --substation " + substation, readExpected("points-" + substation));
+        outputs.put(
+            "read --history --substation " + substation, readExpected("history-" + substation));
       }
       String watch = "watch --console 0 --group 0 --count ";
-      assertPrints(readExpected("group"), watch + readExpected("group").size() + " --from oldest");
-      assertPrints(readExpected("alarms"), watch + "21 --stream alarms --from oldest");
-      assertPrints(
-          readExpected("alarms").subList(12, 21),
-          watch + "9 --stream alarms --cursor alarms.cursor");
+      outputs.put(watch + readExpected("group").size() + " --from oldest", readExpected("group"));
+      outputs.put(watch + "21 --stream alarms --from oldest", readExpected("alarms"));
+      outputs.put(
+          watch + "9 --stream alarms --cursor alarms.cursor",
+          readExpected("alarms").subList(12, 21));
+      assertPrints(outputs);
+      assertNumbersContinue(0);
+      assertNumbersContinue(1);
       if (fixture == ReleaseFixture.V0_3_0) {
         assertOnlyWithdrawnCursorsAreRefused();
         assertGatewayDataIsKept();
@@ -83,18 +103,6 @@ class UpgradeIT {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void refusesTheStateOfAnotherCell(ReleaseFixture fixture) throws Exception {
-    unpackFixture(fixture);
-    Path log = scratch.resolve("grid/hosts/host-6/state/wormhole");
-    FileTrees.deleteTree(log);
-    Files.move(scratch.resolve("permits/hosts/host-6/state/wormhole"), log);
-
-    assertThat(upgradeHost(0, 7).errors()).contains("different cells");
-    assertThat(scratch.resolve("grid/hosts/host-0/state/replicas/group-0/batches-0")).exists();
-  }
-
   private void unpackFixture(ReleaseFixture fixture) throws Exception {
     fixture.unpackInto(scratch);
     gridcast = Installation.unpack(scratch);
@@ -104,8 +112,12 @@ class UpgradeIT {
   private void assertOnlyWithdrawnCursorsAreRefused() throws Exception {
     String watch = "watch --console 0 --group 1 --stream alarms --count 3 --cursor ";
     List<String> alarms = readExpected("gateway-alarms");
-    assertPrints(alarms.subList(2, 5), watch + "before-fork.cursor");
-    assertPrints(alarms.subList(3, 6), watch + "after-fork.cursor");
+    assertPrints(
+        Map.of(
+            watch + "before-fork.cursor",
+            alarms.subList(2, 5),
+            watch + "after-fork.cursor",
+            alarms.subList(3, 6)));
     for (String name : List.of("withdrawn", "earlier-history")) {
       Outcome outcome =
           gridcast.runCommand((Object[]) (watch + name + ".cursor --dir grid").split(" ", -1));
@@ -117,18 +129,23 @@ class UpgradeIT {
 
   /** Its points are no longer topical, since its lease has ended. */
   private void assertGatewayDataIsKept() throws Exception {
-    assertPrints(
+    List<String> points =
         readExpected("points-5").stream()
             .map(line -> line.replace("\"quality\":[]", "\"quality\":[\"not_topical\"]"))
-            .toList(),
-        "read --json --substation 5");
-    assertPrints(readExpected("history-5"), "read --history --substation 5");
+            .toList();
     // That release printed a constant here. Now only a heartbeat makes points topical.
     List<String> events =
         readExpected("gateway-group").stream()
             .map(line -> line.replace("\"acquire\",\"topical_for_ms\":4000", "\"acquire\""))
             .toList();
-    assertPrints(events, "watch --console 0 --group 1 --from oldest --count " + events.size());
+    assertPrints(
+        Map.of(
+            "read --json --substation 5",
+            points,
+            "read --history --substation 5",
+            readExpected("history-5"),
+            "watch --console 0 --group 1 --from oldest --count " + events.size(),
+            events));
   }
 
   private void assertLoadAndPendingCommandsAreKept() throws Exception {
@@ -144,12 +161,57 @@ class UpgradeIT {
         .containsExactly("3 expired", "4 expired", "5 command");
   }
 
+  /** The group's stream has the views of both releases, and then a new message. */
+  private void assertNumbersContinue(int group) throws Exception {
+    BlockingQueue<Event> queue = new LinkedBlockingQueue<>();
+    List<Event> events = new ArrayList<>();
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      GroupClient client =
+          runtime.connect(
+              ClientBundle.read(scratch.resolve("grid/clients/console-0.bundle")), group);
+      byte[] marker = "after the upgrade".getBytes(StandardCharsets.UTF_8);
+      client.multicast(marker).join();
+      client.subscribe(StreamId.GROUP, StreamStart.OLDEST, queue::add);
+      do {
+        events.add(
+            Objects.requireNonNull(queue.poll(Installation.TIMEOUT.toSeconds(), TimeUnit.SECONDS)));
+      } while (!Arrays.equals(events.get(events.size() - 1).payload(), marker));
+    }
+    assertThat(events).extracting(Event::logIndex).isSorted();
+    List<Long> viewNumbers =
+        events.stream()
+            .filter(event -> event.kind() == Event.Kind.VIEW)
+            .map(event -> Decoder.decode(event.payload(), View::readFrom).number())
+            .toList();
+    long firstNumber = viewNumbers.get(0);
+    assertThat(viewNumbers)
+        .isEqualTo(
+            LongStream.range(firstNumber, firstNumber + viewNumbers.size()).boxed().toList());
+  }
+
+  /** The hosts of a fixture share their images, so the first builds the new one alone. */
+  private List<Outcome> upgradeAllHosts() throws Exception {
+    List<Outcome> outcomes = new ArrayList<>(List.of(upgradeHost(0, 7)));
+    List<Run> runs = new ArrayList<>();
+    for (int host = 1; host < 7; host++) {
+      runs.add(startUpgrade(host, 7));
+    }
+    for (Run run : runs) {
+      outcomes.add(run.waitForExit());
+    }
+    return outcomes;
+  }
+
   private Outcome upgradeHost(int host, int copyCount) throws Exception {
+    return startUpgrade(host, copyCount).waitForExit();
+  }
+
+  private Run startUpgrade(int host, int copyCount) throws Exception {
     List<Object> arguments =
         new ArrayList<>(List.of("upgrade", "--dir", "grid/hosts/host-" + host));
     IntStream.range(0, copyCount)
         .forEach(other -> arguments.add("grid/hosts/host-" + other + "/state"));
-    return gridcast.runCommand(arguments.toArray());
+    return gridcast.startCommand(arguments.toArray());
   }
 
   private void assertRecordsAreIntact() throws IOException {
@@ -186,10 +248,28 @@ class UpgradeIT {
     }
   }
 
+  /** Runs the commands at once. */
+  private void assertPrints(Map<String, List<String>> expectedLinesByCommand) throws Exception {
+    Map<String, Run> runs = new HashMap<>();
+    try {
+      for (String command : expectedLinesByCommand.keySet()) {
+        runs.put(
+            command, gridcast.startCommand((Object[]) (command + " --dir grid").split(" ", -1)));
+      }
+      for (String command : runs.keySet()) {
+        Outcome outcome = runs.get(command).waitForExit();
+        assertThat(outcome.exitCode()).as("%s: %s", command, outcome).isZero();
+        assertLinesMatch(
+            command, outcome.output().lines().toList(), expectedLinesByCommand.get(command));
+      }
+    } finally {
+      runs.values().forEach(Run::close);
+    }
+  }
+
   /** Later releases may add keys to a line. */
-  private void assertPrints(List<String> expectedLines, String command) throws Exception {
-    List<String> lines =
-        gridcast.getOutput((Object[]) (command + " --dir grid").split(" ", -1)).lines().toList();
+  private static void assertLinesMatch(
+      String command, List<String> lines, List<String> expectedLines) throws IOException {
     assertThat(lines).as(command).hasSameSizeAs(expectedLines);
     ObjectMapper json = new ObjectMapper();
     for (int index = 0; index < lines.size(); index++) {

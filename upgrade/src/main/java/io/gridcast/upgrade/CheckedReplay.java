@@ -17,6 +17,9 @@ import java.util.Objects;
 record CheckedReplay(ReleasedLog.Group group, Replay replay, List<ReleasedHost> hosts) {
   /** Returns the root, in {@code nodes}, of the state after the group's last entry. */
   Digest computeRoot(ReleasedNodes nodes) throws IOException, InterruptedException {
+    if (group.tail().entries().isEmpty()) {
+      return group.tail().start().root();
+    }
     checkJvm();
     Map<Digest, byte[]> batches =
         ReleasedBatches.findBatches(

@@ -1,10 +1,13 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
+import io.gridcast.host.DiskQuotas;
+import io.gridcast.host.ResourceLimits;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;
@@ -38,7 +41,7 @@ final class FleetUpgrade {
    * @return whether a bundle lacked an image
    */
   boolean convertBundles() throws IOException {
-    deployment.writeRosters();
+    ReleasedRosters.writeRosters(deployment);
     for (Digest digest : store.listImages()) {
       Optional<ReleasedImage> image = ReleasedImage.findImage(store, digest);
       try {
@@ -70,6 +73,33 @@ final class FleetUpgrade {
       }
     }
     return hasChanged;
+  }
+
+  /** Names what the hosts will refuse, while their cells still run. */
+  void reportHostRequirements() throws IOException {
+    Inventory inventory = deployment.getInventory();
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      HostBundle bundle = deployment.getHostBundle(inventory.getCellHosts(cell).get(0).name());
+      options
+          .progress()
+          .accept(
+              "if the hosts of cell=%d have a disk quota, it must be raised to %s"
+                  .formatted(cell, DiskQuotas.formatRequiredQuota(ResourceLimits.compute(bundle))));
+      try {
+        bundle.checkHooks();
+      } catch (ConfigurationException e) { // The release needs its hooks until the cell stops.
+        options
+            .progress()
+            .accept(
+                "warning: each host of cell=%d will refuse its upgrade: %s, once the cell has stopped"
+                    .formatted(cell, e.getMessage()));
+      }
+    }
+    options
+        .progress()
+        .accept(
+            "copy placement and roster from %s to each host's bundle"
+                .formatted(deployment.getDirectory().resolve("hosts/NAME")));
   }
 
   private void convertApplications(ReleasedImage image) throws IOException {

@@ -1,12 +1,15 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
+import io.gridcast.host.DiskQuotas;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.core.InitialShard;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.Wormhole;
@@ -19,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -119,48 +123,49 @@ final class HostUpgrade {
 
   /** The caller holds the host's lock. The release can start until every group is converted. */
   void convertHost(Release release) throws IOException, InterruptedException {
+    List<Placement.Shard> shards = bundle.getPlacement().shards();
+    bundle.checkHooks();
+    DiskQuotas.checkQuotas(bundle);
     List<ReleasedHost> hosts = listHosts(release);
     ReleasedHost localHost = hosts.get(0);
     ReleasedImage bundleImage =
         ReleasedImage.openImage(release, bundle.getImageStore(), selectBundleImage(localHost));
     ReleasedLog log;
     try (ReleasedLogReader reader = new ReleasedLogReader(bundleImage, bundle.getCellId())) {
-      log = reader.readLatestLog(hosts);
+      log = reader.readLatestLog(hosts).withGroups(bundle.getGroups());
     }
     log.groups().forEach(group -> GroupUpgrade.checkDivergence(group, release, progress));
     ReleasedApplications applications = new ReleasedApplications(log, bundleImage, options);
+    shards.forEach(applications::checkCommonVersion);
     ReleasedJvm jvm = ReleasedJvm.readJvm(bundle, bundleImage, options.environment());
     progress.accept(
         "applying the last entries of release %s with JDK=%s and options=%s"
             .formatted(release, jvm.javaHome(), jvm.options()));
+    if (jvm.options().stream().anyMatch(option -> option.contains("{group}"))) {
+      progress.accept(
+          "warning: replace {group} with {shard} in the service's " + ReleasedJvm.OPTIONS_VARIABLE);
+    }
     localHost.deleteStagedReplicas();
     localHost.archiveLog(bundleImage.digest());
-    List<InitialShard> groups = new ArrayList<>();
-    List<Path> stagedDirectories = new ArrayList<>();
-    for (ReleasedLog.Group group : log.groups()) {
-      Path directory = localHost.stageReplica(group.id());
-      stagedDirectories.add(directory);
-      Replay replay =
-          new Replay(
-              bundle.inventory().isolation(), jvm, applications.getCode(group.id()), group.id());
-      groups.add(
+    Map<Integer, Digest> roots =
+        new ShardConverter(bundle, hosts, options).convertShards(log, applications, jvm);
+    ShardStart start = ShardStart.computeStart(log);
+    List<InitialShard> initialShards = new ArrayList<>();
+    for (Placement.Shard shard : shards) {
+      initialShards.add(
           new InitialShard(
-              group.id(),
-              group.view(),
-              new GroupUpgrade(group, replay, hosts, options).convertGroup(directory),
-              applications.getConvertedVersion(group.id()),
-              group.forks()));
-      progress.accept(
-          "converted group %d (%d of %d)"
-              .formatted(group.id(), groups.size(), log.groups().size()));
+              shard.id(),
+              start.lastView(),
+              new Checkpoint(start.lastIndex(), Objects.requireNonNull(roots.get(shard.id()))),
+              applications.getConvertedVersion(shard.groups().get(0))));
     }
     Image image = applications.getConvertedImage();
     String rolloutFailure = applications.describeUnfinishedRollout();
     if (!rolloutFailure.isEmpty()) {
       progress.accept("warning: " + rolloutFailure);
     }
-    byte[] state = InitialShard.encodeCell(log.cellMicros(), groups, image, rolloutFailure);
-    localHost.installReplicas(stagedDirectories);
+    byte[] state = InitialShard.encodeCell(log.cellMicros(), initialShards, image, rolloutFailure);
+    localHost.installReplicas(shards);
     // The bundle's own files stay valid for the release, in case a backup of its state is restored.
     bundleImage.store().recordUpgrade(bundleImage.digest(), image.digest());
     if (ReleasedImage.resolveEarlierUpgrade(bundleImage.store(), bundle.readConfiguredImage())

@@ -1,8 +1,10 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.ShardLayout;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
@@ -52,14 +54,11 @@ final class ReleasedApplications {
           group.applications().isEmpty() ? List.of(pinnedVersion) : group.applications();
       groupCodes.put(
           group.id(),
-          bundleImage.release() == Release.V0_1_0
+          !group.slotImages().isEmpty()
               ? selectMembersCode(group)
               : GroupCode.describeVersions(pinnedImage, versions));
     }
     List<GroupCode> codes = new ArrayList<>(groupCodes.values());
-    if (codes.isEmpty()) {
-      codes.add(GroupCode.describeVersions(pinnedImage, List.of(pinnedVersion)));
-    }
     codes.sort(Comparator.comparing(code -> !code.lastVersion.equals(pinnedVersion)));
     for (GroupCode code : codes) {
       if (!convertedVersions.containsKey(code.lastVersion)) {
@@ -86,6 +85,16 @@ final class ReleasedApplications {
 
   Digest getConvertedVersion(int group) {
     return Objects.requireNonNull(convertedVersions.get(getCode(group).lastVersion));
+  }
+
+  /** A shard has one active version, and only a pin may activate another in any of its groups. */
+  void checkCommonVersion(Placement.Shard shard) {
+    if (shard.groups().stream().map(this::getConvertedVersion).distinct().count() > 1) {
+      throw new ConfigurationException(
+          ("%s would hold groups with different applications. Start release %s again, and let the rollout finish,"
+                  + " or pin the earlier image and let that rollout finish")
+              .formatted(ShardLayout.describeShard(shard), bundleImage.release()));
+    }
   }
 
   Image getConvertedImage() {

@@ -1,9 +1,11 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.upgrade.tree.StateFile;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -27,8 +29,8 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private static final String CLOCK_FILE = "clock-v1";
   private static final String IMAGE_FILE = "image";
   private static final String MOVED_PREFIX = "moved";
-  private static final String REPLICA_DIRECTORIES = "group-\\d+(_1)?|previous";
-
+  private static final String ROSTER_FILE = "applied.roster";
+  private static final String REPLICA_DIRECTORIES = "(group|shard)-\\d+(_1)?|previous";
   private static final String STAGED_FILES = "state-[0-9a-z]+-\\p{XDigit}+|applied-\\d+\\.roster";
 
   /** Without its clock file the cell begins an epoch, which expires the pending commands. */
@@ -109,10 +111,10 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
     return files.stream().filter(file -> file.endsWith(StateFile.FILE_NAME)).toList();
   }
 
-  /** Returns a path on the replicas' disk for temporary files. */
-  Path prepareScratchPath() throws IOException {
+  /** Returns a path on the replicas' disk for the group's temporary files. */
+  Path prepareScratchPath(int group) throws IOException {
     FileTrees.createPrivateDirectory(getReplicasDirectory());
-    return getStagingDirectory().resolve("scratch");
+    return getStagingDirectory().resolve("scratch-" + group);
   }
 
   /** Copies the cell log. It replaces an earlier copy if the release has served since. */
@@ -133,33 +135,39 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   }
 
   /**
-   * Returns a new directory for the group, with the roster of this host's most complete replica.
-   * The release's own directories stay as they are, so it can still start.
+   * Returns a new directory for the shard, with each group's roster from this host's most complete
+   * replica. The release's own directories stay as they are, so it can still start.
    */
-  Path stageReplica(int group) throws IOException {
-    FileTrees.createPrivateDirectory(getReplicasDirectory());
-    Path directory = getStagingDirectory().resolve("group-" + group);
-    FileTrees.deleteTree(directory);
-    Files.createDirectories(directory);
-    Optional<Path> stateFile =
-        listStateFiles(List.of(this), group).stream()
-            .max(Comparator.comparingLong(file -> file.toFile().length()));
-    if (stateFile.isPresent()) {
-      Path roster = stateFile.get().resolveSibling("applied.roster");
-      if (Files.isRegularFile(roster, LinkOption.NOFOLLOW_LINKS)) {
-        Files.createLink(directory.resolve(RosterExporter.getFileName(group)), roster);
+  Path stageReplica(Placement.Shard shard) throws IOException {
+    Path directory = Files.createDirectories(getStagedDirectory(shard));
+    for (int group : shard.groups()) {
+      Optional<Path> roster =
+          listStateFiles(List.of(this), group).stream()
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .map(file -> file.resolveSibling(ROSTER_FILE))
+              .filter(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS));
+      if (roster.isPresent()) {
+        Files.createLink(directory.resolve(RosterExporter.getFileName(group)), roster.get());
       }
     }
     FileTrees.syncPath(directory);
     return directory;
   }
 
+  /** Also frees the space of those that an interrupted upgrade has installed. */
   void deleteStagedReplicas() throws IOException {
     FileTrees.deleteTree(getStagingDirectory());
+    if (isArchived() && !hasLiveLog()) {
+      for (Path path : FileTrees.listDirectory(getReplicasDirectory())) {
+        if (isStagedReplica(path)) {
+          FileTrees.deleteTree(path);
+        }
+      }
+    }
   }
 
   /** Deletes the live cell log, and replaces all replicas' directories with the staged ones. */
-  void installReplicas(List<Path> stagedDirectories) throws IOException {
+  void installReplicas(List<Placement.Shard> shards) throws IOException {
     deleteLiveLog();
     Path archive = FileTrees.createPrivateDirectory(getReplicaArchive());
     Path moved = Files.createTempDirectory(archive, MOVED_PREFIX);
@@ -168,11 +176,12 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
         Files.move(path, moved.resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       }
     }
-    for (Path path : stagedDirectories) {
+    for (Placement.Shard shard : shards) {
+      Path path = getStagedDirectory(shard);
       Files.move(
           path, getReplicasDirectory().resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
     }
-    deleteStagedReplicas();
+    FileTrees.deleteTree(getStagingDirectory());
     for (Path directory : List.of(moved, archive, getReplicasDirectory())) {
       FileTrees.syncPath(directory);
     }
@@ -189,13 +198,8 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   /** Reverses {@link #installReplicas}. It can be repeated after a crash. */
   void undoUpgrade() throws IOException {
     deleteLiveLog();
-    for (Path path : FileTrees.listDirectory(getReplicasDirectory())) {
-      if (isStagedReplica(path)) {
-        FileTrees.deleteTree(path);
-      }
-    }
+    deleteStagedReplicas();
     List<Path> archives = new ArrayList<>(FileTrees.listDirectory(getReplicaArchive()));
-    archives.remove(getStagingDirectory());
     archives.sort(Comparator.comparingLong(archive -> -archive.toFile().lastModified()));
     for (Path archive : archives) {
       for (Path path : FileTrees.listDirectory(archive)) {
@@ -216,7 +220,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
 
   /** A replica that has run has further files. */
   private static boolean isStagedReplica(Path directory) throws IOException {
-    return directory.getFileName().toString().startsWith("group-")
+    return directory.getFileName().toString().startsWith("shard-")
         && FileTrees.listDirectory(directory).stream()
             .allMatch(file -> file.getFileName().toString().matches(STAGED_FILES));
   }
@@ -260,6 +264,10 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
 
   private Path getStagingDirectory() {
     return getReplicaArchive().resolve("staging");
+  }
+
+  private Path getStagedDirectory(Placement.Shard shard) {
+    return getStagingDirectory().resolve(new ReplicaEndpoint(shard.id(), 0).getDirectoryName());
   }
 
   private static byte[] readIfExists(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
@@ -9,10 +10,12 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -70,6 +73,28 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
       List<Digest> applications,
       String divergence,
       List<Fork> forks) {}
+
+  Group getGroup(int id) {
+    return groups.stream().filter(group -> group.id == id).findAny().orElseThrow();
+  }
+
+  /** Returns this log with exactly {@code groupIds}. A group that never started has no entry. */
+  ReleasedLog withGroups(List<Integer> groupIds) {
+    Map<Integer, Group> allGroups = new TreeMap<>();
+    Range emptyRange = new Range(Checkpoint.INITIAL, List.of());
+    for (int id : groupIds) {
+      allGroups.put(
+          id, new Group(id, View.INITIAL, emptyRange, null, List.of(), List.of(), "", List.of()));
+    }
+    for (Group group : groups) {
+      if (allGroups.put(group.id, group) == null) {
+        throw new ConfigurationException(
+            "the cell log has group=%d, but the inventory gives this cell groups=%s; restore the inventory that the cell ran with"
+                .formatted(group.id, groupIds));
+      }
+    }
+    return new ReleasedLog(historyId, cellMicros, pinnedImage, List.copyOf(allGroups.values()));
+  }
 
   /** Takes the release's {@code CellState}, and the {@code LogPosition} that it has reached. */
   static ReleasedLog extractLog(Release release, ReleasedObject state, ReleasedObject last) {

@@ -3,17 +3,22 @@ package io.gridcast.upgrade;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.StateImporter;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.execution.Streams;
 import io.gridcast.storage.RowStore;
 import io.gridcast.storage.StateStore;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +37,9 @@ public final class StateMigration {
   private static final byte EVENT = 4;
   private static final byte APPLICATION = 5;
 
+  /** The limits follow the version, the applied time, the epoch and the digest of the log. */
+  private static final int LIMITS_OFFSET = 1 + 2 * Long.BYTES + Digest.BYTES;
+
   private static final int ROWS_PER_SCAN = 128;
 
   private final RowStore store;
@@ -46,13 +54,14 @@ public final class StateMigration {
 
   /**
    * Converts the state in {@code store}. The caller then takes the final checkpoint. A state that
-   * has never been checkpointed is empty, and stays so.
+   * is empty gets only its origin and its metadata.
    *
    * @param convertsGrid whether the group changes from a released grid application to the present
    * @param flushIfFull called after every few rows, so that the caller can bound its memtable
    * @throws MalformedDataException if the state is of no released version
    */
-  public static void migrateState(RowStore store, boolean convertsGrid, Runnable flushIfFull) {
+  public static void migrateState(
+      RowStore store, GroupOrigin origin, boolean convertsGrid, Runnable flushIfFull) {
     byte[] metadata = store.get(new byte[] {METADATA});
     if (metadata != null) {
       new StateMigration(store, flushIfFull).convertRows(new Decoder(metadata));
@@ -60,6 +69,17 @@ public final class StateMigration {
         new StateMigration(store, flushIfFull).convertGridData();
       }
     }
+    StateImporter importer = new StateImporter(store);
+    importer.writeMetadata();
+    importer.writeOrigin(origin);
+  }
+
+  /** Returns the agreed limits of a released state. Release 0.1.0 had none. */
+  static GroupLimits readLimits(RowStore store) {
+    byte[] metadata = store.get(new byte[] {METADATA});
+    return metadata == null || metadata[0] == Release.V0_1_0.formatVersion
+        ? GroupLimits.DEFAULT
+        : GroupLimits.fromBits(ByteBuffer.wrap(metadata).getLong(LIMITS_OFFSET));
   }
 
   /** Every gateway has stored a lease before any other row. */
@@ -133,16 +153,30 @@ public final class StateMigration {
     }
     // A client of release 0.3.0 can repeat a request after the upgrade, so its replies stay.
     if (version < Release.V0_3_0.formatVersion) {
-      visitRows(new byte[] {CLIENT}, (key, value) -> importer.importClient(readClient(key), value));
+      visitRows(new byte[] {CLIENT}, this::convertClient);
     }
     if (version > Release.V0_1_0.formatVersion) {
-      importer.writeMetadata();
       return;
     }
     visitRows(new byte[] {STREAM}, this::convertHeader);
     visitRows(new byte[] {EVENT}, this::convertPage);
     visitRows(new byte[] {APPLICATION}, importer::countApplicationRow);
     importer.finishImport();
+  }
+
+  /**
+   * Appends a length of 0 for each reply. The stored ones have the old encoding, and answer
+   * requests that no client of this protocol can repeat.
+   */
+  private void convertClient(byte[] key, byte[] value) {
+    ByteBuffer row = ByteBuffer.wrap(value);
+    // Each floor has 2 numbers, and 2 more precede the list of sessions, which have 4 each.
+    int sessionsOffset = Integer.BYTES + (row.getInt(0) + 1) * 2 * Long.BYTES;
+    int sessionCount = row.getInt(sessionsOffset);
+    int endOffset = sessionsOffset + Integer.BYTES + sessionCount * 4 * Long.BYTES;
+    byte[] newRow = new byte[endOffset + sessionCount * Limits.SESSION_WINDOW * Integer.BYTES];
+    row.get(newRow, 0, endOffset);
+    importer.importClient(readClient(key), newRow);
   }
 
   private void convertHeader(byte[] key, byte[] value) {

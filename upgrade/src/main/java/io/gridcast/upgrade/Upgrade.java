@@ -54,7 +54,7 @@ public final class Upgrade {
     boolean hasConverted =
         deployment.isDevelopment()
             ? upgradeDevelopment(deployment, options)
-            : new FleetUpgrade(deployment, options).convertBundles();
+            : upgradeFleet(deployment, options);
     KeptApplicationJar.convertJar(deployment.getDirectory(), options);
     return hasConverted;
   }
@@ -72,9 +72,25 @@ public final class Upgrade {
     }
   }
 
+  private static boolean upgradeFleet(Deployment deployment, UpgradeOptions options)
+      throws IOException {
+    FleetUpgrade upgrade =
+        new FleetUpgrade(PlacementUpgrade.writePlacements(deployment, options), options);
+    boolean hasConverted =
+        upgrade.convertBundles() || deployment.getInventory().placements().isEmpty();
+    if (hasConverted) {
+      upgrade.reportHostRequirements();
+    }
+    return hasConverted;
+  }
+
   private static boolean upgradeDevelopment(Deployment deployment, UpgradeOptions options)
       throws IOException, InterruptedException {
     List<HostBundle> bundles = deployment.getHostBundles();
+    if (hasReleasedHost(bundles, options)) {
+      bundles.get(0).checkHooks();
+      bundles = PlacementUpgrade.writePlacements(deployment, options).getHostBundles();
+    }
     List<Path> stateDirectories = new ArrayList<>();
     for (HostBundle bundle : bundles) {
       stateDirectories.add(bundle.getStateDirectory());
@@ -87,6 +103,16 @@ public final class Upgrade {
         Files.exists(KeptApplicationJar.getFile(deployment.getDirectory()))
             ? options
             : options.withGridApplication(BundledGridJar.locatePresentJar()));
+  }
+
+  private static boolean hasReleasedHost(List<HostBundle> bundles, UpgradeOptions options)
+      throws IOException {
+    for (HostBundle bundle : bundles) {
+      if (new HostUpgrade(bundle, List.of(), options).findRelease().isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean upgradeHosts(

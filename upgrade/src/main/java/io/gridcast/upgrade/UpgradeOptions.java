@@ -11,14 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param environment describes the replicas' JVM where the earlier release's record of it is gone
  * @param gridApplication replaces each application that contains a modified build of the earlier
  *     release's grid application, or null to keep those
+ * @param shardCount the shards of each cell that has no placement yet, or 0 for the default
  */
 public record UpgradeOptions(
-    Map<String, String> environment, @Nullable Path gridApplication, Consumer<String> progress) {
+    Map<String, String> environment,
+    @Nullable Path gridApplication,
+    int shardCount,
+    Consumer<String> progress) {
+  public UpgradeOptions(
+      Map<String, String> environment, @Nullable Path gridApplication, Consumer<String> progress) {
+    this(environment, gridApplication, 0, progress);
+  }
+
+  public UpgradeOptions withShardCount(int count) {
+    return new UpgradeOptions(environment, gridApplication, count, progress);
+  }
+
   public UpgradeOptions withGridApplication(Path jar) {
-    return new UpgradeOptions(environment, jar, progress);
+    return new UpgradeOptions(environment, jar, shardCount, progress);
   }
 
   public UpgradeOptions withProgress(Consumer<String> newProgress) {
-    return new UpgradeOptions(environment, gridApplication, newProgress);
+    return new UpgradeOptions(environment, gridApplication, shardCount, newProgress);
   }
 }

@@ -51,7 +51,9 @@ class HostUpgradeTest {
   @ParameterizedTest
   @EnumSource
   void countsEachHostOnce(ReleaseFixture fixture) throws Exception {
-    Path hosts = fixture.unpackInto(directory).resolve("permits/hosts");
+    Path cell = fixture.unpackDirectory(directory, "permits");
+    Deployment.open(cell).writePlacements();
+    Path hosts = cell.resolve("hosts");
     HostBundle bundle = HostBundle.open(hosts.resolve("host-0"));
     List<Path> copies = new ArrayList<>();
     for (int host = 0; host < 5; host++) {
@@ -67,6 +69,18 @@ class HostUpgradeTest {
     copies.set(5, Files.move(copies.get(5), directory.resolve("unnamed")));
     assertThatThrownBy(() -> new HostUpgrade(bundle, copies, OPTIONS))
         .hasMessageContaining("names no host");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesTheStateOfAnotherCell(ReleaseFixture fixture) throws Exception {
+    Path cell = fixture.unpackInto(directory, "grid", "permits").resolve("grid");
+    Path log = cell.resolve("hosts/host-6/state/wormhole");
+    FileTrees.deleteTree(log);
+    Files.move(directory.resolve("permits/hosts/host-6/state/wormhole"), log);
+
+    assertThatThrownBy(() -> upgradeFirstHost(cell)).hasMessageContaining("different cells");
+    assertThat(cell.resolve("hosts/host-0/state/replicas/group-0/batches-0")).exists();
   }
 
   /** {@code rsync -a} copies a link to another disk as it is, so it names the local cell log. */
@@ -155,13 +169,13 @@ class HostUpgradeTest {
   void keepsTheReleasesFilesUntilEveryGroupIsConverted() throws Exception {
     Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "rollout");
     for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
-      Files.delete(bundle.getReplicaDirectory(1, 0).resolve("batches-0"));
+      Files.delete(bundle.getReplicasDirectory().resolve("group-1/batches-0"));
     }
     List<Path> expectedPaths = FileTrees.listTree(cell.resolve("hosts/host-0"));
 
     assertThatThrownBy(() -> upgradeFirstHost(cell)).hasMessageContaining("group=1 has committed");
 
-    assertThat(notes).anyMatch(note -> note.contains("converted group 0"));
+    assertThat(notes).anyMatch(note -> note.contains("replayed group 0"));
     assertThat(FileTrees.listTree(cell.resolve("hosts/host-0"))).containsAll(expectedPaths);
     assertThat(cell.resolve("hosts/host-0/state/replicas/0.2.0/staging")).doesNotExist();
   }
@@ -170,7 +184,7 @@ class HostUpgradeTest {
   void refusesAStateThatExceedsTheFreeSpace() throws Exception {
     long stateBytes = Files.getFileStore(directory).getTotalSpace();
 
-    assertThatThrownBy(() -> GroupUpgrade.checkFreeSpace(directory, stateBytes))
+    assertThatThrownBy(() -> ShardConverter.checkFreeSpace(directory, stateBytes))
         .hasMessageContainingAll("freeBytes=", "requiredBytes=", "No data has been changed");
   }
 
@@ -253,7 +267,7 @@ class HostUpgradeTest {
     assertThat(upgradeFirstHost(cell)).isEmpty();
   }
 
-  /** Group 0 runs on endpoint 1, and the repeated upgrade archives a staged directory. */
+  /** Group 0 runs on endpoint 1, and the repeated upgrade replaces a staged directory. */
   @Test
   void undoRestoresTheReleasesFilesUntilTheFirstStart() throws Exception {
     Path cell = ReleaseFixture.V0_3_0.unpackDirectory(directory, "rollout");
@@ -286,7 +300,7 @@ class HostUpgradeTest {
 
   /** Returns the printed digest of the new state, or an empty string if nothing was converted. */
   private String upgradeFirstHost(Path cell) throws Exception {
-    List<HostBundle> bundles = Deployment.open(cell).getHostBundles();
+    List<HostBundle> bundles = Deployment.open(cell).writePlacements().getHostBundles();
     List<Path> copies = bundles.stream().map(HostBundle::getStateDirectory).toList();
     return Upgrade.upgradeHost(bundles.get(0), copies, OPTIONS.withProgress(notes::add))
         ? notes.get(notes.size() - 1).replaceFirst(".* state=", "")

@@ -10,11 +10,11 @@ import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.worker.instrument.Jars;
-import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,14 +102,16 @@ class ModifiedGridApplicationTest {
         .isInstanceOf(RejectedMessageException.class);
   }
 
-  private static Checkpoint convertGatewayGroup(
+  private static GroupUpgrade.MigratedRows convertGatewayGroup(
       ReleasedCell cell, Digest version, UpgradeOptions options) throws Exception {
     ReleasedApplications.GroupCode code =
         ReleasedApplications.GroupCode.describeVersions(cell.image(), List.of(version));
     Replay replay =
         new Replay(cell.bundle().inventory().isolation(), ReleasedCell.createJvm(), code, 1);
-    return new GroupUpgrade(cell.readLog().groups().get(1), replay, cell.hosts(), options)
-        .convertGroup(cell.hosts().get(0).stageReplica(1));
+    try (GroupUpgrade upgrade =
+        new GroupUpgrade(cell.readLog().getGroup(1), replay, cell.hosts())) {
+      return upgrade.migrateRows(GroupOrigin.INITIAL, options);
+    }
   }
 
   private Digest addModifiedVersion(ReleasedImage image, boolean isInstalled) throws Exception {

@@ -59,7 +59,7 @@ class ReleasedBundlesTest {
   @EnumSource
   void derivesRostersFromBundlesAndRevocations(ReleaseFixture fixture) throws Exception {
     Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "grid"));
-    deployment.writeRosters();
+    ReleasedRosters.writeRosters(deployment);
     ClientId revokedClient = ClientId.ofSubstation(4);
     long generation = deployment.getClientRegistry().getMinimumGeneration(revokedClient);
     assertThat(generation).isPositive();
@@ -121,7 +121,8 @@ class ReleasedBundlesTest {
   @EnumSource
   void bundlesGetTheHostsImageWhicheverJarWasBuiltLast(ReleaseFixture fixture) throws Exception {
     Deployment hosts =
-        Deployment.open(fixture.unpackDirectory(directory.resolve("hosts"), "permits"));
+        Deployment.open(fixture.unpackDirectory(directory.resolve("hosts"), "permits"))
+            .writePlacements();
     List<Path> copies = hosts.getHostBundles().stream().map(HostBundle::getStateDirectory).toList();
     Upgrade.upgradeHost(hosts.getHostBundle("host-0"), copies, OPTIONS);
     Digest expectedImage = HostBundle.open(hosts.getHostBundle("host-0").directory()).image();
@@ -225,7 +226,7 @@ class ReleasedBundlesTest {
     Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "grid");
     Files.delete(cell.resolve("clients/substation-4.bundle"));
 
-    Deployment.open(cell).writeRosters();
+    ReleasedRosters.writeRosters(Deployment.open(cell));
 
     assertThat(listEntries(cell, "host-3", 0))
         .doesNotContain(new RosterEntry(ClientId.ofSubstation(4), 1, true));
@@ -251,7 +252,7 @@ class ReleasedBundlesTest {
     Path cell = ReleaseFixture.V0_1_0.unpackDirectory(directory, "grid");
     Files.delete(cell.resolve("clients/substation-4.bundle"));
 
-    Deployment.open(cell).writeRosters();
+    ReleasedRosters.writeRosters(Deployment.open(cell));
 
     assertThat(listEntries(cell, "host-3", 0))
         .doesNotContain(new RosterEntry(ClientId.ofSubstation(4), 1, true));

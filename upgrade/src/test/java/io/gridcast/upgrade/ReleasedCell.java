@@ -35,7 +35,7 @@ record ReleasedCell(HostBundle bundle, ReleasedImage image, List<ReleasedHost> h
 
   ReleasedNodes openNodes(int group) throws IOException {
     return new ReleasedNodes(
-        ReleasedHost.listStateFiles(hosts, group), hosts.get(0).prepareScratchPath());
+        ReleasedHost.listStateFiles(hosts, group), hosts.get(0).prepareScratchPath(group));
   }
 
   Replay createReplay(int group, ReleasedJvm jvm) throws IOException {

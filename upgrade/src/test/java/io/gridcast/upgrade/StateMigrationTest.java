@@ -15,6 +15,7 @@ import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.StreamKey;
@@ -22,11 +23,15 @@ import io.gridcast.replica.execution.Streams;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The rows are encoded here as version 2 stored them. */
 class StateMigrationTest {
@@ -59,7 +64,7 @@ class StateMigrationTest {
     assertThatThrownBy(this::resumeExecutor).hasMessageContaining("gridcast upgrade");
     AtomicInteger flushCount = new AtomicInteger();
 
-    StateMigration.migrateState(store, false, flushCount::incrementAndGet);
+    StateMigration.migrateState(store, GroupOrigin.INITIAL, false, flushCount::incrementAndGet);
 
     Executor executor = resumeExecutor();
     Streams streams = executor.getStreams();
@@ -80,6 +85,20 @@ class StateMigrationTest {
         .containsExactly(ClientIds.write(new Encoder(6).putByte(6), movedClient).toBytes());
     assertThat(rows.get(new byte[] {5, 1})).isSameAs(alarm);
     assertThat(flushCount).hasValueGreaterThan(3);
+  }
+
+  /** The fixtures' inventories have the default limits, which a wrong offset would not yield. */
+  @ParameterizedTest
+  @EnumSource(names = {"V0_2_0", "V0_3_0"})
+  void readsTheAgreedLimits(ReleaseFixture fixture, @TempDir Path directory) throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(fixture, directory, "permits");
+    try (ReleasedNodes nodes = cell.openNodes(0)) {
+      Digest root = cell.readLog().getGroup(0).tail().start().root();
+
+      assertThat(root).isNotEqualTo(Digest.ZERO);
+      assertThat(StateMigration.readLimits(new ReleasedState(nodes, root)))
+          .isEqualTo(new GroupLimits(5120, 64, 900));
+    }
   }
 
   private void writeStream(StreamKey key, long firstSequence, long nextSequence, byte[] payload) {

@@ -93,7 +93,11 @@ public final class DevCommand extends OperatorCommand {
       if (Deployment.isDeployment(directory) && Deployment.open(directory).isDevelopment()) {
         Upgrade.upgradeDeployment(
             Deployment.open(directory),
-            new UpgradeOptions(System.getenv(), application.jar, this::printNote));
+            new UpgradeOptions(
+                System.getenv(),
+                application.jar,
+                Objects.requireNonNullElse(shardCount, 0),
+                this::printNote));
       }
       updatedDeployment = Deployment.createDevelopment(directory, inventory, application.jar);
     }

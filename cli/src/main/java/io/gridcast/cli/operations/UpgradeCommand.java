@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "upgrade",
     description = {
       "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0, 0.2.0 or 0.3.0.",
+      "Convert the administrator's directory first: each host needs its placement.",
       "It can be repeated, and keeps the release's files in subdirectories that are named after it."
     })
 public final class UpgradeCommand extends OperatorCommand {
@@ -33,6 +35,13 @@ public final class UpgradeCommand extends OperatorCommand {
       description =
           "Replaces a modified grid application. Build it with the new gridcast-grid.jar.")
   private @Nullable Path gridApplication;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "S",
+      description =
+          "For an administrator's or a dev directory: the shards of each cell. Default: as for `init`.")
+  private @Nullable Integer shardCount;
 
   @Option(
       names = "--undo",
@@ -71,8 +80,22 @@ public final class UpgradeCommand extends OperatorCommand {
 
   @SuppressWarnings("try") // The locks are only held.
   private boolean upgradeDirectory(Path directory) throws IOException, InterruptedException {
-    UpgradeOptions options = new UpgradeOptions(System.getenv(), gridApplication, this::printNote);
+    if (shardCount != null && shardCount < 1) {
+      throw new ConfigurationException("--shards=" + shardCount + ": expected at least 1");
+    }
+    UpgradeOptions options =
+        new UpgradeOptions(
+            System.getenv(),
+            gridApplication,
+            Objects.requireNonNullElse(shardCount, 0),
+            this::printNote);
     if (HostBundle.isBundle(directory)) {
+      if (shardCount != null) {
+        throw new ConfigurationException(
+            "directory="
+                + directory
+                + " is a host bundle; use --shards on the administrator's directory");
+      }
       return Upgrade.upgradeHost(HostBundle.open(directory), stateDirectories, options);
     }
     Deployment.open(directory); // Refuses any other directory first.

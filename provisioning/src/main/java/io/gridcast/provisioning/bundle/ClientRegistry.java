@@ -105,7 +105,7 @@ public final class ClientRegistry {
         .anyMatch(access -> access.credential().generation() < minimumGeneration);
   }
 
-  List<ClientBundle> listBundles() throws IOException {
+  public List<ClientBundle> listBundles() throws IOException {
     List<ClientBundle> bundles = new ArrayList<>();
     for (Path file : FileTrees.listDirectory(directory)) {
       if (file.toString().endsWith(BUNDLE_SUFFIX)) {
@@ -118,7 +118,7 @@ public final class ClientRegistry {
   /**
    * Returns the clients that were revoked at least once, whether or not they have a bundle here.
    */
-  List<ClientId> listRevokedClients() throws IOException {
+  public List<ClientId> listRevokedClients() throws IOException {
     List<ClientId> clients = new ArrayList<>();
     for (Path file : FileTrees.listDirectory(directory)) {
       Matcher matcher = REVOCATION_FILE.matcher(String.valueOf(file.getFileName()));

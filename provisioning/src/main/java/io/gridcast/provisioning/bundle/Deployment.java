@@ -119,6 +119,13 @@ public final class Deployment {
     return open(directory);
   }
 
+  /** The same, with {@code shardCount} shards in each new placement, or the default for 0. */
+  public Deployment writePlacements(int shardCount) throws IOException {
+    return shardCount == 0
+        ? writePlacements()
+        : new Deployment(directory, inventory.withShardsPerCell(shardCount)).writePlacements();
+  }
+
   /** Returns the cell's directory, and then those of its hosts. */
   private static List<Path> listBundleDirectories(Path directory, Inventory inventory, int cell) {
     List<Path> bundles = new ArrayList<>(List.of(getCellDirectory(directory, cell)));
@@ -280,14 +287,14 @@ public final class Deployment {
     return isProvisioned;
   }
 
-  RosterStore getRosterStore(int group) throws IOException {
+  public RosterStore getRosterStore(int group) throws IOException {
     return new RosterStore(directory, getGroupDescriptor(group));
   }
 
   /**
    * Signs the entries that the group's roster lacks, and adds them here and in the host bundles.
    */
-  void addRosterEntries(int group, List<RosterEntry> entries) throws IOException {
+  public void addRosterEntries(int group, List<RosterEntry> entries) throws IOException {
     RosterStore store = getRosterStore(group);
     Map<ClientId, RosterEntry> stored = store.readEntries();
     List<RosterEntry> missing =

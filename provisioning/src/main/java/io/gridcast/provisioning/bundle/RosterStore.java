@@ -80,7 +80,7 @@ public final class RosterStore {
   }
 
   /** Returns each client's greatest entry, sorted by client so that the authority's is the last. */
-  Map<ClientId, RosterEntry> readEntries() throws IOException {
+  public Map<ClientId, RosterEntry> readEntries() throws IOException {
     Map<ClientId, RosterEntry> entries =
         new TreeMap<>(Comparator.comparingInt(ClientId::index).thenComparing(ClientId::role));
     for (RosterUpdate update : readFiles()) {

@@ -79,16 +79,6 @@ final class ClientRecord implements Encodable {
   }
 
   static ClientRecord readFrom(Decoder decoder) {
-    ClientRecord record = readWithoutReplyLengths(decoder);
-    for (Session session : record.sessions) {
-      for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
-        record.setReplyLength(session, replyIndex, decoder.getInt());
-      }
-    }
-    return record;
-  }
-
-  static ClientRecord readWithoutReplyLengths(Decoder decoder) {
     ClientRecord record = new ClientRecord();
     for (int count = decoder.getInt(); count > 0; count--) {
       record.floors.put(decoder.getLong(), decoder.getLong());
@@ -99,6 +89,11 @@ final class ClientRecord implements Encodable {
         decoder.getList(
             Limits.MAX_SESSIONS_PER_CLIENT,
             in -> new Session(in.getLong(), in.getLong(), in.getLong(), in.getLong())));
+    for (Session session : record.sessions) {
+      for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
+        record.setReplyLength(session, replyIndex, decoder.getInt());
+      }
+    }
     return record;
   }
 

@@ -25,12 +25,11 @@ public final class StateImporter {
   }
 
   /**
-   * Rewrites a client's {@code row} without its stored replies: they have the old encoding, and
-   * answer requests that no client of this protocol can repeat. A session proves that the client
-   * was provisioned, which the administrator's directory may not show.
+   * Writes a client's {@code row}, which lists no reply, and deletes its stored replies. A session
+   * proves that the client was provisioned, which the administrator's directory may not show.
    */
   public void importClient(ClientId client, byte[] row) {
-    ClientRecord record = ClientRecord.readWithoutReplyLengths(new Decoder(row));
+    ClientRecord record = ClientRecord.readFrom(new Decoder(row));
     for (ClientRecord.Session session : record.sessions) {
       RosterEntry entry = new RosterEntry(client, session.generation, true);
       if (session.generation >= record.minGeneration && roster.lacksEntry(entry)) {
@@ -63,7 +62,6 @@ public final class StateImporter {
   public void finishImport() {
     streams.flushChanges();
     store.put(StateKeys.TOTAL_USAGE, new StateQuota.Usage(applicationBytes, 0, 0).encode());
-    writeMetadata();
   }
 
   /**

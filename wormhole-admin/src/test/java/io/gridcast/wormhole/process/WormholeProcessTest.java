@@ -90,7 +90,7 @@ class WormholeProcessTest {
             config
                         .replicasDirectory()
                         .toFile()
-                        .list((parent, name) -> name.startsWith("group-5"))
+                        .list((parent, name) -> name.startsWith("shard-5"))
                         .length
                     == 1
                 && isEmpty(config.replicasDirectory().resolve("trash")));

@@ -6,7 +6,7 @@ package io.gridcast.wormhole.config;
  */
 public record ReplicaEndpoint(int shard, int index) {
   public String getDirectoryName() {
-    return "group-" + shard + (index == 0 ? "" : "_" + index);
+    return "shard-" + shard + (index == 0 ? "" : "_" + index);
   }
 
   public ReplicaEndpoint getOther() {

@@ -4,7 +4,6 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 
@@ -12,8 +11,7 @@ import java.util.List;
  * A shard that continues from {@code checkpoint} with {@code application}, after the numbers of
  * {@code lastView}.
  */
-public record InitialShard(
-    int id, View lastView, Checkpoint checkpoint, Digest application, List<Fork> forks) {
+public record InitialShard(int id, View lastView, Checkpoint checkpoint, Digest application) {
   /**
    * Returns the state for a {@link io.gridcast.wormhole.log.Genesis}, with every slot down.
    *
@@ -31,7 +29,6 @@ public record InitialShard(
       ShardState shard = new ShardState(initial.id, cellMicros);
       shard.view = new View(initial.lastView.number(), View.INITIAL.slots());
       shard.checkpoint = initial.checkpoint;
-      shard.forks = List.copyOf(initial.forks);
       shard.applications.put(0L, initial.application);
       shard.history = new EntryHistory(initial.checkpoint.index() + 1);
       for (int slot = 0; slot < shard.slots.length; slot++) {
