@@ -10,6 +10,7 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.EventListener;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.StreamStart;
@@ -171,7 +172,20 @@ class UpgradeIT {
               ClientBundle.read(scratch.resolve("grid/clients/console-0.bundle")), group);
       byte[] marker = "after the upgrade".getBytes(StandardCharsets.UTF_8);
       client.multicast(marker).join();
-      client.subscribe(StreamId.GROUP, StreamStart.OLDEST, queue::add);
+      client.subscribe(
+          StreamId.GROUP,
+          StreamStart.OLDEST,
+          new EventListener() {
+            @Override
+            public void onEvent(Event event) {
+              queue.add(event);
+            }
+
+            @Override
+            public void onView(Event event, View view) {
+              queue.add(event);
+            }
+          });
       do {
         events.add(
             Objects.requireNonNull(queue.poll(Installation.TIMEOUT.toSeconds(), TimeUnit.SECONDS)));
