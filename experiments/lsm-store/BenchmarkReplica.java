@@ -1,4 +1,3 @@
-import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.crypto.Identity;
@@ -6,11 +5,12 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
-import io.gridcast.storage.StateCompaction;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.lsm.Manifest;
+import io.gridcast.storage.lsm.ShardManifest;
 import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StateRuntime;
 import io.gridcast.storage.transfer.TransferDecorator;
@@ -19,10 +19,8 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -40,6 +38,7 @@ final class BenchmarkReplica implements AutoCloseable {
           Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()),
           LsmOptions.DEFAULT.maxBacklogBytes());
   final VerificationKey key;
+  final ShardStore shard;
   final StateStore store;
   private final Path directory;
   private final StateRuntime runtime;
@@ -64,6 +63,7 @@ final class BenchmarkReplica implements AutoCloseable {
         StateRuntime.start(
             new StateRuntime.Settings(
                 slot,
+                groups,
                 addresses,
                 new TlsContext(identity),
                 Boolean.getBoolean("paced") ? disk : new UnpacedDisk(disk),
@@ -71,8 +71,9 @@ final class BenchmarkReplica implements AutoCloseable {
                 wakeups::release),
             decorator,
             ports -> LsmService.createService(slot, groups, StoreOptions.DEFAULT, FORMAT, ports));
-    store = runtime.getStore();
-    store.updateLease(new ViewLease(0, Long.MAX_VALUE));
+    shard = runtime.getStore();
+    store = shard.getGroupStore(0);
+    shard.updateLease(new ViewLease(0, Long.MAX_VALUE));
   }
 
   /** Restores the state that an earlier benchmark left in {@code directory}, or the empty one. */
@@ -93,54 +94,48 @@ final class BenchmarkReplica implements AutoCloseable {
   }
 
   List<StateStore> listStores() {
-    return IntStream.range(0, GROUP_COUNT)
-        .<StateStore>mapToObj(runtime.getService()::getStore)
-        .toList();
+    return shard.listGroups().stream().map(shard::getGroupStore).toList();
   }
 
   void restoreRoot(Digest root) {
     checkpoint = new Checkpoint(0, root);
-    listStores().forEach(each -> each.startRestore(checkpoint));
-    listStores().forEach(each -> awaitResult(() -> each.isRestored() ? each : null));
+    shard.startRestore(checkpoint);
+    awaitResult(() -> shard.isRestored() ? shard : null);
   }
 
   void writeCheckpoint() {
     long previousIndex = checkpoint.index();
-    for (StateStore each : listStores()) {
-      each.startCheckpoint(previousIndex + 1);
-    }
-    for (StateStore each : listStores()) {
-      checkpoint = awaitResult(each::pollSyncedCheckpoint);
-      each.releaseCheckpoint(previousIndex);
-    }
+    shard.startCheckpoint(previousIndex + 1, new byte[0]);
+    listStores().forEach(each -> each.startCheckpoint(previousIndex + 1));
+    checkpoint = awaitResult(shard::pollSyncedCheckpoint);
+    shard.releaseCheckpoint(previousIndex);
   }
 
   void commitNextStep() {
-    StateCompaction compaction = (StateCompaction) store;
-    compaction.applyCompactionRecord(awaitResult(compaction::pollCompactionRecord));
+    store.applyCompactionRecord(awaitResult(store::pollCompactionRecord));
   }
 
   /** Commits finished steps, and waits while writes are throttled. */
   void awaitWriteBudget() {
-    if (store instanceof StateCompaction compaction) {
-      awaitResult(
-          () -> {
-            byte[] record = compaction.pollCompactionRecord();
-            if (record != null) {
-              compaction.applyCompactionRecord(record);
-            }
-            return compaction.isWriteThrottled() ? null : compaction;
-          });
-    }
+    awaitResult(
+        () -> {
+          byte[] record = store.pollCompactionRecord();
+          if (record != null) {
+            store.applyCompactionRecord(record);
+          }
+          return store.isWriteThrottled() ? null : store;
+        });
   }
 
-  /** Decodes the trailer of the last checkpoint's root file. */
-  Manifest readManifest() throws IOException {
-    byte[] file = Files.readAllBytes(directory.resolve("state-0-" + checkpoint.root()));
-    int blockCount = file.length / (FORMAT.blockBytes() + Digest.BYTES);
-    int endOffset = blockCount * FORMAT.blockBytes() - Integer.BYTES;
-    int startOffset = endOffset - ByteBuffer.wrap(file).getInt(endOffset);
-    return Decoder.decode(Arrays.copyOfRange(file, startOffset, endOffset), Manifest::readFrom);
+  /** Returns the first group's manifest in the last checkpoint. */
+  Manifest readManifest() {
+    LsmService service = runtime.getService();
+    Digest root = service.readManifest(checkpoint.root(), ShardManifest::readFrom).getGroupRoot(0);
+    return service.readManifest(root, Manifest::readFrom);
+  }
+
+  long getResidentBytes() {
+    return runtime.getService().getResidentBytes();
   }
 
   void saveRoot() throws IOException {

@@ -102,13 +102,13 @@ public final class RebuildBenchmark {
       for (String line; (line = input.readLine()) != null; usage = new Measurements()) {
         long startNanos = System.nanoTime();
         long startBytes = Measurements.getWrittenBytes();
-        replica.store.updateView(Decoder.decode(HexFormat.of().parseHex(line), View::readFrom));
-        if (!replica.store.isRestored()) {
+        replica.shard.updateView(Decoder.decode(HexFormat.of().parseHex(line), View::readFrom));
+        if (!replica.shard.isRestored()) {
           replica.restoreRoot(BenchmarkReplica.readRoot(stateDirectory));
           System.out.printf(
               "ms=%d fetched_mib=%d written_mib=%d ",
               (System.nanoTime() - startNanos) / 1_000_000,
-              replica.store.getStatistics().fetchedBytes() >> 20,
+              replica.shard.getStatistics().fetchedBytes() >> 20,
               (Measurements.getWrittenBytes() - startBytes) >> 20);
         }
         System.out.println(usage.formatUsage().split(" heap")[0]);

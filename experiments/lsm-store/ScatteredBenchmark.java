@@ -1,5 +1,4 @@
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.engine.LsmStateStore;
 import io.gridcast.storage.lsm.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,7 +79,7 @@ public final class ScatteredBenchmark {
         (device[6] - startDevice[6]) * 512 / operationCount,
         (device[2] - startDevice[2]) * 512 / operationCount,
         device[15] - startDevice[15],
-        store.getStatistics().stateBytes() >> 20,
+        replica.shard.getStatistics().stateBytes() >> 20,
         checkpoints.length == 0 ? "" : Measurements.formatPercentiles("checkpoint", checkpoints),
         usage.formatUsage().split(" ")[0]);
   }
@@ -111,9 +110,9 @@ public final class ScatteredBenchmark {
       wasMerging = isMerging;
       isMerging = !manifest.runs().get(manifest.runs().size() - 1).inputs().isEmpty();
       addSample.accept("runs", (double) manifest.getOverlapCount());
-      addSample.accept("disk_mib", store.getRetainedBytes() / 1048576.0);
+      addSample.accept("disk_mib", replica.shard.getRetainedBytes() / 1048576.0);
       addSample.accept("files", (double) manifest.listFiles().size());
-      addSample.accept("resident_mib", ((LsmStateStore) store).getResidentBytes() / 1048576.0);
+      addSample.accept("resident_mib", replica.getResidentBytes() / 1048576.0);
       if (checkpointCount % 61 == 60) {
         addSample.accept("get_us", measureMicros(2000, ROW_COUNT, 0));
         addSample.accept("scan10_us", measureMicros(500, ROW_COUNT, 10));

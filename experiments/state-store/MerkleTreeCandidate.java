@@ -18,17 +18,18 @@ public final class MerkleTreeCandidate implements Candidate {
 
   @Override
   public byte[] get(byte[] key) {
-    return process.store.get(key);
+    return process.store.getGroupStore(0).get(key);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    process.store.put(key, value);
+    process.store.getGroupStore(0).put(key, value);
   }
 
   @Override
   public void startCheckpoint(long index) {
-    process.store.startCheckpoint(index);
+    process.store.startCheckpoint(index, new byte[0]);
+    process.store.getGroupStore(0).startCheckpoint(index);
   }
 
   @Override

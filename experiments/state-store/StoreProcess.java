@@ -3,7 +3,7 @@ import io.gridcast.storage.ViewLease;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.storage.FileSystemDisk;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.transfer.StateRuntime;
 import io.gridcast.storage.transfer.TransferDecorator;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /** The product's store with blocking calls, in the role of the ordering thread. */
 final class StoreProcess implements AutoCloseable {
   final VerificationKey key;
-  final StateStore store;
+  final ShardStore store;
   private final StateRuntime runtime;
   private final Semaphore wakeups = new Semaphore(0);
 
@@ -40,6 +40,7 @@ final class StoreProcess implements AutoCloseable {
         StateRuntime.start(
             new StateRuntime.Settings(
                 slot,
+                List.of(0),
                 addresses,
                 new TlsContext(identity),
                 FileSystemDisk.openWritable(directory),

@@ -67,7 +67,8 @@ final class FileTampering implements Runnable {
   }
 
   private void prepareNewFiles() throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "state-*[0-9a-f]")) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "state-[0-9]*[0-9a-f]")) {
       for (Path file : files) {
         if (!actions.containsKey(file) && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
           Method method = Method.values()[actions.size() % Method.values().length];

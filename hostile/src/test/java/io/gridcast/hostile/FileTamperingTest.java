@@ -35,14 +35,19 @@ class FileTamperingTest {
       assumeTrue(cell.getIsolation().isSandboxed(), "this machine lacks the sandbox");
       cell.waitUntilReady(HostileCells.TIMEOUT);
       Host host = cell.getHosts().get(SLOT);
-      Path previous = host.getBundle().getReplicaDirectory(0, 0);
-      Path successor = host.getBundle().getReplicaDirectory(0, 1);
-      // Each removal of a member causes a checkpoint, which adds a table.
-      for (int slot = 0; listStateFiles(previous).size() < MIN_FILE_COUNT; slot++) {
+      Path first = host.getBundle().getReplicaDirectory(0, 0);
+      // Each removal of a member causes a checkpoint, which adds a table in a pack.
+      for (int slot = 0; countPacks(first) < MIN_FILE_COUNT - 1; slot++) {
         assertThat(slot).isLessThan(SLOT);
         HostileCells.rebuildSlot(cell, slot);
         cell.waitUntilReady(HostileCells.TIMEOUT);
       }
+      // Packs are never sealed. A rebuild stores those tables and the manifest as files.
+      HostileCells.rebuildSlot(cell, SLOT);
+      cell.waitUntilReady(HostileCells.TIMEOUT);
+      int endpoint = HostileCells.getMember(host).endpoint();
+      Path previous = host.getBundle().getReplicaDirectory(0, endpoint);
+      Path successor = host.getBundle().getReplicaDirectory(0, 1 - endpoint);
       // With 7 members, an order would end the predecessor before its successor starts.
       cell.getHosts().get(0).stop();
       HostileCells.waitUntil(() -> tryRemoveFirstMember(host));
@@ -121,8 +126,14 @@ class FileTamperingTest {
 
   private static List<Path> listStateFiles(Path replicaDirectory) throws IOException {
     return FileTrees.listDirectory(replicaDirectory).stream()
-        .filter(file -> getName(file).matches("state-[0-9a-z]+-[0-9a-f]{64}"))
+        .filter(file -> getName(file).matches("state-0-[0-9a-f]{64}"))
         .toList();
+  }
+
+  private static long countPacks(Path replicaDirectory) throws IOException {
+    return FileTrees.listDirectory(replicaDirectory).stream()
+        .filter(file -> getName(file).startsWith("state-pack-"))
+        .count();
   }
 
   private static List<String> listWritableNames(Path replicaDirectory) throws IOException {

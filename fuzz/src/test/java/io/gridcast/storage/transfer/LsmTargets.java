@@ -9,6 +9,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.blockfile.BlockCache;
@@ -16,15 +17,21 @@ import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.BlockFileWriter;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.FileImport;
+import io.gridcast.storage.blockfile.PackDirectory;
+import io.gridcast.storage.blockfile.Publication;
 import io.gridcast.storage.lsm.CompactionRecord;
 import io.gridcast.storage.lsm.Manifest;
+import io.gridcast.storage.lsm.ShardManifest;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.storage.lsm.StepComputation;
 import io.gridcast.storage.table.TableInfo;
 import io.gridcast.storage.table.TableWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -47,6 +54,15 @@ public final class LsmTargets {
     content.putFixedBytes(Arrays.copyOf(fileBytes, 3 * OPTIONS.blockBytes()));
     return List.of(
         createCodec("manifest", manifest, Manifest::readFrom),
+        createCodec(
+            "shard-manifest",
+            new ShardManifest(new TreeMap<>(Map.of(1, Digest.ZERO, 6, table.digest())), MAX_KEY),
+            ShardManifest::readFrom),
+        FuzzTarget.create(
+                "pack",
+                List.of(writeSamplePack(manifest)),
+                input -> importFromPack(manifest, input))
+            .withAllocationMib(1),
         createCodec(
             "compaction-record", computeStep(manifest, catalog), CompactionRecord::readFrom),
         FuzzTarget.createCodec("piece-request", PieceRequest.class, PieceRequest::readFrom),
@@ -82,6 +98,37 @@ public final class LsmTargets {
     disk.openFile(name).write(0, fileBytes, 0, fileBytes.length);
     FileImport fileImport = new FileImport(new FileCatalog(disk, 0, OPTIONS), digest);
     fileImport.recoverStoredPieces();
+    return fileImport.isComplete();
+  }
+
+  private static byte[] writeSamplePack(Manifest manifest) {
+    MemoryDisk disk = new MemoryDisk();
+    PackDirectory packs = new PackDirectory(disk, OPTIONS);
+    FileCatalog catalog = new FileCatalog(packs, 0);
+    List<BlockFile> files = new ArrayList<>();
+    List.of(Manifest.EMPTY, manifest).forEach(each -> catalog.writeDocument(each, files));
+    Publication publication = new Publication(packs);
+    files.forEach(file -> publication.addFile(catalog, file));
+    publication.publishFiles();
+    DiskFile pack = disk.openFile(disk.listFiles().get(0));
+    byte[] bytes = new byte[(int) pack.getSize()];
+    pack.read(0, bytes, 0, bytes.length);
+    assertThat(importFromPack(manifest, bytes)).isTrue();
+    return bytes;
+  }
+
+  /** Returns whether {@code packBytes} held the file of {@code manifest}, and checks that file. */
+  private static boolean importFromPack(Manifest manifest, byte[] packBytes) {
+    MemoryDisk source = new MemoryDisk();
+    source.openFile("state-pack-0").write(0, packBytes, 0, packBytes.length);
+    FileCatalog catalog = new FileCatalog(new MemoryDisk(), 0, OPTIONS);
+    Digest root = manifest.writeFile(catalog, new ArrayList<>());
+    FileImport fileImport = new FileImport(catalog, root);
+    fileImport.copyFromDirectory(source, () -> {});
+    if (fileImport.isComplete()) {
+      catalog.publishFiles(List.of(fileImport.finishImport()));
+      assertThat(Manifest.findManifest(catalog, root).encode()).isEqualTo(manifest.encode());
+    }
     return fileImport.isComplete();
   }
 

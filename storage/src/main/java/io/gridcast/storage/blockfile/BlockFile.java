@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +26,18 @@ public final class BlockFile implements AutoCloseable {
 
   private final Digest digest;
   private final String name;
-  private final DiskFile file;
+  private final @Nullable DiskFile file;
   private final BlockDigests blockDigests;
   private final PieceChecksums checksums;
   private final AtomicLong deviceReadCount;
   private byte @Nullable [] trailer;
+  private byte @Nullable [] unwrittenBytes;
   private volatile boolean isClosed;
 
   BlockFile(
       Digest digest,
       String name,
-      DiskFile file,
+      @Nullable DiskFile file,
       BlockDigests blockDigests,
       PieceChecksums checksums,
       AtomicLong deviceReadCount) {
@@ -86,7 +88,7 @@ public final class BlockFile implements AutoCloseable {
     int skippedBytes = position % getBlockBytes();
     int blockCount = (skippedBytes + length + getBlockBytes() - 1) / getBlockBytes();
     byte[] blocks = new byte[blockCount * getBlockBytes()];
-    if (file.readThroughCache(position - skippedBytes, blocks)) {
+    if (getDiskFile().readThroughCache(position - skippedBytes, blocks)) {
       deviceReadCount.incrementAndGet();
     }
     verifyBlocks(position - skippedBytes, blocks, blocks.length);
@@ -103,8 +105,8 @@ public final class BlockFile implements AutoCloseable {
   public int readSequentially(int position, byte[] buffer) {
     checkRange(position, getBlockBytes());
     int length = Math.min(buffer.length, getContentBytes() - position);
-    if (!file.readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
-      file.read(position, buffer, 0, length);
+    if (!getDiskFile().readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
+      getDiskFile().read(position, buffer, 0, length);
     }
     verifyBlocks(position, buffer, length);
     return length;
@@ -117,7 +119,7 @@ public final class BlockFile implements AutoCloseable {
       position += readSequentially(position, buffer);
     }
     byte[] storedDigests = new byte[blockDigests.getBytes().length];
-    file.readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));
+    getDiskFile().readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));
     if (!Arrays.equals(storedDigests, blockDigests.getBytes())) {
       throw createDamageException(getContentBytes());
     }
@@ -147,7 +149,7 @@ public final class BlockFile implements AutoCloseable {
     }
     int position = blockDigests.getPiecePosition(pieceIndex);
     try {
-      file.read(position, target, offset, length);
+      getDiskFile().read(position, target, offset, length);
     } catch (UncheckedIOException e) {
       if (isClosed) {
         return false;
@@ -164,11 +166,27 @@ public final class BlockFile implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    file.close();
+    if (file != null) {
+      file.close();
+    }
   }
 
   String getName() {
     return name;
+  }
+
+  /** Returns the pack that holds this file, or null. */
+  @Nullable String getPackName() {
+    return file instanceof PackMember member ? member.getPackName() : null;
+  }
+
+  /** Returns all of a small file that stays in memory until its publication, or null. */
+  byte @Nullable [] getUnwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  void setUnwrittenBytes(byte[] bytes) {
+    unwrittenBytes = bytes;
   }
 
   BlockDigests getBlockDigests() {
@@ -181,9 +199,10 @@ public final class BlockFile implements AutoCloseable {
 
   /** Writes a verified piece of a file that is being imported. */
   void writePiece(int pieceIndex, byte[] buffer, int offset) {
-    file.writeDirect(
-        blockDigests.getPiecePosition(pieceIndex),
-        List.of(ByteBuffer.wrap(buffer, offset, blockDigests.getPieceBytes(pieceIndex))));
+    getDiskFile()
+        .writeDirect(
+            blockDigests.getPiecePosition(pieceIndex),
+            List.of(ByteBuffer.wrap(buffer, offset, blockDigests.getPieceBytes(pieceIndex))));
     markPieceStored(pieceIndex, buffer, offset);
   }
 
@@ -195,7 +214,7 @@ public final class BlockFile implements AutoCloseable {
   }
 
   void syncFile() {
-    file.sync();
+    getDiskFile().sync();
   }
 
   /** Returns this closed file under its new name. */
@@ -208,6 +227,10 @@ public final class BlockFile implements AutoCloseable {
 
   synchronized void setTrailer(byte[] knownTrailer) {
     trailer = knownTrailer;
+  }
+
+  private DiskFile getDiskFile() {
+    return Objects.requireNonNull(file, "the file is not published");
   }
 
   private void checkRange(int position, int length) {

@@ -4,9 +4,11 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.LsmOptions;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a new {@link BlockFile} from start to end, under a temporary name. */
 public final class BlockFileWriter {
@@ -20,9 +22,9 @@ public final class BlockFileWriter {
   private final LsmOptions options;
   private final BooleanSupplier isPaced;
   private final String name;
-  private final DiskFile file;
   private final Encoder blockDigests = new Encoder(Digest.BYTES);
   private final PieceChecksums checksums = new PieceChecksums();
+  private @Nullable DiskFile file;
   private byte[] piece;
   private int bufferedBytes;
   private int writtenBytes;
@@ -33,7 +35,6 @@ public final class BlockFileWriter {
     this.isPaced = isPaced;
     options = catalog.getOptions();
     name = catalog.createTemporaryName();
-    file = catalog.createEmptyFile(name);
     piece = new byte[options.blockBytes()];
   }
 
@@ -44,6 +45,7 @@ public final class BlockFileWriter {
   public void appendBytes(byte[] bytes) {
     for (int offset = 0; offset < bytes.length; ) {
       if (bufferedBytes == options.pieceBytes()) {
+        hashPiece();
         writePiece();
         syncBurst();
       } else if (bufferedBytes == piece.length) {
@@ -60,50 +62,73 @@ public final class BlockFileWriter {
     appendBytes(new byte[Math.floorMod(-getPosition(), options.blockBytes())]);
   }
 
-  /** Returns the complete file, which {@link FileCatalog#publishFiles} makes durable. */
+  /** Returns the complete file, which a {@link Publication} makes durable. */
   public BlockFile finishFile(byte[] trailer) {
     int endPosition = getPosition() + trailer.length + Integer.BYTES;
     appendBytes(new byte[Math.floorMod(-endPosition, options.blockBytes())]);
     appendBytes(trailer);
     appendBytes(new Encoder(Integer.BYTES).putInt(trailer.length).toBytes());
-    writePiece();
+    hashPiece();
     byte[] digestList = blockDigests.toBytes();
-    file.write(writtenBytes, digestList, 0, digestList.length);
+    BlockDigests digests = new BlockDigests(options, digestList);
+    if (!digests.fitsOnePiece()) {
+      writePiece();
+      openFile().write(writtenBytes, digestList, 0, digestList.length);
+    }
     BlockFile finished =
         new BlockFile(
             Digest.compute(digestList),
             name,
             file,
-            new BlockDigests(options, digestList),
+            digests,
             checksums,
             catalog.getDeviceReadCounter());
     finished.setTrailer(trailer);
+    if (file == null) {
+      finished.setUnwrittenBytes(
+          ByteBuffer.allocate(digests.getFileBytes())
+              .put(piece, 0, bufferedBytes)
+              .put(digestList)
+              .array());
+    }
     return finished;
   }
 
   /** Deletes the unfinished file. */
   public void discardFile() {
-    file.close();
-    catalog.getDisk().deleteFile(name);
+    if (file != null) {
+      file.close();
+      catalog.getDisk().deleteFile(name);
+    }
   }
 
-  private void writePiece() {
+  private DiskFile openFile() {
+    if (file == null) {
+      file = catalog.createEmptyFile(name);
+    }
+    return file;
+  }
+
+  private void hashPiece() {
     for (int offset = 0; offset < bufferedBytes; offset += options.blockBytes()) {
       blockDigests.put(Digest.compute(piece, offset, options.blockBytes()));
     }
     checksums.addPiece(
         writtenBytes / options.pieceBytes(),
         PieceChecksums.computeChecksum(piece, 0, bufferedBytes));
-    file.write(writtenBytes, piece, 0, bufferedBytes);
+  }
+
+  private void writePiece() {
+    openFile().write(writtenBytes, piece, 0, bufferedBytes);
     writtenBytes += bufferedBytes;
     bufferedBytes = 0;
   }
 
   private void syncBurst() {
     if (isPaced.getAsBoolean()) {
-      file.syncAndYield(MAX_PAUSE_NANOS);
+      openFile().syncAndYield(MAX_PAUSE_NANOS);
     } else if (checksums.getPieceCount() % UNPACED_PIECES_PER_SYNC == 0) {
-      file.sync();
+      openFile().sync();
     }
   }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * keep them apart. Any thread may look files up. One thread at a time publishes and deletes.
  */
 public final class FileCatalog implements AutoCloseable {
+  static final String TEMPORARY_SUFFIX = ".new";
+
+  private final PackDirectory packs;
   private final Disk disk;
   private final LsmOptions options;
   private final String namePrefix;
@@ -31,41 +34,35 @@ public final class FileCatalog implements AutoCloseable {
   private final AtomicLong deviceReadCount = new AtomicLong();
   private final AtomicLong storedBytes = new AtomicLong();
 
-  /** A complete file that is not yet in its catalog. */
-  public record NewFile(FileCatalog catalog, BlockFile file) {}
-
+  /** For a directory that no replica uses. */
   public FileCatalog(Disk disk, int group, LsmOptions options) {
-    this(disk, Integer.toString(group), options);
+    this(new PackDirectory(disk, options), group);
   }
 
-  private FileCatalog(Disk disk, String owner, LsmOptions options) {
-    this.disk = disk;
-    this.options = options;
+  /** Catalogs that delete files must share the {@code packs} of their directory. */
+  public FileCatalog(PackDirectory packs, int group) {
+    this(packs, Integer.toString(group));
+  }
+
+  private FileCatalog(PackDirectory packs, String owner) {
+    this.packs = packs;
+    disk = packs.getDisk();
+    options = packs.getOptions();
     namePrefix = "state-" + owner + "-";
   }
 
   /** Returns the catalog of the files that belong to no group: the shard's manifests. */
-  public static FileCatalog createShardCatalog(Disk disk, LsmOptions options) {
-    return new FileCatalog(disk, "shard", options);
+  public static FileCatalog createShardCatalog(PackDirectory packs) {
+    return new FileCatalog(packs, "shard");
   }
 
-  /**
-   * Makes files of any groups of {@code disk} durable under their final names, with one sync of the
-   * directory, and adds them to their catalogs. From then on no descriptor can write them.
-   */
-  public static void publishFiles(Disk disk, List<NewFile> newFiles) {
-    if (newFiles.isEmpty()) {
-      return;
-    }
-    newFiles.forEach(newFile -> newFile.file.syncFile());
-    newFiles.forEach(newFile -> newFile.catalog.moveToFinalName(newFile.file));
-    disk.syncDirectory();
-    newFiles.forEach(newFile -> newFile.catalog.addFile(newFile.file));
-  }
-
-  /** The same for files of this group alone. */
+  /** Publishes each file by itself, so that none becomes part of a pack. */
   public void publishFiles(List<BlockFile> newFiles) {
-    publishFiles(disk, newFiles.stream().map(file -> new NewFile(this, file)).toList());
+    for (BlockFile file : newFiles) {
+      Publication publication = new Publication(packs);
+      publication.addFile(this, file);
+      publication.publishFiles();
+    }
   }
 
   public LsmOptions getOptions() {
@@ -134,23 +131,39 @@ public final class FileCatalog implements AutoCloseable {
   /** Closes and deletes a file that is not in the catalog. */
   public void deleteFile(BlockFile file) {
     file.close();
-    disk.deleteFile(file.getName());
+    String packName = file.getPackName();
+    if (packName != null) {
+      packs.deleteIfUnused(packName);
+    } else if (file.getUnwrittenBytes() == null) {
+      disk.deleteFile(file.getName());
+    }
   }
 
-  /** Deletes the group's other files from the directory. Nothing may be writing one. */
+  /**
+   * Deletes the group's other files, and the packs that no catalog uses. All catalogs must be
+   * restored, and nothing may be writing a file of this one.
+   */
   public void deleteUnknownFiles() {
     Set<String> knownNames =
-        files.values().stream().map(BlockFile::getName).collect(Collectors.toSet());
+        files.values().stream()
+            .filter(file -> file.getPackName() == null)
+            .map(BlockFile::getName)
+            .collect(Collectors.toSet());
     for (String name : disk.listFiles()) {
       if (name.startsWith(namePrefix) && !knownNames.contains(name)) {
         disk.deleteFile(name);
       }
     }
+    packs.listPacks().forEach(packs::deleteIfUnused);
   }
 
   @Override
   public void close() {
     files.values().forEach(BlockFile::close);
+  }
+
+  PackDirectory getPacks() {
+    return packs;
   }
 
   Disk getDisk() {
@@ -170,7 +183,7 @@ public final class FileCatalog implements AutoCloseable {
   }
 
   String createTemporaryName() {
-    return namePrefix + temporaryFileCount.getAndIncrement() + ".new";
+    return namePrefix + temporaryFileCount.getAndIncrement() + TEMPORARY_SUFFIX;
   }
 
   DiskFile createEmptyFile(String name) {
@@ -178,27 +191,8 @@ public final class FileCatalog implements AutoCloseable {
     return disk.openFile(name);
   }
 
-  private void moveToFinalName(BlockFile file) {
-    if (hasFile(file.getDigest())) {
-      deleteFile(file);
-      return;
-    }
-    file.getTrailer();
-    file.close();
-    if (!file.getName().equals(getFinalName(file.getDigest()))) {
-      disk.renameFile(file.getName(), getFinalName(file.getDigest()));
-    }
-  }
-
-  private void addFile(BlockFile file) {
-    if (!hasFile(file.getDigest())) {
-      String name = getFinalName(file.getDigest());
-      DiskFile reopened = disk.openImmutableFile(name);
-      if (reopened == null) {
-        throw new DamagedStateException("file=" + name + " was deleted by another program");
-      }
-      files.put(file.getDigest(), file.reopenAs(name, reopened));
-      storedBytes.addAndGet(file.getFileBytes());
-    }
+  void addFile(BlockFile file) {
+    files.put(file.getDigest(), file);
+    storedBytes.addAndGet(file.getFileBytes());
   }
 }

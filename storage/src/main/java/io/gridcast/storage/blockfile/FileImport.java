@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ public final class FileImport {
     return file != null && file.isComplete();
   }
 
+  public boolean needsPieces() {
+    return !hasEnded && !isComplete();
+  }
+
   public boolean hasPiece(int pieceIndex) {
     BlockFile file = target;
     return file != null && file.getStoredPieceBytes(pieceIndex) > 0;
@@ -59,22 +64,41 @@ public final class FileImport {
    * pieces of a damaged one and of an interrupted import.
    */
   public void recoverStoredPieces() {
-    BlockFile stored = verifyInPlace(catalog.getFinalName(digest), false);
-    if (stored != null && stored.isComplete()) {
-      target = stored;
+    String name = catalog.getFinalName(digest);
+    BlockFile stored = verifyInPlace(name, UntrustedFile.tryOpen(catalog.getDisk(), name));
+    if (tryUseInPlace(stored)) {
       return;
     }
-    target = verifyInPlace(catalog.getPartialName(digest), true);
+    for (String packName : catalog.getPacks().listRecoveredPacks(name)) {
+      if (tryUseInPlace(
+          verifyInPlace(name, UntrustedFile.tryOpenMember(catalog.getPacks(), packName, name)))) {
+        return;
+      }
+    }
+    String partialName = catalog.getPartialName(digest);
+    UntrustedFile partial = UntrustedFile.tryOpen(catalog.getDisk(), partialName);
+    if (partial != null) {
+      partial.close();
+      target =
+          verifyInPlace(partialName, new UntrustedFile(catalog.getDisk().openFile(partialName)));
+    }
     if (stored != null) {
-      stored.close();
-      copyFromFile(catalog.getDisk(), stored.getName());
+      copyFromFile(() -> UntrustedFile.tryOpen(catalog.getDisk(), name), () -> {});
     }
   }
 
   /** Copies the missing pieces that {@code source} holds. Its I/O errors only mean absence. */
-  public void copyFromDirectory(Disk source) {
-    copyFromFile(source, catalog.getFinalName(digest));
-    copyFromFile(source, catalog.getPartialName(digest));
+  public void copyFromDirectory(Disk source, Runnable onPieceCopied) {
+    String name = catalog.getFinalName(digest);
+    copyFromFile(() -> UntrustedFile.tryOpen(source, name), onPieceCopied);
+    copyFromFile(
+        () -> UntrustedFile.tryOpen(source, catalog.getPartialName(digest)), onPieceCopied);
+    if (needsPieces() && getPieceCount() <= 1) {
+      PackDirectory packs = new PackDirectory(source, catalog.getOptions());
+      for (String packName : UntrustedFile.listReadablePacks(packs)) {
+        copyFromFile(() -> UntrustedFile.tryOpenMember(packs, packName, name), onPieceCopied);
+      }
+    }
   }
 
   /**
@@ -180,14 +204,19 @@ public final class FileImport {
         digest, name, file, digests, new PieceChecksums(), catalog.getDeviceReadCounter());
   }
 
-  private @Nullable BlockFile verifyInPlace(String name, boolean isWritable) {
-    UntrustedFile source = UntrustedFile.tryOpen(catalog.getDisk(), name);
+  /** Closes {@code stored} if it is incomplete. */
+  private boolean tryUseInPlace(@Nullable BlockFile stored) {
+    if (stored != null && stored.isComplete()) {
+      target = stored;
+    } else if (stored != null) {
+      stored.close();
+    }
+    return target != null;
+  }
+
+  private @Nullable BlockFile verifyInPlace(String name, @Nullable UntrustedFile source) {
     if (source == null) {
       return null;
-    }
-    if (isWritable) {
-      source.close();
-      source = new UntrustedFile(catalog.getDisk().openFile(name));
     }
     BlockDigests digests = source.tryReadDigests(catalog.getOptions(), digest);
     if (digests == null) {
@@ -200,11 +229,11 @@ public final class FileImport {
     return file;
   }
 
-  private void copyFromFile(Disk disk, String name) {
-    if (hasEnded || isComplete()) {
+  private void copyFromFile(Supplier<@Nullable UntrustedFile> opener, Runnable onPieceCopied) {
+    if (!needsPieces()) {
       return;
     }
-    try (UntrustedFile source = UntrustedFile.tryOpen(disk, name)) {
+    try (UntrustedFile source = opener.get()) {
       BlockDigests digests =
           source == null ? null : source.tryReadDigests(catalog.getOptions(), digest);
       if (source != null && digests != null) {
@@ -212,7 +241,10 @@ public final class FileImport {
         source.readIntactPieces(
             digests,
             index -> !hasEnded && !hasPiece(index),
-            (piece, index) -> writeUnlessStored(index, piece, 0));
+            (piece, index) -> {
+              writeUnlessStored(index, piece, 0);
+              onPieceCopied.run();
+            });
       }
     }
   }

@@ -6,6 +6,7 @@ import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.LsmOptions;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,19 @@ record UntrustedFile(DiskFile file) implements AutoCloseable {
       return file == null ? null : new UntrustedFile(file);
     } catch (UncheckedIOException e) {
       return null;
+    }
+  }
+
+  static @Nullable UntrustedFile tryOpenMember(PackDirectory packs, String packName, String name) {
+    DiskFile member = packs.tryOpenMember(packName, name);
+    return member == null ? null : new UntrustedFile(member);
+  }
+
+  static List<String> listReadablePacks(PackDirectory packs) {
+    try {
+      return packs.listPacks();
+    } catch (UncheckedIOException e) {
+      return List.of();
     }
   }
 

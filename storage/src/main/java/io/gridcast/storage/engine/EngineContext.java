@@ -5,6 +5,7 @@ import io.gridcast.storage.BoundedExecutor;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.blockfile.BlockCache;
+import io.gridcast.storage.blockfile.PackDirectory;
 import java.util.concurrent.Executor;
 
 /**
@@ -14,7 +15,7 @@ import java.util.concurrent.Executor;
  * @param transferThread runs an action in the transfer thread's next poll; called from any thread
  */
 public record EngineContext(
-    Disk disk,
+    PackDirectory packs,
     LsmOptions options,
     BlockCache cache,
     BackgroundTasks tasks,
@@ -34,12 +35,13 @@ public record EngineContext(
       BackgroundTasks tasks,
       Executor transferThread,
       Runnable wakeOrdering) {
+    PackDirectory packs = new PackDirectory(disk, options);
     return new EngineContext(
-        disk,
+        packs,
         options,
         new BlockCache(cacheBytes),
         tasks,
-        new FilePublisher(disk, tasks),
+        new FilePublisher(packs, tasks),
         new ReadScheduler(tasks, wakeOrdering),
         new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),
         new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),

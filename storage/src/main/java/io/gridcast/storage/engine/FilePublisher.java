@@ -1,9 +1,10 @@
 package io.gridcast.storage.engine;
 
 import io.gridcast.storage.BoundedExecutor;
-import io.gridcast.storage.Disk;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.PackDirectory;
+import io.gridcast.storage.blockfile.Publication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -13,11 +14,11 @@ import java.util.function.Supplier;
 
 /**
  * Changes the directory for all groups of a process, in the order of the calls. Jobs that wait
- * together form a round, which writes all their files, then syncs them, and syncs the directory
- * once. Any thread may call it, and no call waits for the disk.
+ * together form a round, whose files are one {@link Publication}. Any thread may call it, and no
+ * call waits for the disk.
  */
 public final class FilePublisher {
-  private final Disk disk;
+  private final PackDirectory packs;
   private final Executor rounds;
   private final Queue<List<Job>> waitingJobs = new ConcurrentLinkedQueue<>();
 
@@ -26,8 +27,8 @@ public final class FilePublisher {
    */
   record Job(FileCatalog catalog, Supplier<List<BlockFile>> work, Runnable onDurable) {}
 
-  FilePublisher(Disk disk, Executor workers) {
-    this.disk = disk;
+  FilePublisher(PackDirectory packs, Executor workers) {
+    this.packs = packs;
     rounds = new BoundedExecutor(workers, 1);
   }
 
@@ -39,16 +40,16 @@ public final class FilePublisher {
 
   private void runRound() {
     List<Job> jobs = new ArrayList<>();
-    List<FileCatalog.NewFile> newFiles = new ArrayList<>();
+    Publication publication = new Publication(packs);
     for (List<Job> submitted; (submitted = waitingJobs.poll()) != null; ) {
       jobs.addAll(submitted);
     }
     for (Job job : jobs) {
       for (BlockFile file : job.work.get()) {
-        newFiles.add(new FileCatalog.NewFile(job.catalog, file));
+        publication.addFile(job.catalog, file);
       }
     }
-    FileCatalog.publishFiles(disk, newFiles);
+    publication.publishFiles();
     jobs.forEach(job -> job.onDurable.run());
   }
 }

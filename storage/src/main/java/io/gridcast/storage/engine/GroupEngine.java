@@ -5,6 +5,7 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.wormhole.api.Checkpoint;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,10 @@ public final class GroupEngine implements ImportTarget {
   private final IntConsumer onReport;
   private final ManagedCatalog files;
   private final Queue<Consumer<LsmStateStore>> reports = new ConcurrentLinkedQueue<>();
+
+  /** What the restore has added. No vote depends on it, unlike on the directory's older files. */
+  private final Set<Digest> fetchedFiles = new HashSet<>();
+
   private @Nullable Digest restoreRoot;
   private @Nullable LiveGroup liveGroup;
   private Set<Digest> missingFiles = Set.of();
@@ -37,9 +42,7 @@ public final class GroupEngine implements ImportTarget {
     this.onReport = onReport;
     this.context = context;
     this.group = group;
-    files =
-        new ManagedCatalog(
-            context, new FileCatalog(context.disk(), group, context.options()), this::postAction);
+    files = new ManagedCatalog(context, new FileCatalog(context.packs(), group), this::postAction);
   }
 
   public int getGroup() {
@@ -67,9 +70,11 @@ public final class GroupEngine implements ImportTarget {
   }
 
   @Override
-  public void onFileImported() {
+  public void onFileFetched(Digest digest) {
     if (liveGroup != null) {
       liveGroup.restartFetchTimeout();
+    } else {
+      fetchedFiles.add(digest);
     }
   }
 
@@ -159,6 +164,8 @@ public final class GroupEngine implements ImportTarget {
     Map<Digest, Integer> fileSizes = manifest.getFileSizes();
     stateBytes = manifest.getTotalBytes();
     remainingBytes = missingFiles.stream().mapToLong(file -> fileSizes.getOrDefault(file, 0)).sum();
+    files.collectGarbage(
+        file -> fileSizes.containsKey(file) || file.equals(root) || !fetchedFiles.contains(file));
   }
 
   private void postAction(Runnable action) {

@@ -12,7 +12,8 @@ public interface ImportTarget {
 
   Set<Digest> getMissingFiles();
 
-  default void onFileImported() {}
+  /** Records a file that the own directory did not hold. */
+  default void onFileFetched(Digest digest) {}
 
   /** Records that the peers lack one of the missing files. */
   default void onFileUnsupplied() {}

@@ -105,7 +105,7 @@ final class LiveGroup {
       return Set.of();
     }
     while (!isWritingCheckpoint && !waitingEdits.isEmpty()) {
-      files.collectGarbage(this::listRetainedFiles); // The next publication would prevent it.
+      files.collectGarbage(listRetainedFiles()::contains); // The next publication would prevent it.
       waitingEdits.remove().run();
     }
     reportProgress();
@@ -114,7 +114,7 @@ final class LiveGroup {
             ? Long.MAX_VALUE
             : Math.min(fetchDeadlineNanos, nowNanos + FETCH_TIMEOUT_NANOS);
     compactor.scheduleStep(nowNanos >= fetchDeadlineNanos);
-    files.collectGarbage(this::listRetainedFiles);
+    files.collectGarbage(listRetainedFiles()::contains);
     Set<Digest> missingFiles = history.listMissingFiles();
     compactor.listExpectedFiles().forEach(missingFiles::remove);
     return missingFiles;

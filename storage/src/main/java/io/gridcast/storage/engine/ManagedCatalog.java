@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Adds and deletes one catalog's files for the transfer thread, which never waits for the disk. */
@@ -81,12 +82,12 @@ public final class ManagedCatalog {
    * Deletes the files that are not retained. It does nothing during a publication, whose files are
    * in the catalog, and may have been before, but are not yet retained by anything.
    */
-  void collectGarbage(Supplier<Set<Digest>> retainedFiles) {
+  void collectGarbage(Predicate<Digest> isRetained) {
     if (openPublicationCount > 0) {
       return;
     }
     Set<Digest> garbage = new LinkedHashSet<>(catalog.listDigests());
-    garbage.removeAll(retainedFiles.get());
+    garbage.removeIf(isRetained);
     if (garbage.isEmpty()) {
       return;
     }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -80,7 +79,7 @@ final class ShardCheckpoints {
       return Long.MAX_VALUE;
     }
     reportSyncedCheckpoints();
-    files.collectGarbage(() -> Set.copyOf(retainedRoots.values()));
+    files.collectGarbage(retainedRoots::containsValue);
     long deadlineNanos = Long.MAX_VALUE;
     for (PendingCheckpoint pending : pendingCheckpoints.values()) {
       pending.startDueWrites(nowNanos);

@@ -56,7 +56,7 @@ public final class ShardEngine implements ImportTarget {
             .sorted()
             .map(group -> new GroupEngine(context, group, reportingGroups::add))
             .toList();
-    FileCatalog catalog = FileCatalog.createShardCatalog(context.disk(), context.options());
+    FileCatalog catalog = FileCatalog.createShardCatalog(context.packs());
     files = new ManagedCatalog(context, catalog, this::postAction);
     importTargets.add(this);
     importTargets.addAll(groups);

@@ -66,7 +66,7 @@ public final class OfflineCheckpoint implements AutoCloseable {
     FileImport fileImport = new FileImport(catalog, digest);
     try {
       fileImport.recoverStoredPieces();
-      sources.forEach(fileImport::copyFromDirectory);
+      sources.forEach(source -> fileImport.copyFromDirectory(source, () -> {}));
       if (!fileImport.isComplete()) {
         throw new DamagedStateException("no state directory holds all of file=" + digest);
       }

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.PackDirectory;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +30,7 @@ public final class OfflineShard implements AutoCloseable {
   public static OfflineShard importCheckpoint(
       Disk target, Digest root, List<Disk> sources, LsmOptions options) {
     ShardManifest manifest;
-    try (FileCatalog catalog = FileCatalog.createShardCatalog(target, options)) {
+    try (FileCatalog catalog = FileCatalog.createShardCatalog(new PackDirectory(target, options))) {
       OfflineCheckpoint.importFile(catalog, root, sources);
       manifest = Objects.requireNonNull(ShardManifest.findManifest(catalog, root));
     }

@@ -9,6 +9,7 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.PackDirectory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,7 +76,7 @@ public record ShardManifest(SortedMap<Integer, Digest> groupRoots, byte[] metada
 
   /** Makes this manifest durable in a directory that no replica uses, and returns the root. */
   public Digest publishFile(Disk disk, LsmOptions options) {
-    try (FileCatalog catalog = FileCatalog.createShardCatalog(disk, options)) {
+    try (FileCatalog catalog = FileCatalog.createShardCatalog(new PackDirectory(disk, options))) {
       List<BlockFile> newFiles = new ArrayList<>();
       Digest root = writeFile(catalog, newFiles);
       catalog.publishFiles(newFiles);

@@ -2,18 +2,14 @@ package io.gridcast.storage.transfer;
 
 import io.gridcast.base.Digest;
 import io.gridcast.storage.BoundedExecutor;
-import io.gridcast.storage.Disk;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileImport;
 import io.gridcast.storage.engine.ImportTarget;
 import io.gridcast.wormhole.api.View;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +32,12 @@ final class FileImporter {
   private final Executor verifiers;
   private final Map<ImportTarget, Map<Digest, PendingFile>> pendingFiles = new LinkedHashMap<>();
 
-  /** Copied from the end, while the peers supply the start. */
-  private final Deque<PendingFile> uncopiedFiles = new ArrayDeque<>();
-
-  /** A hostile directory can block a worker for ever, so it gets only one. */
-  private boolean isCopying;
-
+  private final PredecessorCopier copier;
   private boolean isFetching;
 
   FileImporter(TransferContext context) {
     this.context = context;
+    copier = new PredecessorCopier(context);
     verifiers = new BoundedExecutor(context.tasks(), MAX_VERIFYING_TASKS);
     peers =
         new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS), 0);
@@ -75,12 +67,13 @@ final class FileImporter {
 
   /** Returns when to poll again. */
   long poll(long nowNanos) {
-    startNextCopy();
+    copier.startNextCopy(nowNanos);
     if (queue.hasMissingPieces()) {
       isFetching = true;
       if (peers.poll(nowNanos)) {
         context.counters().isRestoreBlocked =
-            !isCopying && streamPendingFiles().anyMatch(PendingFile::blocksRestore);
+            !copier.maySupplyFiles(nowNanos)
+                && streamPendingFiles().anyMatch(PendingFile::blocksRestore);
         streamPendingFiles()
             .filter(PendingFile::isUnsupplied)
             .forEach(pending -> pending.target.onFileUnsupplied());
@@ -107,23 +100,6 @@ final class FileImporter {
     return pendingFiles.computeIfAbsent(target, unused -> new LinkedHashMap<>());
   }
 
-  private void startNextCopy() {
-    while (!isCopying && !uncopiedFiles.isEmpty()) {
-      PendingFile pending = uncopiedFiles.removeLast();
-      if (pending.stage == Stage.FETCHING) {
-        Disk predecessorDisk = Objects.requireNonNull(context.ports().predecessorDisk());
-        isCopying = true;
-        runTask(
-            context.tasks(),
-            () -> pending.file.copyFromDirectory(predecessorDisk),
-            () -> {
-              isCopying = false;
-              pending.updatePieces();
-            });
-      }
-    }
-  }
-
   private void runTask(Executor workers, Runnable task, Runnable onDone) {
     workers.execute(
         () -> {
@@ -141,7 +117,8 @@ final class FileImporter {
 
   private final class PendingFile {
     final FileImport file;
-    Stage stage = Stage.VERIFYING;
+    private Stage stage = Stage.VERIFYING;
+    private boolean isStoredLocally;
     private final ImportTarget target;
     private final Map<Integer, MissingPiece> missingPieces = new HashMap<>();
 
@@ -193,7 +170,9 @@ final class FileImporter {
             .publishFiles(
                 () -> List.of(file.finishImport()),
                 () -> {
-                  target.onFileImported();
+                  if (!isStoredLocally) {
+                    target.onFileFetched(file.getDigest());
+                  }
                   endImport();
                 });
       }
@@ -201,10 +180,11 @@ final class FileImporter {
 
     private void startFetching() {
       stage = Stage.FETCHING;
+      isStoredLocally = file.isComplete();
       updatePieces();
       discardIfUnneeded();
-      if (target.isRestoring() && context.ports().predecessorDisk() != null) {
-        uncopiedFiles.add(this);
+      if (target.isRestoring()) {
+        copier.addFile(file, this::updatePieces);
       }
     }
 

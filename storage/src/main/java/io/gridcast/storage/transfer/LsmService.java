@@ -1,5 +1,6 @@
 package io.gridcast.storage.transfer;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.storage.DamagedStateException;
@@ -10,12 +11,12 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.engine.EngineContext;
 import io.gridcast.storage.engine.Scrubber;
 import io.gridcast.storage.engine.ShardEngine;
-import io.gridcast.storage.lsm.ShardManifest;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * The LSM stores of a shard's groups and their transfer. They share one directory, cache, set of
@@ -65,9 +66,14 @@ public final class LsmService implements TransferHandler {
     return store;
   }
 
-  /** Returns the manifest of a retained checkpoint, to any thread. */
-  public @Nullable ShardManifest findManifest(Digest root) {
-    return ShardManifest.findManifest(engine.getFiles().getCatalog(), root);
+  /** Decodes the shard's or a group's manifest file of a retained checkpoint, on any thread. */
+  public <T> T readManifest(Digest root, Function<Decoder, T> reader) {
+    return engine
+        .streamCatalogs()
+        .map(catalog -> catalog.findDocument(root, reader))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the heap that block digests, indexes, filters and manifests take, to any thread. */

@@ -174,6 +174,25 @@ class FileTransferTest {
   }
 
   @Test
+  void deletesWhatItFetchedForAnEarlierTargetButNoOlderFile() {
+    MemoryDisk disk = new MemoryDisk();
+    String olderName = listTables(sources.get(0).disk).get(0);
+    disk.linkFilesOf(sources.get(0).disk);
+    disk.listFiles().stream().filter(name -> !name.equals(olderName)).forEach(disk::deleteFile);
+    Replica joiner = cluster.startReplica(JOINER_SLOT, disk, null, checkpoint);
+    cluster.runFor(SECOND);
+    assertThat(disk.getTotalBytes()).isEqualTo(stateBytes);
+
+    Replica source = cluster.restoreReplica(4, new MemoryDisk(), Checkpoint.INITIAL);
+    source.store.put(new byte[1], new byte[1]);
+    joiner.shard.startRestore(cluster.writeCheckpoint(source, 2));
+    cluster.runFor(SECOND);
+
+    assertThat(disk.getTotalBytes()).isLessThan(stateBytes / 10);
+    assertThat(disk.listFiles()).contains(olderName);
+  }
+
+  @Test
   void ignoresCompletionOfAnEarlierTarget() {
     Replica joiner = cluster.startReplica(JOINER_SLOT, new MemoryDisk(), null, checkpoint);
     cluster.runFor(SECOND);
@@ -245,7 +264,7 @@ class FileTransferTest {
   }
 
   private List<String> listTables(MemoryDisk disk) {
-    Digest groupRoot = sources.get(0).service.findManifest(checkpoint.root()).getGroupRoot(0);
+    Digest groupRoot = sources.get(0).getGroupRoot(checkpoint.root());
     return disk.listFiles().stream()
         .filter(name -> name.startsWith("state-0-") && !name.endsWith(groupRoot.toString()))
         .toList();

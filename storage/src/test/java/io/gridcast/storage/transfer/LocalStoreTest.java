@@ -149,7 +149,7 @@ class LocalStoreTest {
     replica.store.put(key, key);
     assertThat(cluster.writeCheckpoint(replica, 3).root()).isNotEqualTo(root);
     assertThat(replica.disk.getWrittenBytes() - writtenBytes).isBetween(1L, 17L * 1024);
-    assertThat(replica.disk.getSyncCount()).isEqualTo(syncCount + 3);
+    assertThat(replica.disk.getSyncCount()).isEqualTo(syncCount + 1);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.blockfile.StoredFiles;
 import io.gridcast.storage.lsm.OfflineShard;
 import io.gridcast.storage.transfer.TestLog.Follower;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -167,7 +168,10 @@ class LsmModelTest {
     OfflineShard.importCheckpoint(
             copy, checkpoint.root(), List.of(follower.replica.disk), LsmOptions.TINY)
         .close();
-    assertThat(follower.replica.disk.listFiles()).isEqualTo(copy.listFiles());
+    for (String name : follower.replica.disk.listFiles()) {
+      assertThat(copy.listFiles())
+          .containsAnyElementsOf(StoredFiles.listMembers(follower.replica.disk, name).keySet());
+    }
     assertThat(follower.shard.getRetainedBytes()).isEqualTo(copy.getTotalBytes());
   }
 }

@@ -11,12 +11,14 @@ import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.blockfile.StoredFiles;
 import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -265,11 +267,11 @@ class LsmStoreTest {
   /** Returns the group's root. */
   private Digest writeCheckpoint() {
     Digest shardRoot = cluster.writeCheckpoint(replica, ++checkpointIndex).root();
-    Digest root = replica.service.findManifest(shardRoot).getGroupRoot(0);
+    Digest root = replica.getGroupRoot(shardRoot);
     shard.releaseCheckpoint(checkpointIndex - 1);
     if (!root.equals(Digest.ZERO) && roots.add(root)) {
-      manifestBytes += disk.openImmutableFile("state-0-" + root).getSize();
-      manifestBytes += disk.openImmutableFile("state-shard-" + shardRoot).getSize();
+      Map<String, Long> sizes = StoredFiles.listFileSizes(disk);
+      manifestBytes += sizes.get("state-0-" + root) + sizes.get("state-shard-" + shardRoot);
     }
     return root;
   }

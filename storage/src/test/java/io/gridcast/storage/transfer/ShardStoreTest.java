@@ -10,6 +10,7 @@ import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.blockfile.StoredFiles;
 import io.gridcast.storage.lsm.BulkLoader;
 import io.gridcast.storage.lsm.OfflineShard;
 import io.gridcast.storage.lsm.ShardManifest;
@@ -53,7 +54,7 @@ class ShardStoreTest {
       assertThat(joiner.shard.getGroupStore(group).get(KEY)).hasSize(group / 2);
     }
     cluster.runFor(SECOND);
-    assertThat(joiner.disk.listFiles()).isEqualTo(disk.listFiles());
+    assertThat(StoredFiles.listFileSizes(joiner.disk)).isEqualTo(StoredFiles.listFileSizes(disk));
   }
 
   @Test

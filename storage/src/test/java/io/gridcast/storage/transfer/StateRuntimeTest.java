@@ -2,6 +2,7 @@ package io.gridcast.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.storage.Disk;
@@ -91,18 +92,23 @@ class StateRuntimeTest {
     StateModel model = new StateModel(new Random(1), 60_000);
     model.putEntries(60_000, source.getGroupStore(0));
     Checkpoint checkpoint = writeCheckpoint(source);
-    Semaphore directoryPermits = new Semaphore(0);
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          directoryPermits.acquire();
-          return null;
-        };
-    predecessorDisk =
-        (Disk)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    Semaphore directoryPermits = blockPredecessorDisk();
 
     model.assertStateMatches(restoreStore(1, checkpoint).getGroupStore(0));
+
+    assertThat(directoryPermits.getQueueLength()).as("blocked workers").isOne();
+    directoryPermits.release(Integer.MAX_VALUE);
+  }
+
+  @Test
+  void reportsMissingCheckpointWhileThePredecessorsDirectoryBlocksOneWorker() throws Exception {
+    restoreStore(0, Checkpoint.INITIAL);
+    Semaphore directoryPermits = blockPredecessorDisk();
+
+    ShardStore joiner = startRestore(1, new Checkpoint(9, new Digest(1, 2, 3, 4)));
+    while (!joiner.isRestoreBlocked()) {
+      Thread.sleep(50);
+    }
 
     assertThat(directoryPermits.getQueueLength()).as("blocked workers").isOne();
     directoryPermits.release(Integer.MAX_VALUE);
@@ -114,13 +120,28 @@ class StateRuntimeTest {
     Path link = Files.createDirectory(directory.resolve("0")).resolve("state-0-0.new");
     Files.createSymbolicLink(link, target);
     ShardStore store = restoreStore(0, Checkpoint.INITIAL);
-    store.getGroupStore(0).put(new byte[1], new byte[1]);
+    store.getGroupStore(0).put(new byte[1], new byte[StateStore.MAX_VALUE_BYTES]);
     writeCheckpoint(store);
     assertThat(link).doesNotExist();
     assertThat(target).hasContent("unchanged");
   }
 
-  private ShardStore restoreStore(int slot, Checkpoint checkpoint) throws Exception {
+  /** Each call of the directory waits for one of the returned permits. */
+  private Semaphore blockPredecessorDisk() {
+    Semaphore directoryPermits = new Semaphore(0);
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          directoryPermits.acquire();
+          return method.getName().equals("listFiles") ? List.of() : null;
+        };
+    predecessorDisk =
+        (Disk)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    return directoryPermits;
+  }
+
+  private ShardStore startRestore(int slot, Checkpoint checkpoint) throws Exception {
     Identity identity = Identity.generate();
     Disk disk = FileSystemDisk.openWritable(directory.resolve(Integer.toString(slot)));
     StateRuntime runtime =
@@ -141,10 +162,15 @@ class StateRuntimeTest {
     runtimes.forEach(each -> each.getStore().updateView(view));
     runtime.getStore().updateLease(new ViewLease(0, Long.MAX_VALUE));
     runtime.getStore().startRestore(checkpoint);
-    while (!runtime.getStore().isRestored()) {
+    return runtime.getStore();
+  }
+
+  private ShardStore restoreStore(int slot, Checkpoint checkpoint) throws Exception {
+    ShardStore shard = startRestore(slot, checkpoint);
+    while (!shard.isRestored()) {
       wakeups.acquire();
     }
-    return runtime.getStore();
+    return shard;
   }
 
   private Checkpoint writeCheckpoint(ShardStore shard) throws InterruptedException {

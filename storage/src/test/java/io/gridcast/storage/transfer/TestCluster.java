@@ -14,6 +14,7 @@ import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
+import io.gridcast.storage.lsm.ShardManifest;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -96,6 +97,13 @@ final class TestCluster {
       store = shard.getGroupStore(0);
     }
 
+    /** Returns the root of group 0 in a retained checkpoint. */
+    Digest getGroupRoot(Digest shardRoot) {
+      return shardRoot.equals(Digest.ZERO)
+          ? shardRoot
+          : service.readManifest(shardRoot, ShardManifest::readFrom).getGroupRoot(0);
+    }
+
     void startCheckpoint(long index) {
       shard.startCheckpoint(index, new byte[0]);
       shard.listGroups().forEach(group -> shard.getGroupStore(group).startCheckpoint(index));
@@ -151,7 +159,11 @@ final class TestCluster {
   }
 
   static TestCluster createFullSizeCluster() {
-    return new TestCluster(1, 1, StoreOptions.DEFAULT, LsmOptions.DEFAULT);
+    return createFullSizeCluster(1);
+  }
+
+  static TestCluster createFullSizeCluster(int groupCount) {
+    return new TestCluster(1, groupCount, StoreOptions.DEFAULT, LsmOptions.DEFAULT);
   }
 
   long getNowNanos() {

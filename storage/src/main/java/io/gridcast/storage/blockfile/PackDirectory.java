@@ -1,0 +1,166 @@
+package io.gridcast.storage.blockfile;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
+import io.gridcast.storage.LsmOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The packs of one directory. A pack holds the small files that were published together, of any
+ * groups, so that they took one sync. It is deleted with the last of them. No root depends on it,
+ * so replicas may pack differently. Thread-safe; one thread at a time writes and deletes.
+ */
+public final class PackDirectory {
+  /** One remaining member keeps this much allocated. A checkpoint of 12 usual groups has 2.6 MB. */
+  private static final int MAX_PIECES_PER_PACK = 8;
+
+  private static final String NAME_PREFIX = "state-pack-";
+
+  private final Disk disk;
+  private final LsmOptions options;
+  private final Map<String, OpenPack> openPacks = new HashMap<>();
+
+  /** For each member that an earlier process has written, the packs that list it. */
+  private @Nullable Map<String, List<String>> recoveredPackNames;
+
+  private static final class OpenPack {
+    final DiskFile file;
+    final PackIndex index;
+    int openMemberCount;
+
+    OpenPack(DiskFile file, PackIndex index) {
+      this.file = file;
+      this.index = index;
+    }
+  }
+
+  public PackDirectory(Disk disk, LsmOptions options) {
+    this.disk = disk;
+    this.options = options;
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  LsmOptions getOptions() {
+    return options;
+  }
+
+  List<String> listPacks() {
+    return disk.listFiles().stream().filter(name -> name.startsWith(NAME_PREFIX)).toList();
+  }
+
+  /** Returns the packs that listed {@code memberName} at the first call. */
+  synchronized List<String> listRecoveredPacks(String memberName) {
+    if (recoveredPackNames == null) {
+      Map<String, List<String>> packNames = new HashMap<>();
+      for (String packName : listPacks()) {
+        OpenPack pack = tryOpenPack(packName);
+        if (pack != null) {
+          pack.file.close();
+          for (PackIndex.Entry entry : pack.index.entries()) {
+            packNames.computeIfAbsent(entry.name(), unused -> new ArrayList<>()).add(packName);
+          }
+        }
+      }
+      recoveredPackNames = packNames;
+    }
+    return recoveredPackNames.getOrDefault(memberName, List.of());
+  }
+
+  /** Returns null unless the pack is readable and lists {@code memberName}. */
+  synchronized @Nullable PackMember tryOpenMember(String packName, String memberName) {
+    OpenPack pack = openPacks.computeIfAbsent(packName, this::tryOpenPack);
+    if (pack == null) {
+      return null;
+    }
+    pack.openMemberCount++;
+    for (PackIndex.Entry entry : pack.index.entries()) {
+      if (entry.name().equals(memberName)) {
+        return new PackMember(
+            packName, pack.file, pack.index, entry, () -> closeMember(packName, pack));
+      }
+    }
+    closeMember(packName, pack);
+    return null;
+  }
+
+  /**
+   * Writes and syncs {@code members}, and returns the name of each one's pack. The caller syncs the
+   * directory.
+   */
+  Map<String, String> writePacks(Map<String, byte[]> members) {
+    Map<String, String> packNames = new HashMap<>();
+    Iterator<Map.Entry<String, byte[]>> remaining = members.entrySet().iterator();
+    while (remaining.hasNext()) {
+      Map<String, byte[]> packed = new LinkedHashMap<>();
+      long freeBytes = (long) MAX_PIECES_PER_PACK * options.pieceBytes();
+      while (remaining.hasNext()
+          && freeBytes >= options.pieceBytes()
+          && packed.size() < PackIndex.MAX_ENTRY_COUNT) {
+        Map.Entry<String, byte[]> member = remaining.next();
+        packed.put(member.getKey(), member.getValue());
+        freeBytes -= member.getValue().length;
+      }
+      String packName = writePack(packed);
+      packed.keySet().forEach(memberName -> packNames.put(memberName, packName));
+    }
+    return packNames;
+  }
+
+  /** Deletes the pack unless one of its members is open. */
+  synchronized void deleteIfUnused(String packName) {
+    if (!openPacks.containsKey(packName)) {
+      disk.deleteFile(packName);
+    }
+  }
+
+  private String writePack(Map<String, byte[]> members) {
+    PackIndex index = PackIndex.createIndex(members, options);
+    String packName = NAME_PREFIX + Digest.compute(index.bytes());
+    String temporaryName = packName + FileCatalog.TEMPORARY_SUFFIX;
+    disk.deleteFile(temporaryName);
+    try (DiskFile file = disk.openFile(temporaryName)) {
+      file.write(0, index.bytes(), 0, index.bytes().length);
+      for (PackIndex.Entry entry : index.entries()) {
+        byte[] content = Objects.requireNonNull(members.get(entry.name()));
+        file.write(entry.position(), content, 0, content.length);
+      }
+      file.sync();
+    }
+    disk.renameFile(temporaryName, packName);
+    return packName;
+  }
+
+  private @Nullable OpenPack tryOpenPack(String packName) {
+    UntrustedFile source =
+        packName.endsWith(FileCatalog.TEMPORARY_SUFFIX)
+            ? null
+            : UntrustedFile.tryOpen(disk, packName);
+    if (source == null) {
+      return null;
+    }
+    PackIndex index = PackIndex.tryRead(source.file(), options);
+    if (index == null) {
+      source.close();
+      return null;
+    }
+    return new OpenPack(source.file(), index);
+  }
+
+  private synchronized void closeMember(String packName, OpenPack pack) {
+    if (--pack.openMemberCount == 0) {
+      openPacks.remove(packName);
+      pack.file.close();
+    }
+  }
+}
