@@ -23,7 +23,10 @@ if ($socket_path ne '' && $socket_path ne '-') {
 # sendmsg and sendmmsg.
 my %numbers_by_machine =
   (62 => [0xc000003e, 317, 41, 53, 46, 307], 183 => [0xc00000b7, 277, 198, 199, 211, 269]);
-my ($io_uring_setup, $landlock_create_ruleset, $landlock_restrict_self) = (425, 444, 446);
+my ($io_uring_setup, $openat2, $landlock_create_ruleset, $landlock_restrict_self) = (425, 437, 444, 446);
+
+# The numbers of open and openat, each with the offset of its flags in struct seccomp_data.
+my %open_calls_by_machine = (62 => [[2, 24], [257, 32]], 183 => [[56, 32]]);
 
 open(my $program, '<', '/proc/self/exe') or die "cannot open /proc/self/exe: $!\n";
 read($program, my $header, 20);
@@ -41,11 +44,19 @@ my @unix_socket_rules = (
   [$jump_if_equal, 0, 4, $socketpair], [$load, 0, 0, 24], [$and, 0, 0, 0xf],
   [$jump_if_equal, 1, 0, $sock_stream], $deny,
 );
+# O_TRUNC without O_WRONLY or O_RDWR would pass the lease on a sealed file; see seal.pl. A filter cannot
+# read the flags of openat2.
+my $o_trunc = 01000;
+my @open_rules = map {
+  ([$jump_if_equal, 0, 6, $_->[0]], [$load, 0, 0, $_->[1]], [$and, 0, 0, $o_trunc | 3],
+    [$jump_if_equal, 1, 0, $o_trunc], [$jump_if_equal, 0, 1, $o_trunc | 3], $deny, $allow)
+} @{$open_calls_by_machine{$machine}};
 my @instructions = (
   # The 32-bit and x32 interfaces have the same calls under other numbers.
   [$load, 0, 0, 4], [$jump_if_equal, 1, 0, $architecture], $deny,
   [$load, 0, 0, 0], [$jump_if_at_least, 0, 1, 0x40000000], $deny,
-  (map { ([$jump_if_equal, 0, 1, $_], $deny) } @denied_calls, $io_uring_setup),
+  (map { ([$jump_if_equal, 0, 1, $_], $deny) } @denied_calls, $io_uring_setup, $openat2),
+  @open_rules,
   ($socket_path eq '-' ? () : @unix_socket_rules),
   $allow,
 );

@@ -8,7 +8,9 @@
 # empty. No process of DIRECTORY may be running.
 #
 # A thread can be preempted between the permission check of open() and its effect, for any time. So
-# the leases are held while COMMAND runs, and a late write kills it.
+# the leases are held while COMMAND runs. While a lease blocks a late writer, the file is replaced by a
+# copy. COMMAND answers any replacement by writing the file again from its descriptor, which it then
+# closes. If it does not do so in time, it is killed.
 use strict;
 use Fcntl qw(O_RDONLY O_WRONLY O_CREAT O_EXCL O_NOFOLLOW O_NONBLOCK F_RDLCK);
 use IO::Handle;
@@ -17,7 +19,9 @@ use POSIX qw(WNOHANG);
 my ($previous_directory, $directory, $max_file_count, $max_bytes, @command) = @ARGV;
 my ($f_setlease, $f_getlease) = (1024, 1025);
 my $sealed_mode = 0444;
-my $name_pattern = qr/\Astate-[0-9a-z]{1,9}-[0-9a-f]{64}\z/;
+
+# Not state-pack-*: the successor keeps its own packs' indexes in memory, so none may be hostile.
+my $name_pattern = qr/\Astate-(?:[0-9]{1,9}|shard)-[0-9a-f]{64}\z/;
 
 # The largest block file: 64 MiB of content, and its digests.
 my $max_file_bytes = 65 << 20;
@@ -51,7 +55,7 @@ sub add_lease {
   $leased_bytes += get_disk_bytes($file);
 }
 
-# O_TRUNC with O_RDONLY breaks no lease.
+# O_TRUNC with O_RDONLY breaks no lease. Only a process outside the sandboxes can use it.
 sub is_lease_intact {
   my $file = $_[0]{file};
   return fcntl($file, $f_getlease, 0) == F_RDLCK && is_sealed($file) && (stat $file)[7] == $_[0]{size};
@@ -72,6 +76,7 @@ sub replace_with_copy {
     && syswrite($copy, $content) == length $content
     && chown($user_id, $group_id, $copy) && $copy->sync && rename("$path.new", $path)
     or die "cannot copy file=$path: $!\n";
+  return $copy;
 }
 
 # An earlier launch's leases have ended.
@@ -118,6 +123,32 @@ sub link_previous_files {
   }
 }
 
+# Half of the time for which Linux blocks a writer, and at most 10 s.
+sub read_replacement_timeout_seconds {
+  open(my $setting, '<', '/proc/sys/fs/lease-break-time') or return 0;
+  my $break_seconds = <$setting>;
+  return $break_seconds < 20 ? $break_seconds / 2 : 10;
+}
+
+# Returns whether COMMAND may still read the file, or dies if it must end first.
+sub is_lease_needed {
+  my ($lease, $poll_time) = @_;
+  my $path = "$directory/$lease->{name}";
+  if (!$lease->{deadline}) {
+    # COMMAND deletes a file before the eraser opens its last link for writing, so that is tested second.
+    my $is_intact = is_lease_intact($lease);
+    return 0 unless is_linked($lease);
+    return 1 if $is_intact;
+    $lease->{deadline} = $poll_time + read_replacement_timeout_seconds();
+    $lease->{copy} = replace_with_copy($lease->{file}, $path);
+  }
+  my $has_changed = (stat $lease->{file})[7] != $lease->{size};
+  die "another process is writing sealed file=$path\n" if $has_changed || time >= $lease->{deadline};
+  # One more second lets COMMAND close its descriptor after it has replaced the copy.
+  $lease->{release_time} //= time + 2 if (stat $lease->{copy})[3] == 0;
+  return !$lease->{release_time} || time < $lease->{release_time};
+}
+
 $SIG{IO} = $SIG{CHLD} = sub { }; # They only end the sleep below.
 renew_leases();
 my $deadline = time + $timeout_seconds;
@@ -128,13 +159,13 @@ link_previous_files($deadline);
 my $child = @leases ? fork // die "cannot fork: $!\n" : 0;
 exec { $command[0] } @command or die "cannot run command=$command[0]: $!\n" if $child == 0;
 while (waitpid($child, WNOHANG) == 0) {
-  # COMMAND deletes a file before the eraser opens its last link for writing, so that is tested second.
-  if (my ($broken) = grep { !is_lease_intact($_) && is_linked($_) } @leases) {
+  my $poll_time = time;
+  # Dropping a lease admits its writer, and frees the space of a deleted file.
+  unless (eval { @leases = grep { is_lease_needed($_, $poll_time) } @leases; 1 }) {
     kill 'KILL', $child;
     waitpid($child, 0);
-    die "another process is writing sealed file=$directory/$broken->{name}\n";
+    die $@;
   }
-  @leases = grep { is_linked($_) } @leases; # A descriptor would keep the space allocated.
   sleep 1;
 }
 exit($? & 127 ? 128 + ($? & 127) : $? >> 8);

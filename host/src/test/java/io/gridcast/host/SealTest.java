@@ -113,6 +113,62 @@ class SealTest {
     }
   }
 
+  /** The command does what a replica's {@code DataFileWatcher} does for a replaced file. */
+  @Test
+  void successorThatWritesTheFileAgainOutlivesALateWriter() throws Exception {
+    Path file = writeStateFile(1);
+    Path link = successor.resolve(getName(1));
+    Process launcher =
+        startLauncher(
+            """
+            link='%s'; exec 3<"$link"; echo
+            while [ "$link" -ef /dev/fd/3 ]; do sleep 0.1; done
+            cat <&3 >"$link.tmp"; mv "$link.tmp" "$link"; exec 3<&-
+            read line; exit 7
+            """
+                .formatted(link));
+    assertThat(launcher.getInputStream().read()).isEqualTo('\n');
+
+    try (FileChannel writer = openDespiteSeal(file)) {
+      writer.truncate(0);
+    } finally {
+      launcher.getOutputStream().close();
+    }
+
+    assertThat(launcher.waitFor()).isEqualTo(7);
+    assertThat(link).hasContent("content");
+  }
+
+  /** Such an open() would neither break a lease nor wait for it. */
+  @Test
+  void sandboxedProcessCannotTruncateWithoutWriteAccess() throws Exception {
+    Path file = Files.writeString(directory.resolve("file"), "content");
+    try (var script = Sandbox.class.getResourceAsStream("restrict.pl")) {
+      Files.copy(script, directory.resolve("restrict.pl"));
+    }
+
+    for (int accessMode : List.of(0, 3, 1)) {
+      String program =
+          "exit(sysopen(my $file, $ARGV[0], 01000 | %d) ? 0 : $!)".formatted(accessMode);
+      Process process =
+          new ProcessBuilder(
+                  "setpriv",
+                  "--no-new-privs",
+                  "perl",
+                  "restrict.pl",
+                  "",
+                  "perl",
+                  "-e",
+                  program,
+                  "file")
+              .directory(directory.toFile())
+              .start();
+
+      assertThat(process.waitFor()).as("errno").isEqualTo(accessMode == 1 ? 0 : 1);
+      assertThat(file).hasContent(accessMode == 1 ? "" : "content");
+    }
+  }
+
   @Test
   void copiesFileThatGotAWriterBetweenTwoLaunches() throws Exception {
     Path file = writeStateFile(1);
