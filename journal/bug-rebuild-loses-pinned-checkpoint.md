@@ -16,4 +16,4 @@ By the source, a joiner that needs longer for its transfer then waits for 15 s a
 ## Outcome
 
 [The LSM store](lsm-switch.md) replaced the tree. A joiner now moves to a newer checkpoint without a restart, which `DeliveryTest.joinerFinishesWithoutARestartAfterItsCheckpointIsReleased` checks in place of the test above.
-[A slow joiner can still fail to finish](bug-slow-joiner-never-restores.md).
+[A slow joiner could still fail to finish](bug-slow-joiner-never-restores.md).

@@ -242,7 +242,8 @@ class DeliveryTest {
   }
 
   @Test
-  void keepsOnlyTheLastTwoCommittedCheckpointsWhileAPeerJoins() {
+  void keepsOnlyTheLastTwoCommittedCheckpointsForAJoinerAboveItsDiskBudget() {
+    extraRetainedBytes = 1 << 30;
     startJoiner(Checkpoint.INITIAL, 0);
     commitView(0, Member.State.MEMBER);
     Checkpoint first = commitCheckpoint(1);
@@ -252,6 +253,19 @@ class DeliveryTest {
     IntStream.rangeClosed(3, 4).forEach(this::commitCheckpoint);
 
     assertThat(releasedIndexes).containsExactly(0L, first.index(), second.index());
+  }
+
+  @Test
+  void keepsOlderCheckpointsUntilTheJoinerIsAdmitted() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    commitView(1, Member.State.JOINING);
+    IntStream.rangeClosed(2, 5).forEach(this::commitCheckpoint);
+    assertThat(releasedIndexes).isEmpty();
+
+    commitView(1, Member.State.MEMBER);
+
+    assertThat(releasedIndexes).hasSizeGreaterThanOrEqualTo(3);
   }
 
   /** The only source of files is a directory that has released the checkpoint of the welcome. */

@@ -17,7 +17,6 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.LsmOptions;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -161,24 +160,28 @@ class CompactionScenarioTest {
 
   /** A checkpoint commits each second. */
   @Test
-  @ExpectedFailure("slow-joiner-never-restores")
   void joinerThatNeedsMoreThanTwoCheckpointIntervalsIsAdmittedUnderLoad() {
-    assertThat(LongStream.rangeClosed(1, 8).filter(CompactionScenarioTest::isDistantJoinerAdmitted))
+    assertThat(LongStream.rangeClosed(1, 8).filter(seed -> isDistantJoinerAdmitted(seed, 300, 5)))
         .as("seeds with an admission within 5 s")
         .hasSizeGreaterThanOrEqualTo(7);
   }
 
-  private static boolean isDistantJoinerAdmitted(long seed) {
+  @Test
+  void joinerThatNeedsFourCheckpointIntervalsIsAdmittedUnderLoad() {
+    assertThat(isDistantJoinerAdmitted(1, 600, 20)).isTrue();
+  }
+
+  private static boolean isDistantJoinerAdmitted(long seed, int delayMillis, int timeoutSeconds) {
     Scenario scenario = new Scenario(CellSettings.DEFAULT, seed);
     scenario.workload.setRate(50);
     scenario.cell.runFor(4 * Nanos.SECOND);
     Faults.delayTraffic(
-        scenario.environment.getLinks().getConditions(), 4, 300 * Nanos.MILLISECOND);
+        scenario.environment.getLinks().getConditions(), 4, delayMillis * Nanos.MILLISECOND);
     scenario.faults.loseReplicaDisk(0, 4, false);
     scenario.cell.runFor(Nanos.SECOND);
 
     return scenario.cell.runUntil(
-        () -> scenario.shard.getLog().getView().isMember(4), 5 * Nanos.SECOND);
+        () -> scenario.shard.getLog().getView().isMember(4), timeoutSeconds * Nanos.SECOND);
   }
 
   private static Scenario createScenario(CellSettings settings) {

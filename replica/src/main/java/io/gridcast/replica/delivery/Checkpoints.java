@@ -14,6 +14,12 @@ import java.util.TreeSet;
 /** Tracks this replica's checkpoints against the committed ones: which to vote for and to keep. */
 public final class Checkpoints {
 
+  /**
+   * With a quarter of the state, what old checkpoints may take. A host admits twice the state and 2
+   * GiB.
+   */
+  private static final long JOINER_RESERVE_BYTES = 256 << 20;
+
   private final ReplicaContext context;
   private final ShardStore store;
 
@@ -118,7 +124,9 @@ public final class Checkpoints {
     if (context.isMember() && getSyncedIndex() > Math.max(votedIndex, committedIndex)) {
       voteForOldestUncommitted();
     }
-    if (syncedRoots.size() > 2 && syncedRoots.firstKey() < olderCommittedIndex) {
+    if (syncedRoots.size() > 2
+        && syncedRoots.firstKey() < olderCommittedIndex
+        && !keepsOldCheckpoints()) {
       releaseObsolete();
     }
   }
@@ -146,6 +154,15 @@ public final class Checkpoints {
                           new Checkpoint(synced.getKey(), synced.getValue())));
               votedIndex = synced.getKey();
             });
+  }
+
+  /** A joiner may still be fetching one. Their files and their number are bounded. */
+  private boolean keepsOldCheckpoints() {
+    long stateBytes = store.getStatistics().stateBytes();
+    return context.isMember()
+        && !context.getView().listJoiners().isEmpty()
+        && syncedRoots.headMap(committedIndex).size() <= 2 * RestoreMovePolicy.MAX_MOVE_INTERVAL
+        && store.getRetainedBytes() <= stateBytes + stateBytes / 4 + JOINER_RESERVE_BYTES;
   }
 
   private void releaseObsolete() {

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class DeliveryQueue {
   private static final int MAX_ENTRIES = 1 << 18;
 
-  /** A joiner asks for admission once it is at most this many entries behind. */
-  private static final int MAX_ADMISSION_BACKLOG = 16;
-
   private static final int MAX_STALLED_FETCH_TICKS = 2;
 
   /** A checkpoint is reported as missing after this many ticks without progress. */
@@ -32,6 +29,8 @@ public final class DeliveryQueue {
   private final ApplyScheduler scheduler;
   private final WormholeNotice.Welcome welcome;
   private final Checkpoints checkpoints;
+  private final CatchUpMonitor catchUpMonitor = new CatchUpMonitor();
+  private final RestoreMovePolicy movePolicy;
   private final SyncReporter syncReporter;
   private final EntryDispatcher dispatcher;
 
@@ -69,6 +68,7 @@ public final class DeliveryQueue {
     this.welcome = welcome;
     unreportedViewIndex = welcome.viewIndex();
     restoreIndex = welcome.checkpoint().index();
+    movePolicy = new RestoreMovePolicy(context.getPorts().shardStore());
     checkpoints = new Checkpoints(context, welcome.checkpoint());
     syncReporter = new SyncReporter(context, checkpoints);
     dispatcher =
@@ -104,7 +104,11 @@ public final class DeliveryQueue {
     lastIndex = entry.index();
     if (entry instanceof LogEntry.CheckpointCommitted commit) {
       checkpoints.onCommitted(commit.checkpoint());
-      if (!isRestored && isLive(entry) && isRestoreOutdated(commit.checkpoint())) {
+      // An operator may have passed over the commits before the welcome.
+      if (!isRestored
+          && isLive(entry)
+          && commit.checkpoint().index() > restoreIndex
+          && movePolicy.countCommit()) {
         moveRestore(commit.checkpoint());
       }
     } else if (entry instanceof LogEntry.ViewCommitted && entry.index() >= welcome.viewIndex()) {
@@ -117,18 +121,8 @@ public final class DeliveryQueue {
   }
 
   /**
-   * Takes a commit that follows the welcome: an operator may have passed over earlier ones. The
-   * first move shortens the replay. Later ones wait until the members release the restored
-   * checkpoint, which doubles the time for fetching what has changed.
-   */
-  private boolean isRestoreOutdated(Checkpoint committed) {
-    boolean hasMoved = restoreIndex != welcome.checkpoint().index();
-    return restoreIndex < (hasMoved ? checkpoints.getOlderCommittedIndex() : committed.index());
-  }
-
-  /**
    * Restores {@code checkpoint} in place of an older one, and drops the entries that it includes.
-   * So members keep no checkpoint for a joiner, and a long transfer leaves no long replay.
+   * So a long transfer leaves no long replay.
    */
   private void moveRestore(Checkpoint checkpoint) {
     restoreIndex = checkpoint.index();
@@ -159,7 +153,8 @@ public final class DeliveryQueue {
     }
     if (isReadyToJoin
         && getAppliedIndex() >= unreportedViewIndex
-        && countUnapplied() <= MAX_ADMISSION_BACKLOG) {
+        && catchUpMonitor.isCaughtUp(
+            countUnapplied(), getBacklogStartNanos(), context.isSuccessor(), nowNanos)) {
       unreportedViewIndex = Long.MAX_VALUE;
       syncReporter.requestReport(getAppliedIndex());
     }
