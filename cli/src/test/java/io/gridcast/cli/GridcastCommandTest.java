@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,7 @@ class GridcastCommandTest {
         "dev --dir D --application none.jar|application=none.jar is not a file",
         "dev --dir pom.xml|is not a directory",
         "rebuild --dir D --group 0 --slot 7|--slot=7",
+        "dev --dir D --groups 2 --shards 3|--shards=3",
         "plan --link-mbit 0|--link-mbit=0",
         "init none.toml --dir D|none.toml: no such file",
         "start --dir D|is not a host bundle",
@@ -147,6 +149,31 @@ class GridcastCommandTest {
         runCommand("plan --inventory ../packaging/inventory.toml --link-mbit 1000");
     assertThat(refused.exitCode()).isEqualTo(1);
     assertThat(refused.output()).contains("refused: the schedule of 30 groups", "TB a day");
+  }
+
+  @Test
+  void planRefusesALoadAboveAHostsCoresOrMemory() {
+    String command = "plan --state-mib 64 --groups-per-host 500";
+    Installation.Outcome refused = runCommand(command + " --memory-gib 8");
+    assertThat(refused.exitCode()).isEqualTo(1);
+    assertThat(refused.output()).contains("41500 updates/s need cores=", "need memoryGib=");
+
+    Installation.Outcome feasible =
+        runCommand(command + " --shards 25 --cores 64 --memory-gib 128");
+    assertThat(feasible.exitCode()).isZero();
+    assertThat(feasible.output()).containsPattern("shard 24 +groups \\[480, ");
+    assertThat(runCommand("plan --update-rate 100000 --cores 128").output())
+        .contains("refused: the largest shard");
+  }
+
+  @Test
+  void replayOfSeveralGroupsNeedsTheirShard() throws IOException {
+    Deployment.create(directory, Inventory.createLocal(4, 9000).withShardsPerCell(2), null);
+    for (String options : List.of("--group 3", "--group 3 --shard 0")) {
+      assertThat(runCommand("replay --dir D " + options).errors())
+          .contains("groups=[2, 3]; confirm with --shard 1");
+    }
+    assertThat(runCommand("replay --dir D --shard 2").errors()).contains("expected one of [0, 1]");
   }
 
   @Test

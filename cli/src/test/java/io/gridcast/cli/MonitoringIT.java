@@ -115,7 +115,7 @@ class MonitoringIT {
         .findFirst();
   }
 
-  private static String fetchText(String url) throws IOException {
+  static String fetchText(String url) throws IOException {
     try (InputStream input =
         URI.create(url).toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);

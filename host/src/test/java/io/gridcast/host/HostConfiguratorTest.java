@@ -105,6 +105,13 @@ class HostConfiguratorTest {
         .hasMessageContainingAll(key + " lacks {endpoint}", "shard-{shard}-{endpoint}");
   }
 
+  @Test
+  void refusesHookThatNamesAGroup() {
+    assertThatThrownBy(() -> createReplicaCommand(List.of("reset", "group-{group}-{endpoint}")))
+        .hasMessageContainingAll(
+            "reimage_command has {group}", "{shard} replaces it", "inventory.toml");
+  }
+
   private List<String> createReplicaCommand(List<String> reimageCommand) throws IOException {
     return createReplicaCommand(reimageCommand, List.of("echo", "wrapper-{endpoint}"));
   }

@@ -64,6 +64,25 @@ class RosterCollectorTest {
   }
 
   @Test
+  void collectsTheUpdatesOfEachGroupOfAShard() throws IOException {
+    Deployment deployment =
+        Deployment.create(directory, Inventory.createLocal(4, 9000).withShardsPerCell(2), null);
+    HostBundle host = deployment.getHostBundle("host-0");
+    ClientBundle administrator = deployment.getClientBundle(new ClientId(Role.ADMINISTRATOR, 0));
+    Identity signer = Identity.parsePrivateKey(administrator.privateKey());
+    Path replicaDirectory = Files.createDirectories(host.getReplicaDirectory(1, 0));
+
+    for (int group : List.of(2, 3)) {
+      int initialCount = RosterStore.open(host, group).readUpdates().size();
+      Files.write(
+          replicaDirectory.resolve(RosterExporter.getFileName(group)),
+          encodeRevocation(administrator.getGroup(group).credential(), signer));
+      new RosterCollector(host, line -> {}).close();
+      assertThat(RosterStore.open(host, group).readUpdates()).hasSize(initialCount + 1);
+    }
+  }
+
+  @Test
   void fileLeaseOfOneGroupDelaysNoOtherGroup() throws IOException {
     Deployment deployment = Deployment.create(directory, Inventory.createLocal(2, 9000), null);
     HostBundle host = deployment.getHostBundle("host-0");

@@ -34,6 +34,21 @@ class InventoryFileTest {
   }
 
   @Test
+  void keepsShardsAndDerivesTheDeadlineOnlyFromAGivenInterval() throws IOException {
+    String text = InventoryFile.format(InventoryFile.read(SAMPLE).withShardsPerCell(7));
+
+    assertThat(readText(text).listShards()).hasSize(7);
+    assertThat(readText(text).recovery().getRebuildDeadline()).hasSeconds(120);
+    assertThat(
+            readText(text.replace("170\nrebuild_deadline_s = 120", "180"))
+                .recovery()
+                .getRebuildDeadline())
+        .hasSeconds(60);
+    assertThatThrownBy(() -> readText(text.replace("shards = 7", "shards = 31")))
+        .hasMessageContaining("shards = 31: expected at most the 30 groups");
+  }
+
+  @Test
   void assignsGroupsPortsAndClientsAcrossCells() throws IOException {
     StringBuilder text =
         new StringBuilder("groups = 5\nbase_port = 9000\ngroups_per_console = 2\n");
