@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
  */
 public record RecoveryPlan(
     int groupsPerHost,
-    int shardsPerHost,
     int groupsPerShard,
     double deadlineSeconds,
     double exposureBoundSeconds,
@@ -58,7 +57,6 @@ public record RecoveryPlan(
 
   public static RecoveryPlan compute(Inventory inventory, int cell) {
     RecoverySpec spec = inventory.recovery();
-
     return compute(
         spec, inventory.getCellShards(cell), computeUsableRate(spec.getLinkBytesPerSecond()));
   }
@@ -85,20 +83,7 @@ public record RecoveryPlan(
 
     List<String> violations = new ArrayList<>();
     if (worstSeconds > deadlineSeconds) {
-      violations.add(
-          String.format(
-              Locale.ROOT,
-              "a rebuild can take %.1f s (%d x state_mib=%d, link_mbit_s=%.0f, %.0f Mbit/s usable),"
-                  + " which exceeds the deadline of %.1f s%s",
-              worstSeconds,
-              groupsPerShard,
-              spec.stateMib(),
-              spec.linkMbitPerSecond(),
-              usableMbitPerSecond,
-              deadlineSeconds,
-              groupsPerShard > 1
-                  ? "; a new cell can have more `shards`, with fewer groups each"
-                  : ""));
+      violations.add(describeLateRebuild(spec, groupsPerShard, worstSeconds, usableMbitPerSecond));
     }
     if (plannedMbitPerSecond > PLANNED_SHARE * usableMbitPerSecond) {
       violations.add(
@@ -128,12 +113,9 @@ public record RecoveryPlan(
             / (CoreSettings.computeBudgetPeriod(spec.getRebuildInterval()).toMillis() / 1e3);
     return new RecoveryPlan(
         groupsPerHost,
-        shards.size(),
         groupsPerShard,
         deadlineSeconds,
-        intervalSeconds == 0
-            ? 0
-            : Thresholds.SLOT_COUNT * intervalSeconds + deadlineSeconds + Budgets.LEASE_NANOS / 1e9,
+        computeExposureBound(intervalSeconds, deadlineSeconds),
         START_SECONDS + transferSeconds,
         concurrentCount,
         worstSeconds,
@@ -141,6 +123,27 @@ public record RecoveryPlan(
         Math.min(exclusionsPerSecond, spareRebuildsPerSecond) * meanShardMbit,
         shards.size() / spareRebuildsPerSecond,
         violations);
+  }
+
+  private static String describeLateRebuild(
+      RecoverySpec spec, int groupCount, double seconds, double usableMbitPerSecond) {
+    return String.format(
+        Locale.ROOT,
+        "a rebuild can take %.1f s (%d x state_mib=%d, link_mbit_s=%.0f, %.0f Mbit/s usable),"
+            + " which exceeds the deadline of %.1f s; raise rebuild_deadline_s%s",
+        seconds,
+        groupCount,
+        spec.stateMib(),
+        spec.linkMbitPerSecond(),
+        usableMbitPerSecond,
+        spec.getRebuildDeadline().toMillis() / 1e3,
+        groupCount > 1 ? ", or give a new cell more `shards`" : "");
+  }
+
+  private static double computeExposureBound(double intervalSeconds, double deadlineSeconds) {
+    return intervalSeconds == 0
+        ? 0
+        : Thresholds.SLOT_COUNT * intervalSeconds + deadlineSeconds + Budgets.LEASE_NANOS / 1e9;
   }
 
   static double computeRebuildSeconds(long stateMib, long transferBytesPerSecond) {
