@@ -42,6 +42,7 @@ public final class Simulation {
   private static final double BYZANTINE_PROBABILITY = 0.75;
   private static final long CONVERGENCE_TIMEOUT_NANOS = 150 * Nanos.SECOND;
   private static final long DEADLINE_NANOS = 200 * Nanos.MILLISECOND;
+  private static final int MAX_GROUPS_PER_SHARD = 3;
   private static final int CHECKPOINT_RATE = 20;
   private static final int FINAL_RATE = 200;
 
@@ -83,7 +84,7 @@ public final class Simulation {
     SeededRandom random = new SeededRandom(seed);
     boolean isTimely = !restoresBackups && random.nextBoolean(TIMELY_PROBABILITY);
     Environment environment =
-        new Environment(drawSettings(random, isTimely), random, traceLevel, traceOutput);
+        new Environment(drawSettings(seed, random, isTimely), random, traceLevel, traceOutput);
     environment
         .getTrace()
         .recordEvent("seed=" + seed, "isTimely=" + isTimely + " " + environment.getSettings());
@@ -116,9 +117,12 @@ public final class Simulation {
         environment.getCoverage());
   }
 
-  private static CellSettings drawSettings(SeededRandom random, boolean isTimely) {
+  private static CellSettings drawSettings(long seed, SeededRandom random, boolean isTimely) {
     return new CellSettings(
-        random.nextBoolean(0.2) ? 2 : 1,
+        new CellSettings.Layout(
+            random.nextBoolean(0.2) ? 2 : 1,
+            1 + Math.floorMod(seed, MAX_GROUPS_PER_SHARD),
+            Math.floorMod(seed, 4) >= 2),
         random.nextBoolean(isTimely ? 0.1 : 0.4)
             ? 0
             : random.nextUniform(1500, isTimely ? 2500 : 6000),

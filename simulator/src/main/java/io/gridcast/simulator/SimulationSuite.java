@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 public final class SimulationSuite {
   private static final List<String> REQUIRED_PATHS =
       List.of(
+          "NEGATIVE_OFFSET",
+          "POSITIVE_OFFSET",
           "ELECTION_WON",
           "RESTART_ADMITTED",
           "COLD_START_ALL_HOSTS",

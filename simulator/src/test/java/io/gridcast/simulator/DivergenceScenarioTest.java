@@ -68,7 +68,7 @@ class DivergenceScenarioTest {
     long triggerIndex = sendUpdate(TRIGGER).get(0).logIndex();
     sendUpdate(2);
     String message = waitForAlarm(AlarmType.DIVERGED).message();
-    assertThat(message).contains("group=0").endsWith("agreeing_slots=[[0,3,6],[1,4],[2,5]]");
+    assertThat(message).contains("shard=0").endsWith("agreeing_slots=[[0,3,6],[1,4],[2,5]]");
     assertRangeContains(message, triggerIndex);
     assertThat(scenario.getCoverage("DIVERGED")).as("audit events").isOne();
     replayAndExpect(1, TRIGGER, 2);

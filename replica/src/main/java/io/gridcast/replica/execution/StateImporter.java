@@ -9,6 +9,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.storage.RowStore;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what an upgrade has read from an older state, in the current version's rows. */
@@ -93,6 +94,11 @@ public final class StateImporter {
   /** Writes the current version's metadata, which forgives the senders' debts. */
   public void writeMetadata() {
     store.put(StateKeys.METADATA, Executor.encodeMetadata(new WorkLedger()));
+  }
+
+  /** Returns the row that {@link #writeOrigin} writes, for a group without other state. */
+  public static Map.Entry<byte[], byte[]> createOriginRow(GroupOrigin origin) {
+    return Map.entry(StateKeys.ORIGIN, origin.encode());
   }
 
   public void writeOrigin(GroupOrigin origin) {

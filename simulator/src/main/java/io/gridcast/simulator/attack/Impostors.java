@@ -4,7 +4,6 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
-import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
@@ -150,7 +149,9 @@ public final class Impostors {
       if (frame instanceof ClientFrame.Hello hello) {
         credentials.put(link, hello.credential());
         link.send(new ReplicaFrame.PlacementUpdate(shard.getPlacement()).encode());
-        link.send(new ReplicaFrame.OriginNotice(GroupOrigin.INITIAL).encode());
+        link.send(
+            new ReplicaFrame.OriginNotice(shard.getGroup(hello.credential().group()).getOrigin())
+                .encode());
         link.send(new ReplicaFrame.ViewUpdate(certificate).encode());
       } else if (frame instanceof ClientFrame.LeaseRequest request) {
         // A grant can name the client's nonce or have a proof that holds, but not both.

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one group's log from the traffic between replicas and their wormholes: all wormholes
+ * Checks one shard's log from the traffic between replicas and their wormholes: all wormholes
  * deliver the same entries, and each entry follows from the calls that were really made.
  */
 public final class LogChecker {
@@ -78,6 +78,17 @@ public final class LogChecker {
     keptIndex = source.keptIndex;
     truncatedViewNumber = source.truncatedViewNumber;
     withdrawnBranch = source.withdrawnBranch;
+  }
+
+  /**
+   * Starts the log after {@code initial}. Its commit stands for the entries that nobody is told.
+   */
+  public void startFrom(Checkpoint initial) {
+    checkpoint = initial;
+    committedCheckpoints.add(initial);
+    while (entries.size() < initial.index()) {
+      entries.add(new LogEntry.CheckpointCommitted(entries.size() + 1L, 0, initial));
+    }
   }
 
   /** Returns the newest view that any replica has been told. */

@@ -12,6 +12,7 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +22,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Seven hosts and their groups, with the checks that span them. It boots when it is created. */
+/** Seven hosts and their shards, with the checks that span them. It boots when it is created. */
 public final class Cell {
   static final CellId ID = new CellId(1);
 
@@ -40,24 +43,34 @@ public final class Cell {
   private final List<LinkNetwork.Observer> frameObservers = new ArrayList<>();
 
   private final AgreedTimeChecker timeChecker;
+  private final @Nullable Genesis genesis;
 
   private record Owner(SimulatedShard shard, SimulatedReplica replica) {}
 
   public Cell(Environment environment) {
     this.environment = environment;
     timeChecker = new AgreedTimeChecker(environment, this::getAgreedMicros);
+    List<InitialState> initialStates =
+        IntStream.range(0, environment.getSettings().getShardCount())
+            .mapToObj(shard -> new InitialState(environment, shard))
+            .toList();
+    genesis = InitialState.createGenesis(environment, initialStates, images.getConfiguredImage());
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
       hosts.add(new SimulatedHost(environment, this, index));
     }
     List<VerificationKey> wormholeKeys =
         hosts.stream().map(host -> host.getSigner().getKey()).toList();
-    for (int id = 0; id < environment.getSettings().shardCount(); id++) {
+    for (int id = 0; id < environment.getSettings().getShardCount(); id++) {
       int shardId = id;
+      hosts.forEach(
+          host ->
+              initialStates.get(shardId).installFiles(host.getReplicaDirectories(shardId).get(0)));
       shards.add(
           new SimulatedShard(
               environment,
               timeChecker,
               id,
+              initialStates.get(id),
               wormholeKeys,
               replica -> keyOwners.put(replica.getKey(), new Owner(getShard(shardId), replica))));
     }
@@ -251,6 +264,10 @@ public final class Cell {
       throw Invariant.BOUNDED_RESOURCES.createViolation(
           "%s has %s=%d, above limit=%d", owner, name, size, limit);
     }
+  }
+
+  @Nullable Genesis findGenesis() {
+    return genesis;
   }
 
   void recordCoordinatorClock(long agreedMicros) {

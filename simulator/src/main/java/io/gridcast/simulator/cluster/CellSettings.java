@@ -5,6 +5,7 @@ import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.CoreSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * @param bufferBytes the size of each socket buffer
  */
 public record CellSettings(
-    int shardCount,
+    Layout layout,
     long rebuildIntervalMillis,
     long electionTimeoutMillis,
     long coldStartTimeoutMillis,
@@ -27,13 +28,27 @@ public record CellSettings(
     long syncNanos,
     int bufferBytes,
     int maxDirectRequestsPerSecond) {
+  /**
+   * The cell's shards and groups.
+   *
+   * @param hasOrigins whether the groups begin with positions from an earlier log, as after an
+   *     upgrade
+   */
+  public record Layout(int shardCount, int groupsPerShard, boolean hasOrigins) {
+    List<Integer> listGroups(int shard) {
+      return IntStream.range(0, groupsPerShard)
+          .mapToObj(index -> shard + index * shardCount)
+          .toList();
+    }
+  }
+
   /** The longest round trip has the full jitter in both directions. */
   private static final int DELAYS_PER_ROUND_TRIP = 4;
 
   /** One group on a LAN, without a rebuild schedule. */
   public static final CellSettings DEFAULT =
       new CellSettings(
-          1,
+          new Layout(1, 1, false),
           0,
           50,
           2_000,
@@ -44,12 +59,20 @@ public record CellSettings(
           65_536,
           ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
 
+  public int getShardCount() {
+    return layout.shardCount;
+  }
+
   public CellSettings withShardCount(int value) {
+    return withLayout(new Layout(value, layout.groupsPerShard, layout.hasOrigins));
+  }
+
+  public CellSettings withLayout(Layout value) {
     return copyWith(value, rebuildIntervalMillis, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
   public CellSettings withRebuildIntervalMillis(long value) {
-    return copyWith(shardCount, value, networkDelayNanos, maxDirectRequestsPerSecond);
+    return copyWith(layout, value, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
   /** Returns these settings with every request in a proposal. */
@@ -58,13 +81,13 @@ public record CellSettings(
   }
 
   public CellSettings withMaxDirectRequestsPerSecond(int value) {
-    return copyWith(shardCount, rebuildIntervalMillis, networkDelayNanos, value);
+    return copyWith(layout, rebuildIntervalMillis, networkDelayNanos, value);
   }
 
   /** Returns these settings with round trips of {@code maxRoundTripMillis / 2} up to that value. */
   public CellSettings withRoundTripMillis(long maxRoundTripMillis) {
     long delayNanos = maxRoundTripMillis * Nanos.MILLISECOND / DELAYS_PER_ROUND_TRIP;
-    return copyWith(shardCount, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
+    return copyWith(layout, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
   }
 
   public long getHedgeDelayNanos() {
@@ -77,7 +100,7 @@ public record CellSettings(
     CoreSettings defaults =
         CoreSettings.createDefault(
             host,
-            IntStream.range(0, shardCount).boxed().toList(),
+            IntStream.range(0, getShardCount()).boxed().toList(),
             Duration.ofMillis(rebuildIntervalMillis));
     return new CoreSettings(
         host,
@@ -95,9 +118,9 @@ public record CellSettings(
 
   /** The election timeout grows to at least 3 round trips. */
   private CellSettings copyWith(
-      int newShardCount, long intervalMillis, long delayNanos, int directRequestsPerSecond) {
+      Layout newLayout, long intervalMillis, long delayNanos, int directRequestsPerSecond) {
     return new CellSettings(
-        newShardCount,
+        newLayout,
         intervalMillis,
         Math.max(electionTimeoutMillis, 3 * DELAYS_PER_ROUND_TRIP * delayNanos / Nanos.MILLISECOND),
         coldStartTimeoutMillis,

@@ -28,6 +28,12 @@ public final class ReplicaDirectory {
     return exists;
   }
 
+  void installFiles(SimulatedDirectory source) {
+    files = source.copySyncedContent(device);
+    exists = true;
+    saveBackup();
+  }
+
   void createDirectory() {
     exists = true;
   }

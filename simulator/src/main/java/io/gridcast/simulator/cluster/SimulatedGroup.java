@@ -3,6 +3,7 @@ package io.gridcast.simulator.cluster;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -12,13 +13,19 @@ public final class SimulatedGroup {
   private final SimulatedShard shard;
   private final Signer authority;
   private final GroupDescriptor descriptor;
+  private final GroupOrigin origin;
   private final HistoryChecker history;
 
   SimulatedGroup(
-      SimulatedShard shard, Signer authority, GroupDescriptor descriptor, HistoryChecker history) {
+      SimulatedShard shard,
+      Signer authority,
+      GroupDescriptor descriptor,
+      GroupOrigin origin,
+      HistoryChecker history) {
     this.shard = shard;
     this.authority = authority;
     this.descriptor = descriptor;
+    this.origin = origin;
     this.history = history;
   }
 
@@ -34,12 +41,21 @@ public final class SimulatedGroup {
     return descriptor;
   }
 
+  public GroupOrigin getOrigin() {
+    return origin;
+  }
+
   public HistoryChecker getHistory() {
     return history;
   }
 
   public Credential issueCredential(ClientId client, VerificationKey key) {
-    return Credential.issue(authority, getId(), client, 1, key);
+    return issueCredential(getId(), client, key);
+  }
+
+  /** Returns a credential of this group's authority for any {@code group}. */
+  public Credential issueCredential(int group, ClientId client, VerificationKey key) {
+    return Credential.issue(authority, group, client, 1, key);
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One host: its disk, its wormhole, and one slot of each group. */
+/** One host: its disk, its wormhole, and one slot of each shard. */
 public final class SimulatedHost {
   private static final int MAX_LOST_WORMHOLE_DISKS = 2;
 
@@ -63,7 +63,7 @@ public final class SimulatedHost {
       device.disableSharedFlush();
     }
     signer = environment.getKeys().createSigner();
-    for (int shard = 0; shard < environment.getSettings().shardCount(); shard++) {
+    for (int shard = 0; shard < environment.getSettings().getShardCount(); shard++) {
       replicaDirectories.add(List.of(new ReplicaDirectory(device), new ReplicaDirectory(device)));
     }
     wormholeDirectory = formatDirectory(Cell.ID, index);
@@ -297,7 +297,7 @@ public final class SimulatedHost {
         new WormholeStorage(directory, (task, syncCount) -> task.run(), stored -> {}),
         cellId,
         host,
-        null);
+        cell.findGenesis());
     return directory.copySyncedContent(device);
   }
 

@@ -90,7 +90,7 @@ public final class SimulatedReplica {
     this.image = image;
     signer = environment.getKeys().createSigner();
     random = environment.getRandom().split();
-    String name = "g" + shard.getId() + ".r" + host.getIndex() + "." + launch.incarnation();
+    String name = "s" + shard.getId() + ".r" + host.getIndex() + "." + launch.incarnation();
     orderingThread = createThread(name);
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");

@@ -74,6 +74,7 @@ public final class SimulatedShard {
       Environment environment,
       AgreedTimeChecker timeChecker,
       int id,
+      InitialState initialState,
       List<VerificationKey> wormholeKeys,
       Consumer<SimulatedReplica> startListener) {
     this.environment = environment;
@@ -87,17 +88,22 @@ public final class SimulatedShard {
     membership =
         new MembershipChecker(
             environment.getScheduler(), environment.getSettings().rebuildIntervalMillis());
-    GroupDescriptor descriptor =
-        new GroupDescriptor(
-            id,
-            Collections.nCopies(
-                Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("simulated.invalid", 0)),
-            wormholeKeys,
-            authority.getKey());
-    placement = Placement.issueForOneShard(authority, descriptor.addresses(), List.of(id));
-    groups.add(
-        new SimulatedGroup(
-            this, authority, descriptor, new HistoryChecker(environment.getScheduler())));
+    List<InetSocketAddress> addresses =
+        Collections.nCopies(
+            Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("simulated.invalid", 0));
+    List<Integer> groupIds = environment.getSettings().layout().listGroups(id);
+    placement = Placement.issueForOneShard(authority, addresses, groupIds);
+    for (int group : groupIds) {
+      groups.add(
+          new SimulatedGroup(
+              this,
+              authority,
+              new GroupDescriptor(group, addresses, wormholeKeys, authority.getKey()),
+              initialState.getOrigin(group),
+              new HistoryChecker(environment.getScheduler())));
+    }
+    log.startFrom(initialState.getCheckpoint());
+    commitNanos.addAll(Collections.nCopies(log.getEntries().size(), environment.getNowNanos()));
   }
 
   public Placement getPlacement() {
@@ -213,7 +219,7 @@ public final class SimulatedShard {
     return Collections.unmodifiableList(truncationIndexes);
   }
 
-  /** An order ends with a truncation, or when the group regains a quorum. */
+  /** An order ends with a truncation, or when the shard regains a quorum. */
   boolean isOlderCheckpointOrdered(long viewNumber) {
     return viewNumber > fallbackStartViewNumber && viewNumber <= fallbackEndViewNumber;
   }
@@ -330,7 +336,8 @@ public final class SimulatedShard {
     truncationIndexes.add(keptIndex);
     fallbackEndViewNumber = Math.min(fallbackEndViewNumber, event.viewNumber());
     log.truncateLog(keptIndex, event.viewNumber());
-    groups.forEach(group -> group.getHistory().truncateHistory(keptIndex));
+    groups.forEach(
+        group -> group.getHistory().truncateHistory(keptIndex + group.getOrigin().indexOffset()));
     commitNanos.subList((int) keptIndex, commitNanos.size()).clear();
   }
 
@@ -365,6 +372,6 @@ public final class SimulatedShard {
 
   @Override
   public String toString() {
-    return "g" + id;
+    return "s" + id;
   }
 }
