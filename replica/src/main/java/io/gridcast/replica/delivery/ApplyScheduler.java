@@ -31,9 +31,13 @@ public final class ApplyScheduler {
    */
   private static final long STEP_NANOS = 1000;
 
+  /** Covers a vote, its commit and the reply, which then do not each wait for a long call. */
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private static final class Scheduled {
     final GroupQueue queue;
     long virtualNanos;
+    long backoffEndNanos = Long.MIN_VALUE;
     boolean isActive;
     boolean isWaiting;
 
@@ -101,7 +105,8 @@ public final class ApplyScheduler {
     if (active.isEmpty()) {
       return;
     }
-    active.forEach(scheduled -> scheduled.isWaiting = false);
+    active.forEach(
+        scheduled -> scheduled.isWaiting = !context.isDue(scheduled.backoffEndNanos, nowNanos));
     stepStartNanos = context.getPorts().clock().getAsLong();
     int stepCount = 0;
     for (Scheduled next; (next = selectNext()) != null; ) {
@@ -113,7 +118,11 @@ public final class ApplyScheduler {
       next.isWaiting = !next.queue.runStep(nowNanos);
       stepCount += next.isWaiting ? 0 : 1;
       long endNanos = context.getPorts().clock().getAsLong();
-      next.virtualNanos += STEP_NANOS + endNanos - stepStartNanos;
+      long durationNanos = endNanos - stepStartNanos;
+      next.virtualNanos += STEP_NANOS + durationNanos;
+      if (durationNanos > MAX_POLL_NANOS && groups.size() > 1) {
+        next.backoffEndNanos = endNanos + Math.min(MAX_BACKOFF_NANOS, durationNanos / 2);
+      }
       stepStartNanos = endNanos;
       if (next.queue.isEmpty()) {
         next.isActive = false;

@@ -90,6 +90,20 @@ public record CellSettings(
     return copyWith(layout, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
   }
 
+  public CellSettings withCheckpointIntervalMicros(long value) {
+    return new CellSettings(
+        layout,
+        rebuildIntervalMillis,
+        electionTimeoutMillis,
+        coldStartTimeoutMillis,
+        segmentBytes,
+        value,
+        networkDelayNanos,
+        syncNanos,
+        bufferBytes,
+        maxDirectRequestsPerSecond);
+  }
+
   public long getHedgeDelayNanos() {
     return Inventory.computeHedgeDelayNanos(
         (double) DELAYS_PER_ROUND_TRIP * networkDelayNanos / Nanos.MILLISECOND);

@@ -13,7 +13,6 @@ import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.Disk;
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StatePorts;
@@ -95,7 +94,7 @@ final class DiskAuditor {
             replica.getSlot(),
             replica.listGroups(),
             StoreOptions.TINY,
-            LsmOptions.TINY,
+            replica.getLsmOptions(),
             new StatePorts(disk, null, new NoNetwork(), tasks::add, () -> {}, () -> {}, 0));
     service.getStore().startRestore(checkpoint);
     for (int pollCount = 0; !service.getStore().isRestored(); pollCount++) {

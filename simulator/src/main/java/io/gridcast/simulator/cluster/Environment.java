@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.simulator.runtime.Coroutine;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.FakeKeyRegistry;
@@ -37,6 +38,7 @@ public final class Environment implements AutoCloseable {
   private final Map<String, Long> coverage = new TreeMap<>();
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
+  private GroupLimits groupLimits = GroupLimits.DEFAULT;
 
   /** Messages and memtables have their real sizes, so the backlog has too. */
   private LsmOptions lsmOptions =
@@ -125,6 +127,15 @@ public final class Environment implements AutoCloseable {
   /** Sets the sizes of the state store. They apply to replicas that start afterwards. */
   public void setLsmOptions(LsmOptions options) {
     lsmOptions = options;
+  }
+
+  GroupLimits getGroupLimits() {
+    return groupLimits;
+  }
+
+  /** Sets the limits that the replicas declare which start afterwards. */
+  public void setGroupLimits(GroupLimits limits) {
+    groupLimits = limits;
   }
 
   /** Ends the threads of the workers. */

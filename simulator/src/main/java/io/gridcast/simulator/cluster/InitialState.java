@@ -71,11 +71,7 @@ final class InitialState {
     for (InitialState state : states) {
       shards.add(
           new InitialShard(
-              shards.size(),
-              View.INITIAL,
-              state.checkpoint,
-              SimulatedImages.getVersion(0),
-              List.of()));
+              shards.size(), View.INITIAL, state.checkpoint, SimulatedImages.getVersion(0)));
     }
     long nowMicros = getTrueMicros(environment);
     return new Genesis(

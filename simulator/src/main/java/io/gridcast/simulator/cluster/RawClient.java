@@ -33,7 +33,8 @@ public final class RawClient {
   private final List<ReplicaFrame.Reply> replies = new ArrayList<>();
   private final List<StreamId> deniedStreams = new ArrayList<>();
 
-  RawClient(Environment environment, SimulatedGroup group, Credential credential, Signer signer) {
+  public RawClient(
+      Environment environment, SimulatedGroup group, Credential credential, Signer signer) {
     this.environment = environment;
     this.group = group;
     this.credential = credential;

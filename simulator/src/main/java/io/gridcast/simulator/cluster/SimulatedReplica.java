@@ -3,6 +3,7 @@ package io.gridcast.simulator.cluster;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.GroupCounters;
 import io.gridcast.replica.HostPort;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaHandler;
@@ -24,6 +25,7 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
@@ -73,6 +75,7 @@ public final class SimulatedReplica {
   private @Nullable ReplicaHandler handler;
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
+  private List<GroupCounters> groupCounters = List.of();
   private long welcomeIndex;
   private boolean isHostile;
   private Function<WormholeCall, @Nullable WormholeCall> callFilter = call -> call;
@@ -136,6 +139,10 @@ public final class SimulatedReplica {
     return host.getReplicaDirectories(shard.getId()).get(launch.endpoint());
   }
 
+  LsmOptions getLsmOptions() {
+    return environment.getLsmOptions();
+  }
+
   DiskDevice getDevice() {
     return host.getDevice();
   }
@@ -184,6 +191,15 @@ public final class SimulatedReplica {
     return shard.createReplicaSettings(getSlot()).listGroups();
   }
 
+  /** Returns what it has last exported to its host. */
+  public List<GroupCounters> getGroupCounters() {
+    return groupCounters;
+  }
+
+  public long getUnsavedBytes(int group) {
+    return Objects.requireNonNull(core).getExecutor(group).getUnsavedBytes();
+  }
+
   public boolean isWriteThrottled() {
     return stateService != null
         && listGroups().stream()
@@ -199,6 +215,15 @@ public final class SimulatedReplica {
   /** Makes a call that the core did not, as code injected into the process can. */
   public void injectCall(WormholeCall call) {
     orderingThread.submitEvent(() -> Objects.requireNonNull(wormholePort).send(call));
+  }
+
+  /** Stores a batch that the core has not received. */
+  public void injectBatch(byte[] batch) {
+    orderingThread.submitEvent(
+        () -> {
+          Objects.requireNonNull(batchLog).append(Digest.compute(batch), batch);
+          batchLog.sync();
+        });
   }
 
   /** Rewrites the core's calls to its wormhole. A null result drops the call. */
@@ -324,7 +349,12 @@ public final class SimulatedReplica {
             orderingThread::getMonotonicNanos,
             orderingThread::getCoreWaitNanos,
             random::nextLong,
-            HostPort.NONE);
+            new HostPort() {
+              @Override
+              public void exportCounters(List<GroupCounters> counters) {
+                groupCounters = counters;
+              }
+            });
     handler =
         wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
     environment

@@ -1,7 +1,6 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.protocol.GroupDescriptor;
-import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Placement;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.check.HistoryChecker;
@@ -255,7 +254,7 @@ public final class SimulatedShard {
         environment.getSettings().getHedgeDelayNanos(),
         environment.getSettings().checkpointIntervalMicros(),
         environment.getSettings().maxDirectRequestsPerSecond(),
-        GroupLimits.DEFAULT);
+        environment.getGroupLimits());
   }
 
   /** Returns whether a fault may explain that {@code slot} lacks the entry at {@code index}. */
