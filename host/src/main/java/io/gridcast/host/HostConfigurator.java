@@ -128,18 +128,11 @@ final class HostConfigurator {
 
   private static List<String> getSizingFlags(HostBundle bundle) {
     Inventory inventory = bundle.inventory();
-    // The hosts of a development cell share one machine and its control address.
-    long hostCount =
-        inventory.hosts().stream()
-            .filter(host -> host.controlAddress().equals(bundle.host().controlAddress()))
-            .count();
-    long replicaCount = Math.max(1, hostCount * bundle.getShards().size());
     ResourceLimits limits = ResourceLimits.compute(bundle);
     List<String> flags =
         new ArrayList<>(
             JvmProfile.getSizingFlags(
-                limits.groupCount() * inventory.substationCount() / inventory.groupCount(),
-                (int) (Runtime.getRuntime().availableProcessors() / replicaCount)));
+                limits.groupCount() * inventory.substationCount() / inventory.groupCount()));
 
     flags.add("-Xmx" + limits.getReplicaHeapMib() + "m");
     flags.add("-D" + WorkerPool.HEAP_MIB_PROPERTY + "=" + limits.getWorkerHeapMib());

@@ -95,6 +95,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     tasks.add(task);
     hasTasks = true;
     if (!isLoopThread()) {
+      LockSupport.unpark(thread);
       selector.wakeup();
     }
   }
@@ -111,8 +112,8 @@ public final class EventLoop implements Executor, AutoCloseable {
   }
 
   /**
-   * Lets events and deadlines gather until {@code untilNanos}, once the work at hand is done. Loop
-   * thread only.
+   * Lets events and deadlines gather until {@code untilNanos}, once the work at hand is done. A
+   * task ends the pause. Loop thread only.
    */
   public void pauseUntil(long untilNanos) {
     pausedUntilNanos = untilNanos;

@@ -30,10 +30,21 @@ public interface BatchLog {
    */
   WormholeCall.@Nullable FlushRequest writeBeforeVotes();
 
+  /**
+   * Returns whether an earlier write is still in progress on another thread. The caller then lets
+   * batches gather for one larger write, and is polled once that is possible.
+   */
+  default boolean isWriting() {
+    return false;
+  }
+
   /** Takes the wormhole's answer to a flush request. */
   void onFlushed(long writeNumber);
 
-  /** Blocks until all stored batches are durable. It costs nothing if they are. */
+  /**
+   * Makes all stored batches durable before any later call reaches the wormhole. It costs nothing
+   * if they are.
+   */
   void sync();
 
   /**

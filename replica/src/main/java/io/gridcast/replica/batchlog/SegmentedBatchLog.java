@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class SegmentedBatchLog implements BatchLog {
   private static final int MAX_EXTRA_SEGMENTS = 32;
 
   private final Disk disk;
+  private final BooleanSupplier isWriting;
   private final @Nullable PredecessorScanner predecessorScanner;
   private final int segmentBytes;
   private final int preallocationBytes;
@@ -49,12 +51,35 @@ public final class SegmentedBatchLog implements BatchLog {
 
   /** Opens the log, and keeps every batch on {@code disk} that matches its digest. */
   public SegmentedBatchLog(Disk disk, @Nullable Disk predecessorDisk, int segmentBytes) {
+    this(disk, predecessorDisk, segmentBytes, segmentBytes / 32, () -> false);
+  }
+
+  /**
+   * Opens a log whose writes and syncs run on {@code queue}. While that has tasks, every call to
+   * the wormhole must follow them.
+   */
+  public SegmentedBatchLog(Disk disk, @Nullable Disk predecessorDisk, WriteQueue queue) {
+    this(
+        new QueuedDisk(disk, queue),
+        predecessorDisk,
+        DEFAULT_SEGMENT_BYTES,
+        DEFAULT_SEGMENT_BYTES,
+        queue::isBusy);
+  }
+
+  private SegmentedBatchLog(
+      Disk disk,
+      @Nullable Disk predecessorDisk,
+      int segmentBytes,
+      int maxCachedBytes,
+      BooleanSupplier isWriting) {
+    this.isWriting = isWriting;
     this.disk = disk;
     predecessorScanner =
         predecessorDisk == null ? null : new PredecessorScanner(predecessorDisk, segmentBytes);
     this.segmentBytes = segmentBytes;
     this.preallocationBytes = Math.max(segmentBytes / 16, 4 * DiskFile.BLOCK_BYTES);
-    this.maxCachedBytes = segmentBytes / 32;
+    this.maxCachedBytes = maxCachedBytes;
     fullSegments = loadSegments();
     // What a killed process wrote may still be in a volatile cache.
     unsyncedSegments.addAll(fullSegments);
@@ -124,6 +149,11 @@ public final class SegmentedBatchLog implements BatchLog {
       return new WormholeCall.FlushRequest(coveredWriteNumber);
     }
     return null;
+  }
+
+  @Override
+  public boolean isWriting() {
+    return isWriting.getAsBoolean();
   }
 
   @Override

@@ -101,7 +101,7 @@ public final class BatchFetcher {
    * could lack one indefinitely, and a forced start from that disk would truncate the log there.
    */
   public void syncFetchedBatches() {
-    if (hasUnsyncedBatch) {
+    if (hasUnsyncedBatch && !batchLog.isWriting()) {
       hasUnsyncedBatch = false;
       WormholeCall.FlushRequest request = batchLog.writeBeforeVotes();
       if (request != null) {

@@ -11,6 +11,9 @@ final class ClientQueue {
   int byteCount;
   int openVoteCount;
 
+  /** When a request last left the pool with its direct vote still open. */
+  long closedVoteNanos = Allowance.NEVER;
+
   /**
    * While it is positive all requests have priority, since a command waits for its predecessors.
    */

@@ -22,6 +22,7 @@ final class DirectVoter {
 
   private final Voter voter;
   private final GroupTable groups;
+  private final Allowance closedVotes = new Allowance();
 
   private int closedVoteBytes;
   private int openVoteCount;
@@ -55,7 +56,8 @@ final class DirectVoter {
     }
     int maxGroupVoteCount =
         queue.commandCount > 0 ? 2 * freeCount : freeCount - OrderingLimits.RESERVED_COMMAND_VOTES;
-    if (group.openVoteCount >= maxGroupVoteCount
+    if (isWastingVotes(queue)
+        || group.openVoteCount >= maxGroupVoteCount
         || group.closedVoteBytes > OrderingLimits.MAX_CLOSED_VOTE_BYTES - closedVoteBytes) {
       setVote(pending, Vote.EXCLUDED);
       return;
@@ -77,6 +79,8 @@ final class DirectVoter {
   void closeVote(PendingRequest pending) {
     if (pending.vote == Vote.OPEN) {
       voter.closeVote(pending.signed.digest());
+      pending.queue.closedVoteNanos = context.getPorts().clock().getAsLong();
+      closedVotes.charge(OrderingLimits.CLOSED_VOTE_COST_NANOS, pending.queue.closedVoteNanos);
       closedVoteBytes += pending.getByteCount();
       groups.getGroup(pending.signed).voteUsage.closedVoteBytes += pending.getByteCount();
       setVote(pending, Vote.NONE);
@@ -87,6 +91,19 @@ final class DirectVoter {
 
     closedVoteBytes = 0;
     groups.getGroups().forEach(group -> group.voteUsage.closedVoteBytes = 0);
+  }
+
+  /**
+   * The wormhole delays all votes of a member that casts too many which never commit. So near that
+   * limit, the clients that have just caused one get no direct vote.
+   */
+  private boolean isWastingVotes(ClientQueue queue) {
+    if (queue.closedVoteNanos == Allowance.NEVER) {
+      return false;
+    }
+    long nowNanos = context.getPorts().clock().getAsLong();
+    return closedVotes.getReadyNanos() > nowNanos
+        && nowNanos - queue.closedVoteNanos < OrderingLimits.MAX_DELAY_NANOS;
   }
 
   /** Returns the room that is reserved for records. A displaced record's vote is repeated. */

@@ -31,6 +31,10 @@ public final class OrderingLimits {
    */
   static final int MAX_CLOSED_VOTE_BYTES = 64 << 20;
 
+  /** Direct votes use half of the wormhole's budget for votes that never commit. */
+  static final long CLOSED_VOTE_COST_NANOS =
+      2000 * MILLISECOND / Budgets.UNCOMMITTED_VOTES_PER_SECOND;
+
   /** A load exceeds its direct rate once it is this far ahead of it, so jitter switches nothing. */
   static final long DIRECT_BURST_NANOS = 50 * MILLISECOND;
 

@@ -74,7 +74,7 @@ final class Voter {
 
   /** Writes once for all batches of this poll, and then votes for them. */
   void sendVotes() {
-    if (unsentVotes.isEmpty()) {
+    if (unsentVotes.isEmpty() || ports.batchLog().isWriting()) {
       return;
     }
     ports.network().flush(); // Proposals and replies do not wait for the disk.

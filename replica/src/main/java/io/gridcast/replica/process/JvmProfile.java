@@ -4,6 +4,7 @@ import io.gridcast.storage.StoreOptions;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The JVM options of replicas and wormholes, for the JDK that is running. The measurements behind
@@ -14,8 +15,8 @@ public final class JvmProfile {
   public static final int BASE_HEAP_MIB = 768;
 
   /**
-   * C2 would save a quarter of the ordering thread's time, but under attack its compilation costs
-   * as much. See journal/short-path.md, which has the options for a cell that is rarely attacked.
+   * C1 alone: at low rates C2 takes minutes to reach the hot code, which runs 40% slower until
+   * then.
    */
   private static final List<String> SMALL_PROCESS_FLAGS =
       List.of(
@@ -32,6 +33,14 @@ public final class JvmProfile {
           "-XX:SweeperThreshold=100",
           "-Xss512k");
 
+  /** G1 collects the old generation concurrently. ZGC costs a replica 15% more CPU time. */
+  private static final List<String> COLLECTOR_FLAGS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:ParallelGCThreads=1",
+          "-XX:ConcGCThreads=1",
+          "-XX:-ClassUnloadingWithConcurrentMark");
+
   /** The compiler runs at nice 10, which leaves a replica's CPU share to its ordering thread. */
   private static final List<String> PRIORITY_FLAGS =
       List.of(
@@ -47,22 +56,32 @@ public final class JvmProfile {
           "-Djdk.tls.server.SignatureSchemes=ed25519");
 
   /**
-   * They follow {@code SMALL_PROCESS_FLAGS}, and cost about 150 MiB and some cores while compiling.
+   * C2 with little inlining and few loop optimizations. It saves a fifth of the ordering thread's
+   * time, for half of the default's compilation. See journal/shared-rounds.md.
    */
-  private static final List<String> THROUGHPUT_FLAGS =
+  private static final List<String> C2_FLAGS =
       List.of(
-          "-XX:-UseSerialGC",
-          "-XX:+UseG1GC",
-          "-XX:ParallelGCThreads=4",
-          "-XX:ConcGCThreads=1",
-          // G1 collects the old generation concurrently, so it needs no help from HeapGovernor.
-          "-XX:+DisableExplicitGC",
           "-XX:TieredStopAtLevel=4",
           "-XX:CICompilerCount=2",
           "-XX:CompileThresholdScaling=1",
           "-XX:ReservedCodeCacheSize=96m",
-          "-XX:-AlwaysPreTouch",
-          "-XX:MaxTenuringThreshold=15",
+          "-XX:Tier4InvocationThreshold=1500",
+          "-XX:Tier4CompileThreshold=10000",
+          "-XX:Tier3InvokeNotifyFreqLog=8",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500",
+          "-XX:MaxInlineLevel=5",
+          "-XX:-DoEscapeAnalysis",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0",
+          "-XX:-UseSuperWord",
+          "-XX:-LoopUnswitching",
+          "-XX:-PartialPeelLoop",
+          "-XX:-SplitIfBlocks");
+
+  private static final List<String> LARGE_HEAP_FLAGS =
+      List.of(
+          "-XX:ParallelGCThreads=4",
           "-D" + StoreOptions.CACHE_BYTES_PROPERTY + "=" + (64 << 20),
           "-Xms320m",
           "-XX:NewSize=128m",
@@ -76,8 +95,8 @@ public final class JvmProfile {
       "-Djdk.lang.Process.launchMechanism="
           + (Runtime.version().feature() <= 25 ? "VFORK" : "FORK");
 
-  private static final int MIN_THROUGHPUT_CLIENTS = 100;
-  private static final int MIN_THROUGHPUT_CORES = 4;
+  /** This many substations send about 400 messages a second. */
+  private static final int MIN_BUSY_SUBSTATION_COUNT = 64;
 
   private JvmProfile() {}
 
@@ -94,27 +113,20 @@ public final class JvmProfile {
   }
 
   /**
-   * Returns the flags that follow {@link #getReplicaArguments}. A group with many clients can
-   * saturate its ordering thread, so where cores are spare it gets C2 and G1. See
-   * journal/peak-load.md.
+   * Returns the flags that follow {@link #getReplicaArguments}. A shard with many substations gets
+   * C2 and a larger heap. A small one starts with less CPU time and memory.
    */
-  public static List<String> getSizingFlags(int clientsPerGroup, int coresPerReplica) {
-    return clientsPerGroup >= MIN_THROUGHPUT_CLIENTS && coresPerReplica >= MIN_THROUGHPUT_CORES
-        ? THROUGHPUT_FLAGS
-        : List.of();
+  public static List<String> getSizingFlags(int substationCount) {
+    return substationCount < MIN_BUSY_SUBSTATION_COUNT
+        ? List.of()
+        : Stream.concat(C2_FLAGS.stream(), LARGE_HEAP_FLAGS.stream()).toList();
   }
 
   /** No C2: a change of role would invalidate its code. See journal/coordinator-handover.md. */
   public static List<String> getWormholeFlags() {
     List<String> flags = new ArrayList<>(SMALL_PROCESS_FLAGS);
-    // A serial collection of the old generation takes 40 ms, which can cause an election.
-    flags.addAll(
-        List.of(
-            "-XX:+UseG1GC",
-            "-XX:ParallelGCThreads=1",
-            "-XX:ConcGCThreads=1",
-            "-XX:G1ConcRefinementThreads=0",
-            "-XX:-ClassUnloadingWithConcurrentMark"));
+    flags.addAll(COLLECTOR_FLAGS);
+    flags.add("-XX:G1ConcRefinementThreads=0");
     // The heap grows only for live data, since touching new pages lengthens a pause.
     flags.addAll(List.of("-Xms160m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1"));
     flags.addAll(List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=100"));
@@ -126,18 +138,11 @@ public final class JvmProfile {
 
   static List<String> getUncachedReplicaArguments(String cacheDirectory, String classPath) {
     List<String> arguments = new ArrayList<>(SMALL_PROCESS_FLAGS);
-    // Serial collection needs no threads, and its pauses are short while the young generation is
-    // small.
-    arguments.addAll(List.of("-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps"));
-    // On a busy host each collection also waits for a core, so eden lasts about 10 s. A full
-    // collection can enlarge it.
-    arguments.addAll(
-        List.of(
-            "-Xms32m",
-            "-Xmx" + BASE_HEAP_MIB + "m",
-            "-XX:NewSize=20m",
-            "-XX:MaxNewSize=32m",
-            "-XX:NewRatio=1"));
+    arguments.addAll(COLLECTOR_FLAGS);
+    // Smaller regions would make each buffer of a transfer a humongous object.
+    arguments.addAll(List.of("-Xms64m", "-Xmx" + BASE_HEAP_MIB + "m", "-XX:G1HeapRegionSize=2m"));
+    // On a busy host each collection also waits for a core, so eden lasts about 10 s.
+    arguments.addAll(List.of("-XX:NewSize=20m", "-XX:MaxNewSize=32m"));
     // Touching new pages, and copying long-lived data again, more than doubled the first pauses.
     arguments.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1"));
     arguments.addAll(HANDSHAKE_FLAGS);

@@ -11,6 +11,7 @@ import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.replica.batchlog.WriteQueue;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.process.worker.WorkerPool;
@@ -25,7 +26,6 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class ReplicaProcess {
   private final EventLoop orderingLoop = new EventLoop();
   private final CoreHandle orderingHandle = orderingLoop.createHandle();
   private final DataFileWatcher fileWatcher = new DataFileWatcher(ReplicaProcess::logLine);
-  private final HeapGovernor heapGovernor;
+  private final RoundSchedule roundSchedule = new RoundSchedule();
   private @Nullable ReplicaHandler handler;
   private long nextReportNanos = Long.MAX_VALUE;
 
@@ -61,7 +61,6 @@ public final class ReplicaProcess {
     this.identity =
         Identity.importKey(connection.key().seed().encode(), connection.key().publicKey());
     this.tls = new TlsContext(identity);
-    this.heapGovernor = HeapGovernor.createForThisJvm(launch.slot());
   }
 
   public ReplicaLaunch getLaunch() {
@@ -79,7 +78,9 @@ public final class ReplicaProcess {
 
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
-    WormholeSocket wormhole = new WormholeSocket(connection, orderingLoop, this::deliverNotice);
+    WriteQueue writeQueue = new WriteQueue("batch-log", orderingHandle::wake);
+    WormholeSocket wormhole =
+        new WormholeSocket(connection, orderingLoop, writeQueue, this::deliverNotice);
     WorkerPool workers =
         new WorkerPool(
             orderingHandle,
@@ -114,7 +115,7 @@ public final class ReplicaProcess {
             identity.getKey(),
             network,
             wormhole,
-            new SegmentedBatchLog(disk, predecessorDisk, SegmentedBatchLog.DEFAULT_SEGMENT_BYTES),
+            new SegmentedBatchLog(disk, predecessorDisk, writeQueue),
             shardStore,
             new Ed25519Verifier(),
             new SpareThread(),
@@ -131,17 +132,12 @@ public final class ReplicaProcess {
       network.listen(address, demultiplexer);
     }
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
-    RoundPacer pacer =
-        new RoundPacer(
-            ports.coreWait(),
-            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-            BootClock.getNanos());
     orderingHandle.start(
         nowNanos -> {
-          long nextRoundNanos = pacer.countRound(nowNanos);
           long deadlineNanos = core.poll(nowNanos);
           // A pause would delay each of a worker's reads.
-          orderingLoop.pauseUntil(workers.isExecuting() ? nowNanos : nextRoundNanos);
+          orderingLoop.pauseUntil(
+              workers.isExecuting() ? nowNanos : roundSchedule.getNextRoundNanos(nowNanos));
           runPeriodicTasks(counters, shardStore, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           demultiplexer.serveLinks(nowNanos);
@@ -177,8 +173,8 @@ public final class ReplicaProcess {
     long nowNanos = BootClock.getNanos();
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
-    } else if (notice instanceof LogEntry.ViewCommitted change) {
-      heapGovernor.updateView(change.view());
+    } else if (notice instanceof LogEntry) {
+      roundSchedule.countEntry(nowNanos);
     }
 
     Objects.requireNonNull(handler).onNotice(notice, nowNanos);
@@ -190,7 +186,6 @@ public final class ReplicaProcess {
       return;
     }
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-    heapGovernor.collectIfDue(nowNanos);
     counters.reportChanges(nowNanos);
   }
 }

@@ -4,6 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.protocol.transport.ChannelHandler;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.replica.WormholePort;
+import io.gridcast.replica.batchlog.WriteQueue;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.EOFException;
@@ -12,12 +13,19 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** A replica's Unix socket to its wormhole. Any failure of the socket ends the event loop. */
+/**
+ * A replica's Unix socket to its wormhole. Any failure of the socket ends the process.
+ *
+ * <p>A round's calls follow that round's disk operations, so that no vote overtakes its batch. The
+ * thread that finishes those writes the calls, which spares a wake-up of the ordering thread.
+ */
 final class WormholeSocket implements WormholePort, ChannelHandler {
   /** Bounds the largest notice, and the notices that one round delivers. */
-  private static final int INPUT_BYTES = 8 * 1024;
+  private static final int INPUT_BYTES = 32 * 1024;
 
   /** A replica that has this many unread calls is better restarted than left to grow. */
   private static final int MAX_QUEUED_CALLS = 65_536;
@@ -26,34 +34,73 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   private final SelectionKey key;
   private final Consumer<WormholeNotice> receiver;
   private final ByteBuffer input = ByteBuffer.allocateDirect(INPUT_BYTES);
-  private final ByteBuffer output = ByteBuffer.allocateDirect(64 * WormholeCall.FRAME_BYTES);
+  private final ByteBuffer output = ByteBuffer.allocateDirect(256 * WormholeCall.FRAME_BYTES);
   private final ArrayDeque<WormholeCall> queuedCalls = new ArrayDeque<>();
+
+  private final WriteQueue writeQueue;
+
+  /** Only the ordering thread uses it. The lock of this object guards the rest of the output. */
+  private final List<WormholeCall> roundCalls = new ArrayList<>();
+
+  /** The calls that wait in {@code writeQueue}. */
+  private int heldCallCount;
 
   private boolean awaitsWritable;
 
-  WormholeSocket(WormholeConnection connection, EventLoop loop, Consumer<WormholeNotice> receiver)
+  WormholeSocket(
+      WormholeConnection connection,
+      EventLoop loop,
+      WriteQueue writeQueue,
+      Consumer<WormholeNotice> receiver)
       throws IOException {
     this.connection = connection;
     this.receiver = receiver;
+    this.writeQueue = writeQueue;
     key =
         loop.register(connection.selectable().configureBlocking(false), SelectionKey.OP_READ, this);
   }
 
   @Override
   public void send(WormholeCall call) {
-    if (queuedCalls.size() == MAX_QUEUED_CALLS) {
-      throw createFailure(new IOException("queuedCalls=" + MAX_QUEUED_CALLS + " are unread"));
-    }
-    queuedCalls.add(call);
+    roundCalls.add(call);
   }
 
   @Override
-  public int getQueuedCallCount() {
-    return queuedCalls.size();
+  public synchronized int getQueuedCallCount() {
+    return roundCalls.size() + heldCallCount + queuedCalls.size();
+  }
+
+  /** Sends this round's calls, once the disk operations that are queued have finished. */
+  void flush() {
+    if (roundCalls.isEmpty()) {
+      return;
+    }
+    if (getQueuedCallCount() > MAX_QUEUED_CALLS) {
+      throw createFailure(new IOException("queuedCalls=" + MAX_QUEUED_CALLS + " are unread"));
+    }
+    List<WormholeCall> calls = holdRoundCalls();
+    if (writeQueue.isEmpty()) {
+      releaseCalls(calls);
+    } else {
+      writeQueue.addTask(0, () -> releaseCalls(calls));
+    }
+  }
+
+  private synchronized List<WormholeCall> holdRoundCalls() {
+    List<WormholeCall> calls = List.copyOf(roundCalls);
+    roundCalls.clear();
+    heldCallCount += calls.size();
+    return calls;
+  }
+
+  private synchronized void releaseCalls(List<WormholeCall> calls) {
+    heldCallCount -= calls.size();
+    queuedCalls.addAll(calls);
+    writeCalls();
   }
 
   /** Writes queued calls with at most one system call; the rest follow when the socket has room. */
-  void flush() {
+  private synchronized void writeCalls() {
     if (queuedCalls.isEmpty() && !awaitsWritable) {
       return;
     }
@@ -74,13 +121,14 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
     if (incomplete != awaitsWritable) {
       awaitsWritable = incomplete;
       key.interestOps(SelectionKey.OP_READ | (incomplete ? SelectionKey.OP_WRITE : 0));
+      key.selector().wakeup(); // A selection that is in progress does not see the change.
     }
   }
 
   @Override
   public void onReady(SelectionKey readyKey) {
     if (key.isWritable()) {
-      flush();
+      writeCalls();
     }
     if (key.isReadable()) {
       readNotices();
