@@ -275,8 +275,8 @@ class BrokenVariantTest {
         new BrokenVariant(
             outputDirectory,
             "io.gridcast.replica.ordering.ProposalVoter",
-            "!isAdmitted(batch, backpressure)",
-            "false");
+            "validator.isAdmitted(batch)",
+            "true");
 
     assertThatThrownBy(
             () ->

@@ -71,7 +71,12 @@ final class ProposalSchedule {
       rank += (expectedSlots >> ProposerOrder.getSlot(request, index)) & 1;
     }
     // At most f ranks withhold a request, so the later ones back off exponentially.
-    return ((1L << rank) / 2) * Math.max(hedgeDelayNanos, 2 * getLocalNanos(proposalTime));
+    long delayNanos =
+        ((1L << rank) / 2) * Math.max(hedgeDelayNanos, 2 * getLocalNanos(proposalTime));
+    // Only the first turn needs the fixed margin. Otherwise 2 hostile ranks would each use it up.
+    return rank > 1
+        ? delayNanos - Math.min(hedgeDelayNanos, ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS)
+        : delayNanos;
   }
 
   /**

@@ -19,7 +19,8 @@ class RoundScheduleTest {
       schedule.countEntry(nowNanos);
     }
 
-    assertThat(schedule.getNextRoundNanos(2 * SECOND)).isEqualTo(2 * SECOND + RoundSchedule.BUSY_INTERVAL_NANOS);
+    assertThat(schedule.getNextRoundNanos(2 * SECOND))
+        .isEqualTo(2 * SECOND + RoundSchedule.BUSY_INTERVAL_NANOS);
     assertThat(schedule.getNextRoundNanos(9 * SECOND / 4)).isEqualTo(9 * SECOND / 4);
   }
 }
