@@ -14,8 +14,10 @@
  * product is stricter in both. A host that reports another log counts as a lost disk, and gives no
  * promise. The model has one history: a forced start gives up its properties.
  *
- * A handover is an election that the coordinator starts. Its message may arrive at any time, also
- * after the coordinator has appended again, so it is the step in which any voter may campaign.
+ * Any voter may vote at any time, unasked, for any host whose log covers its own. That includes the
+ * selection after suspicions, a requested vote and a handover. The candidate need not have entered
+ * the term, nor vote for itself, and takes office before its term is durable. A vote names the
+ * candidate's last entry, so one for a log that has changed only raises its sender's term.
  *
  * Followers also commit by each other's acknowledgements. A quorum of them is available to every
  * follower of their term at any later time, also after their senders or the coordinator have
@@ -23,7 +25,7 @@
  * 3 hosts a follower outside the quorum commits.
  *
  * Broken variants: -DPEER_COMMIT_WITHOUT_MATCH, -DPEER_ACK_FROM_LATER_TERM,
- * -DHANDOVER_WITHOUT_VOTE, -DHANDOVER_WITHOUT_LOG_CHECK,
+ * -DHANDOVER_WITHOUT_VOTE, -DHANDOVER_WITHOUT_LOG_CHECK, -DVOTE_OUTLASTS_LOG, -DVOTE_WITHOUT_TERM,
  * -DNO_BOOT_ID_RULE, -DADMIT_ON_OLD_BOOT_ID, -DADMIT_BEFORE_COMMIT,
  * -DCOUNT_UNSYNCED_ENTRY, -DCOLD_START_WITHOUT_PROMISE, -DCOLD_START_ACCEPTS_ANY_BOOT,
  * -DCOLD_START_SKIPS_INTACT_DISK, -DCOLD_START_MIN=<a bare majority>.
@@ -61,7 +63,7 @@
 #define get_last_term(host) (hosts[host].length == 0 -> 0 : hosts[host].ids[hosts[host].length - 1] / 8)
 #define get_rank(host) (get_last_term(host) * 8 + hosts[host].length)
 
-mtype = { FOLLOWER, CANDIDATE, COLD_CANDIDATE, COORDINATOR };
+mtype = { FOLLOWER, COLD_CANDIDATE, COORDINATOR };
 
 typedef Host {
   byte term;
@@ -70,7 +72,10 @@ typedef Host {
   byte boots[MAX_LENGTH];     /* The hosts whose current boot the entry names. */
   bool is_cold[MAX_LENGTH];   /* Whether a cold start wrote the entry. */
   mtype role = FOLLOWER;
-  byte supporters;            /* The votes or promises that a candidate has been given. */
+  byte votes;                 /* The votes for this host's present log in vote_term. */
+  byte vote_term;
+  byte unsynced_terms;        /* How far a restart may set the term back. */
+  byte supporters;            /* The promises that a cold candidate has been given. */
   byte invited_boots;         /* The hosts that have not restarted since the cold start began. */
   byte acknowledgers[MAX_LENGTH];
   byte unsynced_count;        /* The last entries, which a restart may lose. */
@@ -82,8 +87,13 @@ byte voters = ALL_HOSTS;
 byte lost_disks, restart_count;
 byte committed_ids[MAX_LENGTH], committed_length, committed_term;
 byte quorum_positions[MAX_TERM + 1]; /* By term, a mask of the positions that a quorum acknowledged. */
-byte self, peer;
+byte self, peer, next_term;
 hidden byte offset, other;
+
+inline discard_votes(host) {
+  hosts[host].votes = 0;
+  hosts[host].vote_term = 0
+}
 
 inline step_down(host) {
   hosts[host].role = FOLLOWER;
@@ -98,6 +108,11 @@ inline step_down(host) {
 inline enter_term(host, new_term) {
   hosts[host].term = new_term;
   hosts[host].unsynced_count = 0;
+  hosts[host].unsynced_terms = 0;
+  if
+  :: hosts[host].vote_term < hosts[host].term -> discard_votes(host)
+  :: else
+  fi;
   printf("host %d is in term %d with %d entries\n", host, hosts[host].term, hosts[host].length);
   step_down(host)
 }
@@ -113,6 +128,12 @@ inline truncate_log(host, new_length) {
 }
 
 inline copy_log(source, target) {
+#ifndef VOTE_OUTLASTS_LOG
+  if
+  :: get_rank(source) != get_rank(target) -> discard_votes(target)
+  :: else
+  fi;
+#endif
   hosts[target].length = hosts[source].length;
   for (offset : 0 .. MAX_LENGTH - 1) {
     hosts[target].ids[offset] = hosts[source].ids[offset];
@@ -128,6 +149,7 @@ inline admit_voter(host) {
 }
 
 inline append_entry(named_boots, by_cold_start) {
+  discard_votes(self);
   hosts[self].ids[hosts[self].length] = create_id(self);
   hosts[self].boots[hosts[self].length] = named_boots;
   hosts[self].is_cold[hosts[self].length] = by_cold_start;
@@ -142,6 +164,7 @@ inline append_entry(named_boots, by_cold_start) {
 inline take_office() {
   printf("host %d coordinates term %d\n", self, hosts[self].term);
   step_down(self);
+  discard_votes(self);
   hosts[self].role = COORDINATOR;
   for (offset : 0 .. MAX_LENGTH - 1) {
     assert(hosts[self].term < committed_term || offset >= committed_length ||
@@ -167,6 +190,7 @@ inline acknowledge_entries(host) {
 
 /* The coordinator sends entries before it has synced them, and may commit without its own disk. */
 inline sync_own_log() {
+  hosts[self].unsynced_terms = 0;
   hosts[self].unsynced_count = 0;
   for (offset : 0 .. MAX_LENGTH - 1) {
     if
@@ -231,6 +255,9 @@ inline commit_through(position) {
 inline restart_host() {
   printf("host %d restarts\n", self);
   restart_count++;
+  discard_votes(self);
+  hosts[self].term = hosts[self].term - hosts[self].unsynced_terms;
+  hosts[self].unsynced_terms = 0;
   truncate_log(self, hosts[self].length - hosts[self].unsynced_count);
   hosts[self].unsynced_count = 0;
   step_down(self);
@@ -258,17 +285,31 @@ inline promise_term(host) {
 #endif
 }
 
+#ifdef HANDOVER_WITHOUT_LOG_CHECK
+#define is_covered (get_rank(self) >= get_rank(peer) || hosts[peer].role == COORDINATOR)
+#else
+#define is_covered (get_rank(self) >= get_rank(peer))
+#endif
+
+#define may_vote(new_term) (has(voters, peer) && has(voters, self) && is_covered && \
+  new_term > hosts[peer].term && new_term >= hosts[self].term && new_term >= hosts[self].vote_term)
+
+/* The vote of peer for self, who may be the same host. */
+inline cast_vote(new_term) {
+  printf("host %d votes for host %d in term %d\n", peer, self, new_term);
+#ifndef VOTE_WITHOUT_TERM
+  enter_term(peer, new_term);
+#endif
+  hosts[self].votes = (hosts[self].vote_term == new_term -> hosts[self].votes : 0) | bit(peer);
+  hosts[self].vote_term = new_term
+}
+
 inline step_alone() {
   if
   :: d_step {
-       has(voters, self) && hosts[self].role != COORDINATOR && hosts[self].term < MAX_TERM;
-       enter_term(self, hosts[self].term + 1);
-       hosts[self].role = CANDIDATE;
-       hosts[self].supporters = bit(self)
-     }
-  :: d_step {
-       hosts[self].role == CANDIDATE && count(hosts[self].supporters) >= QUORUM &&
-       hosts[self].length < MAX_LENGTH;
+       has(voters, self) && count(hosts[self].votes) >= QUORUM && hosts[self].length < MAX_LENGTH;
+       hosts[self].unsynced_terms = hosts[self].unsynced_terms + hosts[self].vote_term - hosts[self].term;
+       hosts[self].term = hosts[self].vote_term;
        take_office();
        append_entry(ALL_HOSTS & ~voters, false)
      }
@@ -303,7 +344,7 @@ inline step_alone() {
   fi
 }
 
-/* A host supports only a term above its own, and only a candidate whose log is no older. */
+/* A host promises only a term above its own, and only a candidate whose log is no older. */
 #define may_support (hosts[self].term > hosts[peer].term && get_rank(self) >= get_rank(peer))
 
 #ifdef COLD_START_ACCEPTS_ANY_BOOT
@@ -322,17 +363,9 @@ inline step_with_peer() {
   if
 #ifdef HANDOVER_WITHOUT_VOTE
   :: d_step {
-       hosts[peer].role == COORDINATOR && hosts[self].role == CANDIDATE &&
-       hosts[self].term > hosts[peer].term && get_rank(self) == get_rank(peer);
-       hosts[self].supporters = ALL_HOSTS
-     }
-#endif
-#ifdef HANDOVER_WITHOUT_LOG_CHECK
-  :: d_step {
-       hosts[peer].role == COORDINATOR && hosts[self].role == CANDIDATE &&
-       has(voters, peer) && hosts[self].term > hosts[peer].term;
-       enter_term(peer, hosts[self].term);
-       hosts[self].supporters = hosts[self].supporters | bit(peer)
+       hosts[peer].role == COORDINATOR && hosts[self].vote_term > hosts[peer].term &&
+       get_rank(self) == get_rank(peer);
+       hosts[self].votes = ALL_HOSTS
      }
 #endif
   :: d_step {
@@ -340,11 +373,6 @@ inline step_with_peer() {
        count(hosts[self].supporters & ~hosts[self].invited_boots) < MAX_LOST_DISKS;
        hosts[self].supporters = hosts[self].supporters | bit(peer);
        hosts[self].invited_boots = hosts[self].invited_boots & ~bit(peer)
-     }
-  :: d_step {
-       hosts[self].role == CANDIDATE && has(voters, peer) && may_support;
-       enter_term(peer, hosts[self].term);
-       hosts[self].supporters = hosts[self].supporters | bit(peer)
      }
   :: d_step {
        hosts[self].role == COLD_CANDIDATE && is_invited && may_support;
@@ -371,6 +399,12 @@ active proctype cell() {
        if
        :: step_alone()
        :: select (peer : 0 .. HOST_COUNT - 1);
+          select (next_term : 1 .. MAX_TERM);
+          if
+          :: d_step { may_vote(next_term); cast_vote(next_term) }
+          :: else
+          fi
+       :: select (peer : 0 .. HOST_COUNT - 1);
           if
           :: peer != self -> step_with_peer()
           :: else
@@ -387,6 +421,7 @@ active proctype cell() {
           fi
        fi;
        self = 0;
+       next_term = 0;
        peer = 0
      }
   od

@@ -107,9 +107,9 @@ class BrokenVariantTest {
     BrokenVariant variant =
         new BrokenVariant(
             outputDirectory,
-            "io.gridcast.wormhole.log.LogNode",
-            "  boolean voter;",
-            "  boolean voter = true;");
+            "io.gridcast.wormhole.log.Consensus",
+            "private boolean isVoter;",
+            "private boolean isVoter = true;");
     assertThatThrownBy(
             () ->
                 variant.runTest(

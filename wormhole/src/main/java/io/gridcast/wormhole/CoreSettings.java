@@ -95,6 +95,16 @@ public record CoreSettings(
         : rebuildInterval;
   }
 
+  /** Returns the longest time between two frames of a coordinator. */
+  public long getHeartbeatNanos() {
+    return electionTimeout.toNanos() * 2 / 5;
+  }
+
+  /** Returns the time between a host's probes while it has a coordinator. */
+  public long getProbeIntervalNanos() {
+    return electionTimeout.toNanos() * 10;
+  }
+
   /** Returns for how long an order to force a cold start stays in effect. */
   public Duration getForcedStartWindow() {
     return electionTimeout.multipliedBy(100);

@@ -17,7 +17,7 @@ public final class Budgets {
    * The part of {@link #VOTES_PER_SECOND} that may neither commit nor be voided, with a burst of
    * {@link #MAX_OPEN_VOTES}. A voter's budget thus follows its shard's traffic.
    */
-  public static final int UNCOMMITTED_VOTES_PER_SECOND = 2000;
+  public static final int UNCOMMITTED_VOTES_PER_SECOND = 1500;
 
   /** Votes for uncommitted checkpoints that are kept per voter. */
   public static final int CHECKPOINT_WINDOW = 4;

@@ -65,12 +65,12 @@ public final class WormholeCore {
     state = new CellState(ports::recordAudit);
     log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
-    barriers = new Barriers(outbox, log.getBootId());
+    barriers = new Barriers(outbox, log.getLastBootId(settings.host()));
     sharedFlush = new SharedFlush(ports, shard -> requestPoll(getReplica(shard)));
     HostContext context =
         new HostContext(
             settings.host(),
-            log.getBootId(),
+            log.getLastBootId(settings.host()),
             settings.getSwapDelay().toNanos(),
             log::getHistoryId,
             log::getLastBootId,

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.log;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
@@ -11,22 +12,22 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.log.ControlMessage.Ack;
-import io.gridcast.wormhole.log.ControlMessage.Append;
+import io.gridcast.wormhole.log.ControlMessage.Ping;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
 import io.gridcast.wormhole.log.ControlMessage.Reports;
-import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
-import io.gridcast.wormhole.log.ControlMessage.SnapshotChunk;
-import io.gridcast.wormhole.log.ControlMessage.VoteGrant;
-import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
+import io.gridcast.wormhole.log.ControlMessage.ReportsLost;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One host's part in the cell's replicated log: it passes each frame and timer to its role. */
+/**
+ * One host's part in the cell's replicated log: it drives {@link Consensus}, and runs its effects.
+ */
 public final class CellLog {
   /** The most that one {@link #sendReports} carries. */
   public static final int MAX_REPORT_BYTES = ControlMessage.MAX_BODY_BYTES;
@@ -35,19 +36,32 @@ public final class CellLog {
   public static final List<String> FILE_NAMES =
       List.of(Snapshot.FILE_NAME, SegmentFiles.NAMES.get(0), SegmentFiles.NAMES.get(1));
 
-  private final LogNode node;
-  private final Election election;
-  private @Nullable Coordinator coordinator;
-  private @Nullable Follower follower;
+  private static final String FORK_FILE_NAME = "fork-v1";
 
-  /** The coordinator or candidate that the application was told of, and its term. */
-  private int reportHost = LogNode.NO_HOST;
+  /** A round costs 7 syncs and 18 frames whatever it holds, so a busy log collects commands. */
+  private static final int ROUNDS_PER_SECOND = 500;
 
-  private long reportTerm;
+  /** About 4 commands. Such a round counts twice: the hosts are busy, and many shards share it. */
+  private static final int SHARED_ROUND_BYTES = 180;
 
+  private static final int ROUND_BURST = 4;
+
+  private final CoreSettings settings;
+  private final WormholePorts ports;
+  private final Storage storage;
+  private final LogApplication application;
+  private final Peers peers;
+  private final LinkMonitor links;
+  private final AgreedClock clock;
+  private final ChannelBudget budget;
+  private final TokenBucket roundBudget;
+  private final LogWriter writer;
+  private final Consensus consensus;
+  private final Prober prober;
+  private final ReportChannel reportChannel;
+  private final Map<Event, Long> counts = new EnumMap<>(Event.class);
   private long probedAtNanos;
   private long pollDeadlineNanos;
-  private long graceUntilNanos;
   private long queuedUntilNanos = Long.MIN_VALUE;
   private long runningSinceNanos;
   private long currentAtNanos;
@@ -59,15 +73,41 @@ public final class CellLog {
       WormholePorts ports,
       Storage storage,
       LogApplication application) {
-    node = new LogNode(settings, cellId, ports, storage, application);
+    this.settings = settings;
+    this.ports = ports;
+    this.storage = storage;
+    this.application = application;
+    DiskOwner owner = new DiskOwner(cellId, settings.host());
+    clock = new AgreedClock(ports, storage);
+    writer = new LogWriter(settings, owner, ports, storage, application);
     long nowNanos = ports.getNanos();
-    election = new Election(node, this::onElected, nowNanos);
-    probedAtNanos = nowNanos - node.probeNanos;
+    peers = new Peers(settings.host(), ports.getRandomLong() | 1, nowNanos); // 0 is no boot.
+    links = new LinkMonitor(settings.electionTimeout().toNanos(), nowNanos);
+    budget = new ChannelBudget(settings.controlBytesPerSecond(), ports);
+    roundBudget = new TokenBucket(ROUNDS_PER_SECOND, ROUND_BURST, nowNanos);
+    LogContext context =
+        new LogContext(
+            settings,
+            writer.store,
+            peers,
+            links,
+            budget.getBucket(ChannelBudget.Share.CATCH_UP),
+            clock::isKnown,
+            () -> writer.captureSnapshot().get());
+    consensus = new Consensus(context, nowNanos);
+    prober = new Prober(context, ports, consensus, writer, clock);
+    reportChannel = new ReportChannel(application, this::sendMessage);
+    probedAtNanos = nowNanos - settings.getProbeIntervalNanos();
     pollDeadlineNanos = nowNanos;
-    graceUntilNanos = nowNanos;
     runningSinceNanos = nowNanos;
     currentAtNanos = nowNanos;
     outageEndNanos = nowNanos;
+    byte[] forkEvidence = storage.read(FORK_FILE_NAME);
+    if (writer.store.foreignOwner != null) {
+      refuseDisk("the disk belongs to " + writer.store.foreignOwner + ", not to " + owner);
+    } else if (forkEvidence.length > 0) {
+      refuseDisk(new String(forkEvidence, StandardCharsets.UTF_8));
+    }
   }
 
   /**
@@ -94,190 +134,174 @@ public final class CellLog {
 
   /** Returns the history of the last applied record. */
   public HistoryId getHistoryId() {
-    return node.store.getPosition(node.commitIndex).getHistoryId();
-  }
-
-  public long getBootId() {
-    return node.bootId;
+    return writer.applied.getHistoryId();
   }
 
   public ChannelBudget getBudget() {
-    return node.budget;
+    return budget;
   }
 
   /** Returns the time that a record appended now would carry. */
   public long getCellMicros() {
-    return node.getCellMicros();
+    return Math.max(writer.store.getLast().timestampMicros(), clock.getMicros());
   }
 
-  /** Keeps this boot out of the cell. Call it before the first poll. */
+  /** Keeps this boot out of the cell. */
   public void refuseDisk(String reason) {
-    node.forkEvidence = reason;
+    prober.forkEvidence = reason;
+    consensus.halt(reason);
   }
 
   /** Thread-safe. */
   public Watermark getWatermark() {
-    return node.watermark;
+    return writer.watermark;
   }
 
   /** Takes the positions that an earlier boot recorded. Call it before the first poll. */
   public void restoreWatermark(Watermark watermark, StoredPosition stored) {
-    node.watermark = watermark;
-    node.earlierStored = stored;
+    writer.watermark = watermark;
+    writer.earlierStored = stored;
   }
 
   /** Returns why this wormhole halted, or an empty string. */
   public String getForkEvidence() {
-    return node.forkEvidence;
+    return prober.forkEvidence;
   }
 
   /** Returns whether there is a coordinator, and everything from earlier terms is applied. */
   public boolean isCurrent() {
-    return coordinator != null
-        ? coordinator.isCurrent()
-        : node.coordinatorHost != LogNode.NO_HOST && follower != null && follower.isCurrent();
+    return consensus.isCurrent();
   }
 
   /** Reports go to a candidate already, so that they commit with its term's first record. */
   public boolean canSendReports() {
-    return reportHost != LogNode.NO_HOST;
+    return consensus.getLeaderHost() != Consensus.NO_HOST;
   }
 
   public boolean isReceivingReports() {
-    return reportHost == node.host;
+    return consensus.getLeaderHost() == settings.host();
   }
 
   public long getHeardAtNanos(int host) {
-    return host == node.host ? node.ports.getNanos() : node.peers.get(host).heardAtNanos;
+    return host == settings.host() ? ports.getNanos() : peers.get(host).heardAtNanos;
   }
 
   /** Returns false after a host timeout of silence, not counting a local pause. */
   public boolean isReachable(int host) {
-    long silentNanos = node.ports.getNanos() - Math.max(getHeardAtNanos(host), runningSinceNanos);
-    return silentNanos < node.settings.hostTimeout().toNanos();
+    long silentNanos = ports.getNanos() - Math.max(getHeardAtNanos(host), runningSinceNanos);
+    return silentNanos < settings.hostTimeout().toNanos();
   }
 
   /** Returns the time since this boot last lacked a coordinator for over a host timeout. */
   public long getNanosSinceOutage(long nowNanos) {
-    return nowNanos - currentAtNanos > node.settings.hostTimeout().toNanos()
+    return nowNanos - currentAtNanos > settings.hostTimeout().toNanos()
         ? 0
         : nowNanos - outageEndNanos;
   }
 
   /** Returns the boot from which {@code host} was last heard, or 0. */
   public long getLastBootId(int host) {
-    return host == node.host ? node.bootId : node.peers.get(host).bootId;
+    return peers.get(host).bootId;
   }
 
   /** Returns why {@code host} is not reachable. */
   public String describeFailure(int host) {
-    String failure = node.peers.get(host).failure;
+    String failure = peers.get(host).failure;
     return failure.isEmpty() ? "is silent on the control channel" : failure;
   }
 
   /** Returns why a host that is reachable does not keep up with the log, or an empty string. */
   public String describeStall(int host) {
-    long nowNanos = node.ports.getNanos();
-    Probe probe = node.peers.get(host).probe;
-    if (host == node.host ? node.isSyncHung(nowNanos) : probe != null && probe.syncHung()) {
+    long nowNanos = ports.getNanos();
+    Probe probe = peers.get(host).probe;
+    if (host == settings.host() ? writer.isSyncHung(nowNanos) : probe != null && probe.syncHung()) {
       return "has a sync that hangs; check its disks";
     }
-    return probe != null && probe.stalled() && !node.commits.isStalled(nowNanos)
+    return probe != null && probe.stalled() && !prober.commits.isStalled(nowNanos)
         ? "has fallen behind the cell log"
         : "";
   }
 
   /** Returns the disks that keep this host from a cold start. */
   public String describeColdStart() {
-    return election.evaluateColdStart(node.ports.getNanos()).toString();
+    return prober.evaluateColdStart(ports.getNanos()).toString();
   }
 
   /** Sends soft state to the coordinator or candidate. It may be lost. */
   public void sendReports(byte[] reports) {
     if (isReceivingReports()) {
-      node.application.onReports(node.host, reports);
+      application.onReports(settings.host(), reports);
     } else if (canSendReports()) {
-      node.sendMessage(reportHost, new Reports(reports));
+      reportChannel.sendReports(consensus.getLeaderHost(), reports);
     }
   }
 
   public void forceColdStart() {
     LogStatus status = getStatus();
-    if (status.coordinatorHost() != LogNode.NO_HOST) {
+    if (status.coordinatorHost() != Consensus.NO_HOST) {
       throw new RefusedException(
           "the cell is running, with coordinatorHost=" + status.coordinatorHost());
     }
     if (status.reachableHosts().size() < Thresholds.QUORUM) {
       throw new RefusedException(
-          "reachableHosts="
-              + status.reachableHosts()
-              + " are fewer than quorum="
-              + Thresholds.QUORUM);
+          "reachableHosts=%s are fewer than quorum=%s"
+              .formatted(status.reachableHosts(), Thresholds.QUORUM));
     }
-    election.forceColdStart(node.ports.getNanos());
+    prober.forcedUntilNanos = ports.getNanos() + settings.getForcedStartWindow().toNanos();
   }
 
   public LogStatus getStatus() {
-    Set<Integer> reachableHosts =
-        new TreeSet<>(
-            node.peers.getProbesSince(node.ports.getNanos() - 4 * node.probeNanos).keySet());
-    reachableHosts.add(node.host);
-    node.counts.put(Event.LOG_SYNCED, node.store.files.getSyncCount());
+    Set<Integer> reachableHosts = new TreeSet<>(prober.getReachableProbes().keySet());
+    reachableHosts.add(settings.host());
+    counts.put(Event.LOG_SYNCED, writer.store.files.getSyncCount());
     return new LogStatus(
-        node.coordinatorHost,
-        node.commits.isStalled(node.ports.getNanos()),
-        node.voter,
-        node.store.isDiskEmpty(),
-        !node.forkEvidence.isEmpty(),
-        node.store.getTerm(),
-        node.commitIndex,
-        node.store.getPosition(node.commitIndex).hash(),
-        node.store.getLastIndex(),
+        consensus.getCoordinatorHost(),
+        prober.commits.isStalled(ports.getNanos()),
+        consensus.isVoter(),
+        writer.store.isDiskEmpty(),
+        isHalted(),
+        writer.store.getTerm(),
+        writer.applied.index(),
+        writer.applied.hash(),
+        writer.store.getLastIndex(),
         List.copyOf(reachableHosts),
-        node.clock.isKnown(),
-        node.getCellMicros() - node.ports.getWallMicros(),
-        new EnumMap<>(node.counts));
+        clock.isKnown(),
+        getCellMicros() - ports.getWallMicros(),
+        new EnumMap<>(counts));
   }
 
   public void onFrame(int sender, byte[] bytes) {
-    long nowNanos = node.ports.getNanos();
+    long nowNanos = ports.getNanos();
     ControlFrame frame;
     try {
       frame = Decoder.decode(bytes, ControlFrame::readFrom);
     } catch (MalformedDataException e) {
-      node.peers.get(sender).failure = "runs another release: " + e.getMessage();
+      peers.get(sender).failure = "runs another release: " + e.getMessage();
       return;
     }
     if (frame.message() instanceof Probe
-        && node.forkEvidence.isEmpty()
-        && !node.clock.isKnown()
+        && !isHalted()
+        && !clock.isKnown()
         && (hasPausedBeyondClockSkew(nowNanos) || nowNanos < queuedUntilNanos)) {
       // Its readings may lag by the pause, and this host has no later one to outweigh them.
       return;
     }
-    boolean bootChanged = node.peers.recordFrame(sender, frame, nowNanos);
-    node.links.onFrame(sender, bootChanged);
+    boolean bootChanged = peers.recordFrame(sender, frame, nowNanos);
+    links.onFrame(sender, bootChanged);
     if (bootChanged) {
-      node.sendMessage(sender, election.createProbe(nowNanos));
-      if (coordinator != null) {
-        coordinator.onBootChanged(sender, nowNanos);
-      }
+      sendMessage(sender, prober.createProbe(nowNanos));
+      consensus.onBootChanged(sender, nowNanos);
     }
-    if (!node.forkEvidence.isEmpty()) {
-      return;
-    }
-    if (frame.message() instanceof Probe probe) {
-      onProbe(sender, probe, frame.receiverBootId() == node.bootId, nowNanos);
-    } else if (frame.receiverBootId() == node.bootId && !isFromOtherLog(sender, frame)) {
+    if (!isHalted()) {
       dispatchFrame(sender, frame, nowNanos);
+      runEffects();
     }
-    updateRole(nowNanos);
   }
 
   /** Runs timers, sends and starts a sync. Returns the monotonic time at which to call it again. */
   public long poll() {
-    long nowNanos = node.ports.getNanos();
-    if (!node.forkEvidence.isEmpty()) {
+    long nowNanos = ports.getNanos();
+    if (isHalted()) {
       return sendProbesIfDue(nowNanos); // A cold start then need not wait for this host.
     }
     allowForLocalPause(nowNanos);
@@ -285,199 +309,189 @@ public final class CellLog {
       outageEndNanos = nowNanos - getNanosSinceOutage(nowNanos);
       currentAtNanos = nowNanos;
     }
-    if (coordinator != null && shouldStepDown(coordinator, nowNanos)) {
-      node.logRoleChange(
-          coordinator.isDiskStalled()
-              ? "stepping down, the disk is stalled"
-              : "stepping down, no quorum answers");
-      node.coordinatorHost = LogNode.NO_HOST;
-      updateRole(nowNanos);
-    }
-    long peerAckDueAtNanos = Long.MAX_VALUE;
-    if (follower != null) {
-      follower.sendAnswers();
-      peerAckDueAtNanos = follower.sendPeerAckIfDue(nowNanos);
-    }
-    long deadlineNanos = coordinator != null ? coordinator.poll(nowNanos) : election.poll(nowNanos);
-    updateRole(nowNanos);
-    long announcedIndex = follower == null ? 0 : follower.announcedCommitIndex;
-    long knownIndex = Math.max(node.store.getLastIndex(), announcedIndex);
+    long deadlineNanos = Math.min(startRound(nowNanos), consensus.poll(getCellMicros(), nowNanos));
+    prober.tryColdStart(nowNanos);
+    runEffects();
     // Time without a coordinator does not count, or every outage would end with a false stall.
-    node.commits.recordProgress(
-        node.commitIndex, node.coordinatorHost == LogNode.NO_HOST ? 0 : knownIndex, nowNanos);
-    node.compactLog();
-    node.startSync(nowNanos);
-    deadlineNanos = Math.min(deadlineNanos, node.links.sendPingsIfDue(nowNanos));
-    pollDeadlineNanos = Math.min(deadlineNanos, sendProbesIfDue(nowNanos));
-    return Math.min(pollDeadlineNanos, peerAckDueAtNanos);
-  }
-
-  /** Returns when the next probes are due. */
-  private long sendProbesIfDue(long nowNanos) {
-    long probeIntervalNanos =
-        node.coordinatorHost == LogNode.NO_HOST ? node.timeoutNanos : node.probeNanos;
-    if (nowNanos - probedAtNanos >= probeIntervalNanos) {
-      probedAtNanos = nowNanos;
-      node.clock.slewToward(node.getMedianWallMicros(), probeIntervalNanos);
-      node.broadcastMessage(election.createProbe(nowNanos));
-    }
-    return probedAtNanos + probeIntervalNanos;
-  }
-
-  /** Halts once a quorum runs on a log that diverges from this one. One disk halts no other. */
-  private void onProbe(int sender, Probe probe, boolean isForThisBoot, long nowNanos) {
-    LogPosition last = node.store.getLast();
-    if (!last.divergesFrom(probe.last())) {
-      if (isForThisBoot) { // A reading from before an outage would hide that outage.
-        node.adoptReading(sender, probe);
+    prober.commits.recordProgress(
+        writer.applied.index(), hasCoordinator() ? consensus.getKnownIndex() : 0, nowNanos);
+    writer.compactLog(() -> countEvent(Event.SNAPSHOT_WRITTEN));
+    writer.startSync(consensus.isVoter(), nowNanos);
+    if (nowNanos >= links.pingAtNanos) {
+      links.beginRound(writer.getSyncNanos(nowNanos), ports.getRandomLong(), nowNanos);
+      for (int host : peers.otherHosts) {
+        sendMessage(host, links.createPing(host, peers.get(host).sentFrameCount, nowNanos));
       }
-    } else if (node.peers.getProbesSince(nowNanos - 2 * node.probeNanos).values().stream()
-            .filter(peer -> peer.hasCoordinator() && peer.last().isHistoryCommitted())
-            .filter(peer -> last.divergesFrom(peer.last()))
-            .count()
-        >= Thresholds.QUORUM) {
-      node.forkEvidence =
-          "the disk holds " + last + ", with records that the cell lacks at " + probe.last();
     }
-  }
-
-  /**
-   * Returns whether following the sender could overwrite committed records, or its reports refer to
-   * a state that this log does not lead to.
-   */
-  private boolean isFromOtherLog(int sender, ControlFrame frame) {
-    LogPosition last = node.store.getLast();
-    boolean isReport = frame.message() instanceof Reports;
-    if (frame.senderBranchId() == last.getBranchId()
-        || last.index() == 0
-        || !(isReport
-            || frame.message() instanceof Append
-            || frame.message() instanceof SnapshotChunk)) {
-      return false;
-    }
-    Probe probe = node.peers.get(sender).probe;
-    return probe == null
-        || probe.last().getBranchId() != frame.senderBranchId()
-        || !(isReport ? last.covers(probe.last()) : probe.last().covers(last));
+    pollDeadlineNanos =
+        Math.min(Math.min(deadlineNanos, links.pingAtNanos), sendProbesIfDue(nowNanos));
+    return pollDeadlineNanos;
   }
 
   private void dispatchFrame(int sender, ControlFrame frame, long nowNanos) {
     ControlMessage message = frame.message();
-    if (message instanceof VoteRequest request) {
-      election.onVoteRequest(sender, request, nowNanos);
-    } else if (message instanceof VoteGrant grant) {
-      election.onVoteGrant(new LogRecord.Boot(sender, frame.senderBootId()), grant, nowNanos);
-    } else if (message instanceof ControlMessage.Ping ping) {
-      node.links.onPing(sender, ping, nowNanos);
-
-    } else if (message instanceof ControlMessage.PeerAck ack) {
-      if (follower != null
-          && frame.senderTerm() == follower.term
-          && frame.senderBranchId() == node.store.getLast().getBranchId()) {
-        follower.onPeerAck(sender, ack.index());
+    LogPosition last = writer.store.getLast();
+    if (message instanceof Probe probe && last.divergesFrom(probe.last())) {
+      if (prober.hasDivergedQuorum(nowNanos)) {
+        refuseDisk(
+            "the disk holds " + last + ", with records that the cell lacks at " + probe.last());
       }
-    } else if (message instanceof Reports reports) {
-      node.application.onReports(sender, reports.bytes());
-    } else {
-      if (frame.senderTerm() > node.store.getTerm()) {
-        node.adoptTerm(frame.senderTerm());
-        updateRole(nowNanos);
-      }
-      if (frame.senderTerm() == node.store.getTerm()) {
-        dispatchReplication(sender, message, nowNanos);
-      } else if (message instanceof Append) {
-        node.sendMessage(sender, new Ack(false, node.commitIndex, false)); // Its term deposes it.
+    } else if (frame.receiverBootId() == getLastBootId(settings.host())
+        && !prober.isFromOtherLog(sender, frame)) {
+      if (message instanceof Probe probe) { // One for an earlier boot would hide an outage.
+        prober.adoptReading(sender, probe, application.getEpochMicros());
+      } else if (message instanceof Ping ping) {
+        links.onPing(sender, ping, nowNanos);
+        if (sender == consensus.getCoordinatorHost()) {
+          links.recordCoordinatorDelay(ping.quorumDelayNanos());
+        }
+      } else if (message instanceof Reports reports) {
+        boolean isLeader = isReceivingReports() && frame.senderTerm() <= writer.store.getTerm();
+        reportChannel.onReports(sender, peers.get(sender), frame.senderTerm(), isLeader, reports);
+      } else if (message instanceof ReportsLost lost) {
+        reportChannel.onReportsLost(sender, lost);
+      } else {
+        consensus.onFrame(sender, frame, nowNanos);
       }
     }
   }
 
-  private void dispatchReplication(int sender, ControlMessage message, long nowNanos) {
-    if (message instanceof Append append) {
-      followCoordinator(sender, nowNanos).onAppend(append, nowNanos);
-    } else if (message instanceof SnapshotChunk chunk) {
-      followCoordinator(sender, nowNanos).onSnapshotChunk(chunk);
-    } else if (message instanceof ControlMessage.Handover handover
-        && sender == node.coordinatorHost) {
-      election.onHandover(handover, nowNanos);
-    } else if (coordinator != null && message instanceof Ack ack) {
-      coordinator.onAck(sender, ack, nowNanos);
-    } else if (coordinator != null && message instanceof SnapshotAck ack) {
-      coordinator.onSnapshotAck(sender, ack, nowNanos);
+  private void runEffects() {
+    for (Effect effect; (effect = consensus.takeEffect()) != null; ) {
+      if (effect instanceof Effect.Send send) {
+        sendFrame(send.host(), send.frame());
+      } else if (effect instanceof Effect.Commit commit) {
+        writer.applyThrough(commit.index(), consensus.isVoter());
+      } else if (effect instanceof Effect.Sync sync) {
+        writer.store.files.runWhenSynced(() -> onSynced(sync));
+      } else if (effect instanceof Effect.ChangeRole change) {
+        onRoleChanged(change);
+      } else if (effect instanceof Effect.BeginTerm begin) {
+        prober.selectEpoch(begin.kind(), application);
+        // Every term repeats the epoch, since the record that began it may not have committed.
+        consensus.appendRecord(
+            List.of(), application.encodeEpoch(clock.getEpochMicros()), getCellMicros());
+        broadcastProbe(ports.getNanos()); // It tells the others of a new epoch and a new branch.
+      } else if (effect instanceof Effect.WriteSnapshot write) {
+        writer.tryWriteSnapshot(
+            write.snapshot().position().index(),
+            write::snapshot,
+            () -> {
+              consensus.onSnapshotWritten(write.snapshot());
+              runEffects();
+            });
+      } else if (effect instanceof Effect.RestoreSnapshot restore) {
+        writer.applied = restore.snapshot().position();
+        restore.snapshot().restoreInto(application);
+        countEvent(Event.SNAPSHOT_INSTALLED);
+      } else if (effect instanceof Effect.RecordFork fork) {
+        prober.forkEvidence = fork.evidence();
+        storage.write(
+            FORK_FILE_NAME, 0, fork.evidence().getBytes(StandardCharsets.UTF_8), () -> {});
+      } else {
+        countEvent(((Effect.Count) effect).event());
+      }
     }
   }
 
-  private void onElected(LogRecord.Kind kind, List<LogRecord.Boot> coldBoots) {
-    coordinator = new Coordinator(node, kind, coldBoots, node.ports.getNanos());
-    node.coordinatorHost = node.host;
-    node.logRoleChange("elected");
-    // The others learn of a new epoch and a new branch from a probe.
-    node.broadcastMessage(election.createProbe(node.ports.getNanos()));
+  private void onSynced(Effect.Sync sync) {
+    long nowNanos = ports.getNanos();
+    consensus.onSynced(sync, writer.getSyncNanos(nowNanos), nowNanos);
+    runEffects();
   }
 
-  private Follower followCoordinator(int sender, long nowNanos) {
-    if (coordinator != null) {
-      node.haltOnFork("host=" + sender + " also coordinates term=" + coordinator.term);
+  private void onRoleChanged(Effect.ChangeRole change) {
+    ports.logMessage(
+        "role="
+            + change.role()
+            + " term="
+            + change.term()
+            + " leaderHost="
+            + change.leaderHost()
+            + " quorumDelayMicros="
+            + links.quorumDelayNanos / 1000
+            + ": "
+            + change.reason());
+    prober.onRoleChanged(change.role(), ports.getNanos());
+    if (change.isNewLeader()) {
+      reportChannel.onLeaderChanged(change.term(), change.leaderHost() == settings.host());
     }
-    node.coordinatorHost = sender;
-    election.onCoordinatorHeard(sender, nowNanos);
-    if (follower == null) {
-      follower = new Follower(node, sender);
-      node.logRoleChange("following");
-    }
-    return follower;
   }
 
-  /** Drops a role that has ended, and tells the application of a change. */
-  private void updateRole(long nowNanos) {
-    if (!node.forkEvidence.isEmpty()) {
-      node.voter = false;
-      node.coordinatorHost = LogNode.NO_HOST;
+  /** Appends the commands that wait, whatever is in flight. Returns when to call again. */
+  private long startRound(long nowNanos) {
+    if (!consensus.canAppend() || !application.hasPayload()) {
+      return Long.MAX_VALUE;
     }
-    if (coordinator != null && node.coordinatorHost != node.host) {
-      coordinator = null;
-      election.onCoordinatorHeard(node.host, nowNanos);
+    if (!roundBudget.tryTake(1, nowNanos)) {
+      return nowNanos + roundBudget.getWaitNanos(1, nowNanos);
     }
-    if (follower != null && follower.term != node.store.getTerm()) {
-      follower = null;
+    int byteCount = 0;
+    while (consensus.canAppend() && application.hasPayload()) {
+      byte[] payload = application.takePayload();
+      byteCount += payload.length;
+      consensus.appendRecord(List.of(), payload, getCellMicros());
     }
-    if (node.coordinatorHost != LogNode.NO_HOST) {
-      node.candidateHost = LogNode.NO_HOST;
+    roundBudget.take(byteCount >= SHARED_ROUND_BYTES ? 1 : 0, nowNanos);
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns when the next probes are due. */
+  private long sendProbesIfDue(long nowNanos) {
+    long intervalNanos =
+        hasCoordinator() ? settings.getProbeIntervalNanos() : settings.electionTimeout().toNanos();
+    if (nowNanos - probedAtNanos >= intervalNanos) {
+      probedAtNanos = nowNanos;
+      clock.slewToward(prober.getMedianWallMicros(), intervalNanos);
+      broadcastProbe(nowNanos);
     }
-    int host = node.coordinatorHost != LogNode.NO_HOST ? node.coordinatorHost : node.candidateHost;
-    if (host != reportHost || (host != LogNode.NO_HOST && node.store.getTerm() != reportTerm)) {
-      reportHost = host;
-      reportTerm = node.store.getTerm();
-      node.application.onCoordinatorChanged();
+    return probedAtNanos + intervalNanos;
+  }
+
+  private void broadcastProbe(long nowNanos) {
+    Probe probe = prober.createProbe(nowNanos);
+    for (int host : peers.otherHosts) {
+      sendMessage(host, probe);
     }
+  }
+
+  private void sendMessage(int host, ControlMessage message) {
+    sendFrame(host, consensus.createFrame(host, message));
+  }
+
+  private void sendFrame(int host, ControlFrame frame) {
+    ports.sendControl(host, frame.encode());
+    peers.get(host).sentFrameCount++;
   }
 
   /** Time in which this process did not run says nothing about its peers. */
   private void allowForLocalPause(long nowNanos) {
     long latenessNanos = nowNanos - pollDeadlineNanos;
-    if (coordinator != null) {
-      node.links.recordRoundTrip(latenessNanos); // Its followers' answers wait as long.
-    }
-    if (latenessNanos > node.heartbeatNanos) {
-      graceUntilNanos = nowNanos + 2 * node.heartbeatNanos;
-      election.postponeCampaign(graceUntilNanos);
+    links.recordLateness(latenessNanos);
+    if (latenessNanos > settings.getHeartbeatNanos()) {
+      links.graceUntilNanos = nowNanos + 2 * settings.getHeartbeatNanos();
     }
     if (hasPausedBeyondClockSkew(nowNanos)) {
-      queuedUntilNanos = nowNanos + node.heartbeatNanos;
+      queuedUntilNanos = nowNanos + settings.getHeartbeatNanos();
     }
-    if (latenessNanos > node.settings.hostTimeout().toNanos() / 4) {
+    if (latenessNanos > settings.hostTimeout().toNanos() / 4) {
       runningSinceNanos = nowNanos;
     }
   }
 
   private boolean hasPausedBeyondClockSkew(long nowNanos) {
-    return nowNanos - pollDeadlineNanos > node.settings.maxClockSkew().toNanos();
+    return nowNanos - pollDeadlineNanos > settings.maxClockSkew().toNanos();
   }
 
-  private boolean shouldStepDown(Coordinator current, long nowNanos) {
-    if (nowNanos < graceUntilNanos) {
-      return false;
-    }
-    return current.isDiskStalled()
-        || nowNanos - current.getQuorumHeardAtNanos() > 2 * node.links.electionTimeoutNanos;
+  private boolean hasCoordinator() {
+    return consensus.getCoordinatorHost() != Consensus.NO_HOST;
+  }
+
+  private boolean isHalted() {
+    return !prober.forkEvidence.isEmpty();
+  }
+
+  private void countEvent(Event event) {
+    counts.merge(event, 1L, Long::sum);
   }
 }

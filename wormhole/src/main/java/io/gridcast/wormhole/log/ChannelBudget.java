@@ -38,12 +38,16 @@ public final class ChannelBudget {
     }
   }
 
+  TokenBucket getBucket(Share share) {
+    return buckets.get(share.ordinal());
+  }
+
   /** Returns whether the share is out of debt. */
   public boolean isAvailable(Share share) {
-    return buckets.get(share.ordinal()).getWaitNanos(0, ports.getNanos()) == 0;
+    return getBucket(share).getWaitNanos(0, ports.getNanos()) == 0;
   }
 
   public void chargeBytes(Share share, int byteCount) {
-    buckets.get(share.ordinal()).take(byteCount, ports.getNanos());
+    getBucket(share).take(byteCount, ports.getNanos());
   }
 }

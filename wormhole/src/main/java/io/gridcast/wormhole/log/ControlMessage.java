@@ -53,25 +53,37 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
-  /** A pre-vote changes no state. A cold vote is a promise that ends the voter's admission. */
-  enum Ballot {
-    PRE_VOTE,
-    VOTE,
-    COLD_VOTE
-  }
-
-  /** Asks for a vote in {@code term}. A refusal is not answered. */
-  record VoteRequest(Ballot ballot, long term, LogPosition last) implements ControlMessage {
+  /**
+   * A voter hears no coordinator. It changes no term, so a single host disturbs nobody.
+   *
+   * @param syncedIndex acknowledges the log of the sender's term to the other followers
+   * @param isEligible whether the receivers may vote for the sender without a request
+   */
+  record Suspicion(long syncedIndex, boolean isEligible, LogPosition last)
+      implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(1).putEnum(ballot).putLong(term).put(last);
+      encoder.putByte(10).putLong(syncedIndex).putBoolean(isEligible).put(last);
     }
   }
 
-  record VoteGrant(Ballot ballot, long term) implements ControlMessage {
+  /** Asks for a vote in {@code term}. A refusal is not answered. */
+  record VoteRequest(boolean isCold, long term, LogPosition last) implements ControlMessage {
+    Vote toVote() {
+      return new Vote(isCold, term, last.hash());
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putEnum(ballot).putLong(term);
+      encoder.putByte(1).putBoolean(isCold).putLong(term).put(last);
+    }
+  }
+
+  /** A vote for the log that ends with {@code lastHash}. A cold one ends the sender's admission. */
+  record Vote(boolean isCold, long term, Digest lastHash) implements ControlMessage {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(2).putBoolean(isCold).putLong(term).put(lastHash);
     }
   }
 
@@ -124,11 +136,22 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
-  /** Soft state for the coordinator's application. */
-  record Reports(byte[] bytes) implements ControlMessage {
+  /**
+   * Soft state for the coordinator's application. This leader's frames begin at {@code
+   * firstNumber}.
+   */
+  record Reports(long firstNumber, long number, byte[] bytes) implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(7).putBytes(bytes);
+      encoder.putByte(7).putLong(firstNumber).putLong(number).putBytes(bytes);
+    }
+  }
+
+  /** Asks for the reports from {@code startNumber} to before {@code endNumber}. */
+  record ReportsLost(long startNumber, long endNumber) implements ControlMessage {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(11).putLong(startNumber).putLong(endNumber);
     }
   }
 
@@ -168,16 +191,6 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
-  /**
-   * A voter's acknowledgement through {@code index}, repeated to the other followers of its term.
-   */
-  record PeerAck(long index) implements ControlMessage {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(10).putLong(index);
-    }
-  }
-
   static ControlMessage readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -202,10 +215,8 @@ sealed interface ControlMessage extends Encodable {
               LogPosition.readFrom(decoder));
       case 1 ->
           new VoteRequest(
-              decoder.getEnum(Ballot.values()),
-              decoder.getCounter(),
-              LogPosition.readFrom(decoder));
-      case 2 -> new VoteGrant(decoder.getEnum(Ballot.values()), decoder.getCounter());
+              decoder.getBoolean(), decoder.getCounter(), LogPosition.readFrom(decoder));
+      case 2 -> new Vote(decoder.getBoolean(), decoder.getCounter(), Digest.readFrom(decoder));
       case 3 -> readAppend(decoder);
       case 4 -> new Ack(decoder.getBoolean(), decoder.getCounter(), decoder.getBoolean());
       case 5 ->
@@ -216,7 +227,8 @@ sealed interface ControlMessage extends Encodable {
               decoder.getInt(),
               decoder.getBytes(MAX_BODY_BYTES));
       case 6 -> new SnapshotAck(decoder.getCounter(), decoder.getInt());
-      case 7 -> new Reports(decoder.getBytes(MAX_BODY_BYTES));
+      case 7 ->
+          new Reports(decoder.getCounter(), decoder.getCounter(), decoder.getBytes(MAX_BODY_BYTES));
       case 8 ->
           new Ping(
               decoder.getLong(),
@@ -227,7 +239,9 @@ sealed interface ControlMessage extends Encodable {
               decoder.getCounter(),
               decoder.getByte());
       case 9 -> new Handover(decoder.getCounter(), decoder.getCounter());
-      case 10 -> new PeerAck(decoder.getCounter());
+      case 10 ->
+          new Suspicion(decoder.getCounter(), decoder.getBoolean(), LogPosition.readFrom(decoder));
+      case 11 -> new ReportsLost(decoder.getCounter(), decoder.getCounter());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
   }

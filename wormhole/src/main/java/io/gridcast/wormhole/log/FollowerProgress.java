@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.log.ChannelBudget.Share;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
@@ -8,6 +7,7 @@ import io.gridcast.wormhole.log.ControlMessage.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's stream of records to one boot of one follower. */
@@ -28,7 +28,10 @@ final class FollowerProgress {
   /** The record that carries this boot's id, or 0. */
   long bootRecordIndex;
 
-  private final LogNode node;
+  private final LogContext context;
+  private final LogStore store;
+  private final ObjIntConsumer<ControlMessage> sender;
+  private final long heartbeatNanos;
   private final long termStartIndex;
   private long nextIndex;
   private long windowStartIndex;
@@ -42,16 +45,24 @@ final class FollowerProgress {
   private int snapshotAckedBytes;
   private long snapshotProgressAtNanos;
 
-  FollowerProgress(LogNode node, int host, long termStartIndex, long nowNanos) {
-    this.node = node;
+  FollowerProgress(
+      LogContext context,
+      ObjIntConsumer<ControlMessage> sender,
+      int host,
+      long termStartIndex,
+      long nowNanos) {
+    this.context = context;
+    this.sender = sender;
     this.host = host;
     this.termStartIndex = termStartIndex;
-    bootId = node.peers.get(host).bootId;
-    nextIndex = node.store.getLastIndex() + 1;
+    store = context.store();
+    heartbeatNanos = context.settings().getHeartbeatNanos();
+    bootId = context.peers().get(host).bootId;
+    nextIndex = store.getLastIndex() + 1;
     windowStartIndex = nextIndex - 1;
     answeredAtNanos = nowNanos;
     ackRequestedAtNanos = nowNanos;
-    sentAtNanos = nowNanos - node.heartbeatNanos;
+    sentAtNanos = nowNanos - heartbeatNanos;
     rewoundAtNanos = sentAtNanos;
   }
 
@@ -68,16 +79,16 @@ final class FollowerProgress {
       nextIndex = Math.max(nextIndex, matchIndex + 1);
       return;
     }
-    long resumeIndex = Math.max(matchIndex, Math.min(ack.index(), node.store.getLastIndex()));
+    long resumeIndex = Math.max(matchIndex, Math.min(ack.index(), store.getLastIndex()));
     boolean repeated =
-        resumeIndex == windowStartIndex && nowNanos - rewoundAtNanos < node.heartbeatNanos;
+        resumeIndex == windowStartIndex && nowNanos - rewoundAtNanos < heartbeatNanos;
     if (snapshot == null && !repeated) {
       rewoundAtNanos = nowNanos;
       windowStartIndex = resumeIndex;
       nextIndex = resumeIndex + 1;
 
-      if (resumeIndex < node.store.getBaseIndex()) {
-        snapshot = node.captureSnapshot().get();
+      if (resumeIndex < store.getBaseIndex()) {
+        snapshot = context.snapshotSource().get();
         snapshotSentBytes = 0;
         snapshotAckedBytes = 0;
         snapshotProgressAtNanos = nowNanos;
@@ -97,44 +108,43 @@ final class FollowerProgress {
   }
 
   /** Sends what is due, and returns when to call again. */
-  long sendDueFrames(long nowNanos) {
+  long sendDueFrames(long commitIndex, long nowNanos) {
     boolean withinBudget = sendSnapshotChunks(nowNanos);
     // Each sync is answered anyway. The request finds a lost answer, or a host with a slow disk.
     boolean ackDue =
-        nowNanos - Math.max(answeredAtNanos, ackRequestedAtNanos) >= node.timeoutNanos * 3 / 5;
-    boolean noticeDue =
-        sentCommitIndex < Math.min(node.commitIndex, windowStartIndex + WINDOW_RECORDS);
+        nowNanos - Math.max(answeredAtNanos, ackRequestedAtNanos) >= heartbeatNanos * 3 / 2;
+    boolean noticeDue = sentCommitIndex < Math.min(commitIndex, windowStartIndex + WINDOW_RECORDS);
     while (withinBudget && hasSendableRecord()) {
       boolean catchingUp = nextIndex <= sentCommitIndex;
-      withinBudget = !catchingUp || node.budget.isAvailable(Share.CATCH_UP);
+      withinBudget = !catchingUp || context.catchUpBudget().getWaitNanos(0, nowNanos) == 0;
       if (withinBudget) {
-        int byteCount = sendAppend(true, ackDue, nowNanos);
-        node.budget.chargeBytes(Share.CATCH_UP, catchingUp ? byteCount : 0);
+        int byteCount = sendAppend(commitIndex, true, ackDue, nowNanos);
+        context.catchUpBudget().take(catchingUp ? byteCount : 0, nowNanos);
       }
     }
-    if (nowNanos - sentAtNanos >= node.heartbeatNanos) {
-      sendAppend(false, ackDue || !voter || matchIndex < nextIndex - 1, nowNanos);
-    } else if (noticeDue && sentCommitIndex < node.commitIndex) {
-      sendAppend(false, ackDue, nowNanos);
+    if (nowNanos - sentAtNanos >= heartbeatNanos) {
+      sendAppend(commitIndex, false, ackDue || !voter || matchIndex < nextIndex - 1, nowNanos);
+    } else if (noticeDue && sentCommitIndex < commitIndex) {
+      sendAppend(commitIndex, false, ackDue, nowNanos);
     }
-    return withinBudget ? sentAtNanos + node.heartbeatNanos : nowNanos + node.heartbeatNanos / 8;
+    return withinBudget ? sentAtNanos + heartbeatNanos : nowNanos + heartbeatNanos / 8;
   }
 
   private boolean hasSendableRecord() {
-    return nextIndex > node.store.getBaseIndex()
-        && nextIndex <= Math.min(node.store.getLastIndex(), windowStartIndex + WINDOW_RECORDS);
+    return nextIndex > store.getBaseIndex()
+        && nextIndex <= Math.min(store.getLastIndex(), windowStartIndex + WINDOW_RECORDS);
   }
 
   /** An append without records also finds lost ones: the follower refuses its position. */
-  private int sendAppend(boolean withRecords, boolean ackRequested, long nowNanos) {
-    LogPosition previous =
-        node.store.getPosition(Math.max(nextIndex - 1, node.store.getBaseIndex()));
+  private int sendAppend(
+      long commitIndex, boolean withRecords, boolean ackRequested, long nowNanos) {
+    LogPosition previous = store.getPosition(Math.max(nextIndex - 1, store.getBaseIndex()));
     List<LogRecord> records = new ArrayList<>();
     int freeBytes = ControlMessage.MAX_BODY_BYTES;
     while (withRecords
         && hasSendableRecord()
-        && node.store.getRecord(nextIndex).getEncodedSize() <= freeBytes) {
-      LogRecord record = node.store.getRecord(nextIndex++);
+        && store.getRecord(nextIndex).getEncodedSize() <= freeBytes) {
+      LogRecord record = store.getRecord(nextIndex++);
       freeBytes -= record.getEncodedSize();
       records.add(record);
     }
@@ -142,37 +152,38 @@ final class FollowerProgress {
       ackRequestedAtNanos = nowNanos;
     }
     sentAtNanos = nowNanos;
-    sentCommitIndex = node.commitIndex;
+    sentCommitIndex = commitIndex;
     // The first record of a term names boots only in a cold start, whose promises replace a commit.
-    boolean admitted = bootRecordIndex == termStartIndex || bootRecordIndex <= node.commitIndex;
-    return node.sendMessage(
-        host,
+    boolean admitted = bootRecordIndex == termStartIndex || bootRecordIndex <= commitIndex;
+    sender.accept(
         new Append(
             previous.index(),
             previous.hash(),
-            node.commitIndex,
+            commitIndex,
             termStartIndex,
             admitted ? bootRecordIndex : 0,
             ackRequested,
-            records));
+            records),
+        host);
+    return ControlMessage.MAX_BODY_BYTES - freeBytes + ChannelBudget.FRAME_OVERHEAD_BYTES;
   }
 
   /** Returns false if the budget held a chunk back. */
   private boolean sendSnapshotChunks(long nowNanos) {
-    if (nowNanos - answeredAtNanos > node.settings.hostTimeout().toNanos()) {
+    if (nowNanos - answeredAtNanos > context.settings().hostTimeout().toNanos()) {
       snapshot = null;
     }
     if (snapshot == null) {
       return true;
     }
-    if (nowNanos - snapshotProgressAtNanos > node.timeoutNanos / 2) {
+    if (nowNanos - snapshotProgressAtNanos > heartbeatNanos * 5 / 4) {
       // At least the last byte, since the follower may have discarded what it acknowledged.
       snapshotSentBytes = Math.min(snapshotAckedBytes, snapshot.bytes().length - 1);
       snapshotProgressAtNanos = nowNanos;
     }
     byte[] bytes = snapshot.bytes();
     while (snapshotSentBytes < Math.min(bytes.length, snapshotAckedBytes + WINDOW_BYTES)) {
-      if (!node.budget.isAvailable(Share.CATCH_UP)) {
+      if (context.catchUpBudget().getWaitNanos(0, nowNanos) > 0) {
         return false;
       }
       int endOffset = Math.min(bytes.length, snapshotSentBytes + ControlMessage.MAX_BODY_BYTES);
@@ -183,7 +194,10 @@ final class FollowerProgress {
               bytes.length,
               snapshotSentBytes,
               Arrays.copyOfRange(bytes, snapshotSentBytes, endOffset));
-      node.budget.chargeBytes(Share.CATCH_UP, node.sendMessage(host, chunk));
+      sender.accept(chunk, host);
+      context
+          .catchUpBudget()
+          .take(chunk.bytes().length + ChannelBudget.FRAME_OVERHEAD_BYTES, nowNanos);
       snapshotSentBytes = endOffset;
     }
     return true;

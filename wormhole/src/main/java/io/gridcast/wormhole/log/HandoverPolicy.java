@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
 import io.gridcast.wormhole.api.Thresholds;
-import java.util.List;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -41,18 +41,19 @@ final class HandoverPolicy {
   private long evaluatedAtNanos;
   private long evaluatedCommitIndex;
 
-  HandoverPolicy(LinkMonitor links, long predecessorDelayNanos, long nowNanos) {
+  HandoverPolicy(LinkMonitor links, long nowNanos) {
     this.links = links;
-    toleratedDelayNanos = 2.0 * predecessorDelayNanos;
+    toleratedDelayNanos = 2.0 * links.coordinatorDelayNanos;
     evaluatedAtNanos = nowNanos;
   }
 
-  /** Returns the host to hand over to now, or {@link LogNode#NO_HOST}. */
-  int selectSuccessor(List<FollowerProgress> followers, long commitIndex, long nowNanos) {
+  /** Returns the host to hand over to now, or {@link Consensus#NO_HOST}. */
+  int selectSuccessor(Collection<FollowerProgress> followers, long commitIndex, long nowNanos) {
     if (nowNanos - evaluatedAtNanos < links.intervalNanos) {
-      return LogNode.NO_HOST;
+      return Consensus.NO_HOST;
     }
-    int bestHost = LogNode.NO_HOST;
+    links.recordCoordinatorDelay(links.quorumDelayNanos);
+    int bestHost = Consensus.NO_HOST;
     long bestDelayNanos = Long.MAX_VALUE;
     boolean isDue = false;
     for (FollowerProgress follower : followers) {
@@ -72,10 +73,10 @@ final class HandoverPolicy {
     evaluatedCommitIndex = commitIndex;
     boolean hasProvedFast =
         ++evaluationCount >= STEP_COUNT
-            && bestHost != LogNode.NO_HOST
+            && bestHost != Consensus.NO_HOST
             && getAdvantageNanos(bestDelayNanos) <= 0;
     toleratedDelayNanos *= hasProvedFast ? 0.5 : TOLERANCE_DECAY;
-    return isDue ? bestHost : LogNode.NO_HOST;
+    return isDue ? bestHost : Consensus.NO_HOST;
   }
 
   /** Returns whether the host's advantage now justifies a handover. */

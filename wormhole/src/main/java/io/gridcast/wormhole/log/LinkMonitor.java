@@ -26,7 +26,7 @@ final class LinkMonitor {
    */
   private static final int LOSS_COST_TIMEOUTS = 8;
 
-  private static final int SLOWDOWN_FACTOR = 10;
+  private static final int PAUSE_FACTOR = 10;
   private static final int MAX_TIMEOUT_FACTOR = 12;
 
   /** What is known of the link to one boot of a peer. */
@@ -54,21 +54,26 @@ final class LinkMonitor {
   /** The peers with which pings pass in both directions. */
   int linkCount;
 
-  /** The configured timeout, or more while the links are slow: an election would not cure that. */
+  /** The configured timeout, or more after slow round trips or a pause of this host. */
   long electionTimeoutNanos;
 
-  private final LogNode node;
+  /** Until then the peers' silence may be due to a pause of this host. */
+  long graceUntilNanos = Long.MIN_VALUE;
+
+  /** The highest quorum delay that recent coordinators have reported. It halves in about 9 s. */
+  long coordinatorDelayNanos;
+
+  long pingAtNanos;
+
+  private final long timeoutNanos;
   private final Link[] links = new Link[Thresholds.SLOT_COUNT];
-  private long pingAtNanos;
+  private double meanInboundLoss;
 
-  /** A quorum's mean round trip over about 3 s, or 0 before the first. */
-  private long usualRoundTripNanos;
-
-  LinkMonitor(LogNode node, long nowNanos) {
-    this.node = node;
-    intervalNanos = 4 * node.timeoutNanos;
+  LinkMonitor(long timeoutNanos, long nowNanos) {
+    this.timeoutNanos = timeoutNanos;
+    intervalNanos = 4 * timeoutNanos;
     pingAtNanos = nowNanos;
-    electionTimeoutNanos = node.timeoutNanos;
+    electionTimeoutNanos = timeoutNanos;
     Arrays.setAll(links, host -> new Link());
   }
 
@@ -80,9 +85,10 @@ final class LinkMonitor {
   }
 
   void onPing(int sender, Ping ping, long nowNanos) {
+
     Link link = links[sender];
     Ping previous = findRecentPing(sender, nowNanos);
-    long sampleNanos = Math.max(0, Math.min(nowNanos - ping.echoNanos(), 2 * node.timeoutNanos));
+    long sampleNanos = Math.max(0, Math.min(nowNanos - ping.echoNanos(), 2 * timeoutNanos));
     if (previous == null) { // An outage says nothing about the link as it is now.
       link.roundTripNanos = sampleNanos;
     } else {
@@ -101,15 +107,18 @@ final class LinkMonitor {
   }
 
   /**
-   * Lengthens the election timeout if a quorum's round trip is unusually long. A host that is short
-   * of CPU pauses for many times its mean delay, and an election would not cure that.
+   * Makes this host slower to suspect another, if its own timers were late by over half of the
+   * timeout. That delays a failover only if 3 of the other 6 hosts were just as late, and then no
+   * coordinator would do better.
    */
-  void recordRoundTrip(long roundTripNanos) {
-    long timeoutNanos =
-        node.timeoutNanos + SLOWDOWN_FACTOR * (roundTripNanos - getToleratedNanos());
+  void recordLateness(long latenessNanos) {
+    long extendedNanos = timeoutNanos + PAUSE_FACTOR * (latenessNanos - timeoutNanos / 2);
     electionTimeoutNanos =
-        Math.max(
-            electionTimeoutNanos, Math.min(timeoutNanos, MAX_TIMEOUT_FACTOR * node.timeoutNanos));
+        Math.max(electionTimeoutNanos, Math.min(extendedNanos, MAX_TIMEOUT_FACTOR * timeoutNanos));
+  }
+
+  void recordCoordinatorDelay(long delayNanos) {
+    coordinatorDelayNanos = Math.max(delayNanos, coordinatorDelayNanos * 63 / 64);
   }
 
   /** Returns the host's last ping, if the link works in both directions. */
@@ -118,38 +127,27 @@ final class LinkMonitor {
     return ping != null && ping.echoNanos() != 0 && isHeard(links[host], nowNanos) ? ping : null;
   }
 
-  /** Returns when to call again. */
-  long sendPingsIfDue(long nowNanos) {
-    if (nowNanos < pingAtNanos) {
-      return pingAtNanos;
-    }
+  /** Updates the measurements before a round of pings. */
+  void beginRound(long syncNanos, long randomValue, long nowNanos) {
     // The random part keeps the pings from always missing a periodic pause.
-    pingAtNanos = nowNanos + intervalNanos + node.ports.getRandomLong() % (intervalNanos / 4);
-    double inboundLoss = updateQuorumDelay(nowNanos);
-    for (int host = 0; host < links.length; host++) {
-      Link link = links[host];
-      long echoNanos =
-          link.ping != null && isHeard(link, nowNanos)
-              ? link.ping.sentAtNanos() + nowNanos - link.pingedAtNanos
-              : 0;
-      if (host != node.host) {
-        node.sendMessage(
-            host,
-            new Ping(
-                nowNanos,
-                echoNanos,
-                node.peers.get(host).sentFrameCount,
-                estimateLoss(link, nowNanos),
-                inboundLoss,
-                quorumDelayNanos,
-                linkCount));
-      }
-    }
-    return pingAtNanos;
+    pingAtNanos = nowNanos + intervalNanos + randomValue % (intervalNanos / 4);
+    updateQuorumDelay(syncNanos, nowNanos);
   }
 
-  private long getToleratedNanos() {
-    return Math.min(2 * usualRoundTripNanos + node.timeoutNanos / 16, node.timeoutNanos / 2);
+  Ping createPing(int host, long sentFrameCount, long nowNanos) {
+    Link link = links[host];
+    long echoNanos =
+        link.ping != null && isHeard(link, nowNanos)
+            ? link.ping.sentAtNanos() + nowNanos - link.pingedAtNanos
+            : 0;
+    return new Ping(
+        nowNanos,
+        echoNanos,
+        sentFrameCount,
+        estimateLoss(link, nowNanos),
+        meanInboundLoss,
+        quorumDelayNanos,
+        linkCount);
   }
 
   /** Only a ping updates the frame counts, and a full queue can drop several pings in a row. */
@@ -165,8 +163,7 @@ final class LinkMonitor {
     return nowNanos - link.pingedAtNanos < MAX_SILENT_INTERVALS * intervalNanos;
   }
 
-  /** Returns the mean loss of the frames that are sent to this host. */
-  private double updateQuorumDelay(long nowNanos) {
+  private void updateQuorumDelay(long syncNanos, long nowNanos) {
     long[] roundTrips = new long[links.length];
     double inboundLoss = 0;
     double outboundLoss = 0;
@@ -175,7 +172,7 @@ final class LinkMonitor {
     linkCount = 0;
     for (int host = 0; host < links.length; host++) {
       Ping ping = findRecentPing(host, nowNanos);
-      roundTrips[host] = ping == null ? 2 * node.timeoutNanos : links[host].roundTripNanos;
+      roundTrips[host] = ping == null ? 2 * timeoutNanos : links[host].roundTripNanos;
       if (ping != null) {
         linkCount++;
         peerDelayNanos += ping.linkCount() < Thresholds.QUORUM ? 0 : ping.quorumDelayNanos();
@@ -190,25 +187,13 @@ final class LinkMonitor {
     // The peers' delays tell a slow cell from a pause of this host.
     long roundTripNanos =
         Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
-    // A slowdown that has passed must not delay a real failover.
-    long keptNanos =
-        roundTripNanos > getToleratedNanos()
-            ? electionTimeoutNanos * 15 / 16
-            : electionTimeoutNanos / 2;
-    electionTimeoutNanos = Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, keptNanos));
-    if (linkCount >= Thresholds.QUORUM - 1) {
-      long sampleNanos = roundTrips[Thresholds.QUORUM - 2];
-      usualRoundTripNanos =
-          usualRoundTripNanos == 0 ? sampleNanos : (15 * usualRoundTripNanos + sampleNanos) / 16;
-      recordRoundTrip(roundTripNanos);
-    }
+    // An extension lasts while the cell is slow, but must not delay a failover after that.
+    long keptNanos = electionTimeoutNanos * (3 * roundTripNanos > timeoutNanos ? 31 : 16) / 32;
+    electionTimeoutNanos = Math.max(timeoutNanos, Math.max(3 * roundTripNanos, keptNanos));
     double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
     double lossNanos =
-        Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * node.timeoutNanos;
-    quorumDelayNanos =
-        medianNanos
-            + Math.min((long) lossNanos, node.timeoutNanos / 2)
-            + node.getSyncNanos(nowNanos);
-    return inboundLoss / Math.max(1, linkCount);
+        Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * timeoutNanos;
+    quorumDelayNanos = medianNanos + Math.min((long) lossNanos, timeoutNanos / 2) + syncNanos;
+    meanInboundLoss = inboundLoss / Math.max(1, linkCount);
   }
 }

@@ -90,6 +90,11 @@ final class LogStore {
         && getPosition(index).hash().equals(hash);
   }
 
+  /** Returns whether the log retains a record at {@code index}, which has another hash. */
+  boolean differsAt(long index, Digest hash) {
+    return index >= base.index() && !getPosition(index).hash().equals(hash);
+  }
+
   /** It is never durable before the records that were appended earlier. */
   void writePromise(long newTerm, boolean newDiskEmpty) {
     term = newTerm;

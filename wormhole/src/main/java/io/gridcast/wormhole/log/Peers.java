@@ -5,34 +5,44 @@ import io.gridcast.wormhole.log.ControlMessage.Probe;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What was last heard from each host of the cell. */
 final class Peers {
-  /** One host. The local host's entry is never updated. */
+  /** One host. The local host's entry has only its boot id. */
   static final class Peer {
     long bootId;
     long term;
     long heardAtNanos;
     long probedAtNanos;
     long sentFrameCount;
+    long reportNumber;
     @Nullable Probe probe;
 
     /** Why the last frame did not update {@code heardAtNanos}, or empty. */
     String failure = "";
   }
 
+  final int[] otherHosts;
+
   private final Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
 
-  Peers(long nowNanos) {
+  Peers(int localHost, long bootId, long nowNanos) {
+    otherHosts = IntStream.range(0, peers.length).filter(host -> host != localHost).toArray();
     for (int host = 0; host < peers.length; host++) {
       peers[host] = new Peer();
       peers[host].heardAtNanos = nowNanos;
     }
+    peers[localHost].bootId = bootId;
   }
 
   Peer get(int host) {
     return peers[host];
+  }
+
+  long getHighestTerm() {
+    return Arrays.stream(peers).mapToLong(peer -> peer.term).max().orElseThrow();
   }
 
   /** Records a frame, and returns whether it comes from another boot than the last one did. */
@@ -40,6 +50,7 @@ final class Peers {
     Peer peer = peers[host];
     boolean bootChanged = peer.bootId != frame.senderBootId();
     peer.bootId = frame.senderBootId();
+    peer.reportNumber = bootChanged ? 0 : peer.reportNumber;
     peer.term = frame.senderTerm();
     if (frame.message() instanceof Probe probe) {
       peer.probe = probe;

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.ToLongBiFunction;
@@ -51,6 +52,7 @@ final class SimulatedCell {
   long replicaStartNanos = 200_000_000;
   ToLongBiFunction<Integer, Integer> getStateBytes = (shard, slot) -> 0;
   double lossFraction;
+  Consumer<LogEntry> onEntryDelivered = entry -> {};
   BiPredicate<Integer, Integer> linkFilter = (sender, receiver) -> true;
 
   private final Queue<Task> tasks =
@@ -172,7 +174,7 @@ final class SimulatedCell {
   }
 
   /** Makes every replica of the shard vote for a new digest. */
-  void voteForNextBatch(int shard) {
+  Digest voteForNextBatch(int shard) {
     Digest digest = new Digest(votedDigests.size(), 7, 7, 7);
     votedDigests.add(digest);
     for (SimulatedHost host : getRunningHosts()) {
@@ -181,6 +183,7 @@ final class SimulatedCell {
         replica.sendVote(digest);
       }
     }
+    return digest;
   }
 
   void runTraffic(int shard, long millis) {
@@ -240,6 +243,7 @@ final class SimulatedCell {
     if (notice instanceof LogEntry entry) {
       NavigableMap<Long, LogEntry> log = entries.computeIfAbsent(shard, key -> new TreeMap<>());
       assertThat(log.computeIfAbsent(entry.index(), index -> entry)).isEqualTo(entry);
+      onEntryDelivered.accept(entry);
       LogEntry previous = log.getOrDefault(entry.index() - 1, entry);
       assertThat(entry.timestampMicros()).isGreaterThanOrEqualTo(previous.timestampMicros());
     }

@@ -9,8 +9,7 @@ import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.core.MemoryStorage;
 import io.gridcast.wormhole.log.ControlMessage.Append;
-import io.gridcast.wormhole.log.ControlMessage.Ballot;
-import io.gridcast.wormhole.log.ControlMessage.PeerAck;
+import io.gridcast.wormhole.log.ControlMessage.Suspicion;
 import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -22,7 +21,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Host 0 follows host 6, and the test writes every frame that it receives. */
 class PeerAckTest {
@@ -63,7 +62,7 @@ class PeerAckTest {
     receiveRecord(LogPosition.START, 2, 1, 1);
     for (int host = 1; host <= 4; host++) {
       log.onFrame(
-          host, new ControlFrame(BOOT_ID, receiverBootId, term, branchId, new PeerAck(1)).encode());
+          host, new ControlFrame(BOOT_ID, receiverBootId, term, branchId, createAck(1)).encode());
     }
     assertThat(log.getStatus().commitIndex()).isEqualTo(expectedCommitIndex);
   }
@@ -72,8 +71,8 @@ class PeerAckTest {
   void countsTwoBootsOfOneHostOnce() {
     receiveRecord(LogPosition.START, 1, 1, 1);
     for (int host = 1; host <= 3; host++) {
-      receiveMessage(host, 1, new PeerAck(1));
-      log.onFrame(host, new ControlFrame(BOOT_ID + 2, BOOT_ID, 1, 0, new PeerAck(1)).encode());
+      receiveMessage(host, 1, createAck(1));
+      log.onFrame(host, new ControlFrame(BOOT_ID + 2, BOOT_ID, 1, 0, createAck(1)).encode());
     }
     assertThat(log.getStatus().commitIndex()).isZero();
   }
@@ -107,7 +106,7 @@ class PeerAckTest {
     assertThat(collectAcksAfterSilence()).isEmpty();
 
     receiveRecord(first, 1, 1, 1);
-    assertThat(collectAcksAfterSilence()).containsOnly(new PeerAck(2));
+    assertThat(collectAcksAfterSilence()).containsOnly(2L);
   }
 
   @Test
@@ -116,15 +115,15 @@ class PeerAckTest {
     storage.setBackground(sync -> {});
     receiveRecord(first, 1, 1, 1);
 
-    assertThat(collectAcksAfterSilence()).containsOnly(new PeerAck(1));
+    assertThat(collectAcksAfterSilence()).containsOnly(1L);
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"VOTE", "COLD_VOTE"})
-  void doesNotAcknowledgeAfterPromisingLaterTerm(Ballot ballot) {
+  @ValueSource(booleans = {false, true})
+  void doesNotAcknowledgeAfterPromisingLaterTerm(boolean isCold) {
     LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
     nowNanos += Duration.ofMillis(40).toNanos();
-    receiveMessage(1, 1, new VoteRequest(ballot, 2, first));
+    receiveMessage(1, 1, new VoteRequest(isCold, 2, first));
 
     assertThat(log.getStatus().term()).isEqualTo(2);
     assertThat(collectAcksAfterSilence()).isEmpty();
@@ -176,7 +175,7 @@ class PeerAckTest {
 
   private void receiveQuorumAcks(long term, long index) {
     for (int host = 1; host <= 4; host++) {
-      receiveMessage(host, term, new PeerAck(index));
+      receiveMessage(host, term, createAck(index));
     }
   }
 
@@ -184,13 +183,18 @@ class PeerAckTest {
     log.onFrame(sender, new ControlFrame(BOOT_ID, BOOT_ID, term, 0, message).encode());
   }
 
-  private List<ControlMessage> collectAcksAfterSilence() {
+  private List<Long> collectAcksAfterSilence() {
     nowNanos += Duration.ofMillis(30).toNanos();
     log.poll();
     return sentFrames.stream()
         .map(frame -> Decoder.decode(frame, ControlFrame::readFrom).message())
-        .filter(PeerAck.class::isInstance)
+        .map(message -> message instanceof Suspicion suspicion ? suspicion.syncedIndex() : 0L)
+        .filter(index -> index > 0)
         .toList();
+  }
+
+  private static Suspicion createAck(long index) {
+    return new Suspicion(index, true, LogPosition.START);
   }
 
   private static <T> T createStub(Class<T> type, InvocationHandler handler) {

@@ -1,0 +1,141 @@
+package io.gridcast.wormhole.log;
+
+import io.gridcast.base.Encodable;
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.WormholePorts;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Recovers a {@link LogStore}, and writes its syncs and snapshots. */
+final class LogWriter {
+  /** Records kept for slow followers. Their number grows with the segment, as a snapshot does. */
+  private static final int MIN_RETAINED_RECORDS = 256;
+
+  final LogStore store;
+
+  /** The last record that the application has. */
+  LogPosition applied;
+
+  volatile Watermark watermark = Watermark.NONE;
+
+  /** What an earlier boot had synced, until this boot's log reaches it or this boot votes. */
+  StoredPosition earlierStored = StoredPosition.NONE;
+
+  private final CoreSettings settings;
+  private final WormholePorts ports;
+  private final Storage storage;
+  private final LogApplication application;
+  private final LogPosition initialPosition;
+  private long durableSnapshotIndex;
+  private boolean isWritingSnapshot;
+  private long syncStartNanos;
+  private long syncEndNanos;
+  private long lastSyncNanos;
+
+  LogWriter(
+      CoreSettings settings,
+      DiskOwner owner,
+      WormholePorts ports,
+      Storage storage,
+      LogApplication application) {
+    this.settings = settings;
+    this.ports = ports;
+    this.storage = storage;
+    this.application = application;
+    Optional<Snapshot> snapshot = Snapshot.parse(storage.read(Snapshot.FILE_NAME));
+    applied = snapshot.map(Snapshot::position).orElse(LogPosition.START);
+    // Segment sizes differ, so that the hosts do not all pause for a snapshot at the same record.
+    int segmentBytes = settings.segmentBytes() + settings.host() * (settings.segmentBytes() / 29);
+    store = new LogStore(storage, owner, segmentBytes, applied);
+    if (store.foreignOwner == null) {
+      snapshot.ifPresent(found -> found.restoreInto(application));
+    }
+    durableSnapshotIndex = applied.index();
+    initialPosition = store.getLast();
+  }
+
+  void applyThrough(long index, boolean isVoter) {
+    while (applied.index() < index) {
+      applied = store.getPosition(applied.index() + 1);
+      application.applyRecord(store.getRecord(applied.index()));
+    }
+    if (isVoter
+        || !watermark.isBeyond(applied)) { // An old log does not lower it while catching up.
+      watermark = new Watermark(applied.getHistoryId(), applied.index());
+    }
+  }
+
+  void startSync(boolean isVoter, long nowNanos) {
+    LogPosition last = store.getLast();
+    if (isVoter || !earlierStored.isBeyond(last)) {
+      earlierStored = StoredPosition.NONE;
+    }
+    // A log may be rolled back, and lack the epoch for that, until a live term has extended it.
+    long markerMicros =
+        last.equals(initialPosition) || last.term() < store.getTerm() ? 0 : last.timestampMicros();
+    StoredPosition stored =
+        earlierStored.index() > 0
+            ? earlierStored
+            : new StoredPosition(last.getHistoryId(), last.term(), last.index());
+    if (store.files.startSync(stored, () -> ports.recordSync(markerMicros))) {
+      syncStartNanos = nowNanos;
+      syncEndNanos = Long.MAX_VALUE;
+      store.files.runWhenSynced(
+          () -> {
+            syncEndNanos = ports.getNanos();
+            lastSyncNanos = syncEndNanos - nowNanos;
+          });
+    }
+  }
+
+  /** Returns how long the last sync took, or the one in progress if that is longer. */
+  long getSyncNanos(long nowNanos) {
+    return Math.max(lastSyncNanos, Math.min(nowNanos, syncEndNanos) - syncStartNanos);
+  }
+
+  /** Returns whether the sync in progress has taken longer than a host timeout. */
+  boolean isSyncHung(long nowNanos) {
+    return syncEndNanos == Long.MAX_VALUE
+        && nowNanos - syncStartNanos > settings.hostTimeout().toNanos();
+  }
+
+  /** The result encodes the present state, on any thread and at any later time. */
+  Supplier<Snapshot> captureSnapshot() {
+    LogPosition position = applied;
+    int expectedBytes = application.estimateSnapshotBytes();
+    Encodable state = application.captureSnapshot();
+    return () -> Snapshot.capture(position, expectedBytes, state);
+  }
+
+  /** Drops old records from memory, and frees the older segment by a snapshot. */
+  void compactLog(Runnable onSnapshotWritten) {
+    int retainedCount = Math.max(MIN_RETAINED_RECORDS, settings.segmentBytes() / 512);
+    if (applied.index() - store.getBaseIndex() > retainedCount * 5L / 4) {
+      store.moveBase(store.getPosition(applied.index() - retainedCount));
+    }
+    store.rotateIfPossible(durableSnapshotIndex);
+    long requiredIndex = store.getOlderSegmentEndIndex();
+    if (!isWritingSnapshot
+        && durableSnapshotIndex < requiredIndex
+        && applied.index() >= requiredIndex) {
+      tryWriteSnapshot(applied.index(), captureSnapshot(), onSnapshotWritten);
+    }
+  }
+
+  /** Starts the write unless another is in progress. */
+  void tryWriteSnapshot(long index, Supplier<Snapshot> snapshot, Runnable onDurable) {
+    if (isWritingSnapshot) {
+      return;
+    }
+    isWritingSnapshot = true;
+    storage.replace(
+        Snapshot.FILE_NAME,
+        () -> snapshot.get().bytes(),
+        () -> {
+          isWritingSnapshot = false;
+          durableSnapshotIndex = index;
+          onDurable.run();
+        });
+  }
+}
