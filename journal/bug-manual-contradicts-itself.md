@@ -12,7 +12,7 @@
 | 4 | 3 or 2 lost disks | The threat model's bound of 2 of each and 3 in all is what the cold start implements. The README and the runbook omitted parts of it. |
 | 5 | bounded rebuilds | **Open.** With fewer than 4 other members a slot outlives its bound, since its removal would stop the group. |
 | 6 | the wormhole orders every batch | **Open.** It is the design, and the architecture page gives its price. |
-| 7 | a hostile primary delays a large message | **Open**, for a client whose link's rate is low or not yet known. See [the bug](bug-hostile-primary-delays-distant-client.md). |
+| 7 | a hostile primary delays a large message | Fixed. See [the bug](bug-hostile-primary-delays-distant-client.md). |
 | 8 | the deadline on one machine | Corrected: the performance page names the runs that missed it. |
 | 9 | the 4 GB rebuild, and the fleet's state | The README gave the best of 8.3, 8.7 and 11.7 s, and omitted the fleet's 8 MiB a group. |
 | 10 | 4 accusers exclude a member | Corrected: they make a suspect, whose exclusion waits for the budgets. |
@@ -27,5 +27,5 @@
 | 19 | the admin calls | Corrected: there are six. |
 | 20 | removed features | The Javadoc is corrected. `audit --help` says that `REBUILD_SKIPPED` is only in the logs of 0.1.0, which stay readable. |
 
-**Test.** `ThinLinkScenarioTest.firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary` is expected to fail, for row 7. Rows 1 and 13 have
+**Test.** `ThinLinkScenarioTest.firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary` covers row 7. Rows 1 and 13 have
 expected failures under their own bugs. Rows 2, 5 and 6 are limits of the design, which no test shows.

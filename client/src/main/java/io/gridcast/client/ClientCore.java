@@ -152,7 +152,8 @@ public final class ClientCore {
     }
     completions.runCalls();
     hasSubscriptionChange = false;
-    long deadlineNanos = subscriptions.poll(nowNanos);
+    boolean neededClockSample = pipeline.needsClockSample();
+    long deadlineNanos = subscriptions.poll(neededClockSample, nowNanos);
     if (isClosed) {
       return completions.isEmpty() ? Long.MAX_VALUE : nowNanos;
     }
@@ -162,6 +163,7 @@ public final class ClientCore {
             deadlineNanos,
             renewer.poll(pipeline.needsClockSample(), pipeline.hasUnsentMessages(), nowNanos));
     deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
+    hasSubscriptionChange |= neededClockSample && !pipeline.needsClockSample();
     return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;
   }
 
@@ -290,6 +292,8 @@ public final class ClientCore {
         pipeline.onReply(slot, reply, frameBytes, nowNanos);
       } else if (frame instanceof ReplicaFrame.ReplyDigest reply) {
         pipeline.onReplyDigest(slot, reply, nowNanos);
+      } else if (frame instanceof ReplicaFrame.RequestStatus status) {
+        pipeline.onStatus(slot, status, nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
       } else {

@@ -21,6 +21,7 @@ final class CopyFetcher {
   private long dueNanos = Long.MAX_VALUE;
   private boolean isReceiving;
   private boolean isBlocking;
+  private boolean isExtended;
 
   CopyFetcher(ReplicaLinks links, LinkEstimate estimate, int sourceSlot) {
     this.links = links;
@@ -64,6 +65,11 @@ final class CopyFetcher {
       }
       return -1;
     }
+    if (isLong && !isReceiving && !isExtended && links.isDownlinkBusy(nowNanos)) {
+      isExtended = true; // The other members' digests precede the first packet.
+      dueNanos = nowNanos + estimate.getFirstPacketTimeoutNanos();
+      return -1;
+    }
     return replaceSource(ballot, nowNanos);
   }
 
@@ -86,6 +92,7 @@ final class CopyFetcher {
   private void startTimeout(long nowNanos) {
     askedMask |= 1 << sourceSlot;
     isReceiving = false;
+    isExtended = false;
     dueNanos = nowNanos + (estimate.getFirstPacketTimeoutNanos() << backoffShift);
   }
 }

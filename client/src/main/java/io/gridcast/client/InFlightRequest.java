@@ -36,6 +36,16 @@ final class InFlightRequest {
   int copyCount;
   int recipientMask;
   int repeatedMask;
+
+  /** The slots that owe the request's status. */
+  int checkedMask;
+
+  long inFlightBytes;
+  @Nullable RateProbe probe;
+
+  /** The slot whose answers to {@code probe} have shortened {@code transferNanos}, or -1. */
+  int probedSlot = -1;
+
   long transferNanos;
   long resendDelayNanos;
   long retryAtNanos;

@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
@@ -97,8 +98,12 @@ final class LeaseRenewer {
     } else if (nowNanos >= getDueNanos()) {
       if (lacksQuorum() || attemptCount >= 2) {
         requestFromAll(nowNanos);
+      } else if (attemptCount == 1 && links.isDownlinkBusy(nowNanos)) {
+        attemptCount++; // The first grant may be queued, and the last attempt is still in time.
+        renewAtNanos = Math.min(nowNanos + RENEWAL_TIMEOUT_NANOS, observedExpiryNanos);
       } else {
-        requestFromNext(attemptCount == 0 ? 1 : Thresholds.MAX_HOSTILE, false, nowNanos);
+        boolean isLate = observedExpiryNanos - nowNanos < RENEWAL_TIMEOUT_NANOS;
+        requestFromNext(attemptCount == 0 ? 1 : Thresholds.MAX_HOSTILE, isLate, nowNanos);
       }
     }
     if (nowNanos >= fetchViewAtNanos) {
@@ -122,10 +127,8 @@ final class LeaseRenewer {
   }
 
   private void requestFromSlot(int slot, long nowNanos) {
-    byte[] frame =
-        new ClientFrame.LeaseRequest(lease.getRecentNonce(MAX_RETRY_NANOS, nowNanos), true)
-            .encode();
-    links.send(1 << slot, frame, true, nowNanos);
+    Digest nonce = lease.getRecentNonce(MAX_RETRY_NANOS, nowNanos);
+    links.requestLease(1 << slot, new ClientFrame.LeaseRequest(nonce, true), nowNanos);
     repeatAtNanos[slot] = nowNanos + REPEAT_DELAY_NANOS;
   }
 
@@ -138,13 +141,20 @@ final class LeaseRenewer {
   }
 
   private void requestFromAll(long nowNanos) {
-    int queuedMask = links.getQueuedAnswerMask(nowNanos);
+    int candidateMask = links.getOpenMask();
+    if (links.isDownlinkBusy(nowNanos)) {
+      // One of any 4 members works, and further grants would only queue behind its own.
+      int owedMask = links.getOwedGrantMask();
+      int memberMask = links.getMemberMask();
+      int count = Thresholds.QUORUM - Integer.bitCount(owedMask & memberMask);
+      candidateMask =
+          (candidateMask & ~memberMask & ~owedMask)
+              | Slots.selectSlots(memberMask & ~owedMask, nextSlot, count);
+    }
     int slotMask = 0;
     for (int slot = 0; slot < repeatAtNanos.length; slot++) {
-      if (repeatAtNanos[slot] != Long.MIN_VALUE && Slots.contains(queuedMask, slot)) {
-        continue; // A second grant of one member would only queue behind its first.
-      }
-      if (Slots.contains(links.getOpenMask(), slot) && nowNanos >= repeatAtNanos[slot]) {
+
+      if (Slots.contains(candidateMask, slot) && nowNanos >= repeatAtNanos[slot]) {
         slotMask |= 1 << slot;
         repeatAtNanos[slot] = nowNanos + REPEAT_DELAY_NANOS;
       }
@@ -171,7 +181,7 @@ final class LeaseRenewer {
 
   private void sendRequest(int slotMask, boolean urgent, long nowNanos) {
     attemptCount++;
-    byte[] frame = new ClientFrame.LeaseRequest(lease.createNonce(nowNanos), urgent).encode();
-    links.send(slotMask, frame, true, nowNanos);
+    links.requestLease(
+        slotMask, new ClientFrame.LeaseRequest(lease.createNonce(nowNanos), urgent), nowNanos);
   }
 }

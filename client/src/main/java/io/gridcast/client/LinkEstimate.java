@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.concurrent.TimeUnit;
 
@@ -16,7 +17,7 @@ final class LinkEstimate {
   private static final long MAX_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / 6000;
 
   /** From this size on, a request, reply or event crosses even a fast link only once. */
-  private static final int LARGE_FRAME_BYTES = 4096;
+  static final int LARGE_FRAME_BYTES = 4096;
 
   /**
    * Coalescing must not expose small messages to a hostile primary. A request of this size is bulk
@@ -24,8 +25,7 @@ final class LinkEstimate {
    */
   private static final int LARGE_COALESCED_BYTES = 4 * LARGE_FRAME_BYTES;
 
-  /** Below this size, a digest saves too little of a packet. */
-  private static final int MIN_DIGESTED_BYTES = 256;
+  private static final int MIN_DIGESTED_BYTES = ClientFrame.DigestThreshold.MIN_BYTES;
 
   /** Fewer samples may all come from a cold JVM. */
   private static final int MIN_SAMPLE_COUNT = 4;
@@ -35,7 +35,7 @@ final class LinkEstimate {
 
   private static final int MIN_WINDOW_BYTES = 4096;
   private static final int INITIAL_WINDOW_BYTES = 16 * 1024;
-  private static final int FULL_PACKET_BYTES = 1500;
+  static final int FULL_PACKET_BYTES = 1500;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -59,7 +59,7 @@ final class LinkEstimate {
   private long nanosPerByte = MAX_NANOS_PER_BYTE;
   private long meanNanos;
 
-  /** The shortest handshake, which moves about two full packets. */
+  /** The shortest handshake, which moves about one full packet in each direction. */
   private long handshakeNanos = Long.MAX_VALUE;
 
   /** The latency of the answered request that was sent last, at {@code lastSentAtNanos}. */
@@ -124,6 +124,13 @@ final class LinkEstimate {
     return sampleCount > 0;
   }
 
+  /**
+   * Returns whether a recent sample was large, so that distance explains little of the estimate.
+   */
+  boolean hasLargeSample() {
+    return minLargeByteCost.getOrDefault(-1) >= 0;
+  }
+
   long getHedgeDelayNanos() {
     return hedgeDelayNanos;
   }
@@ -176,8 +183,15 @@ final class LinkEstimate {
     return computeWindowBytes(minByteCost.getOrDefault(0));
   }
 
-  /** Returns what the link carries in half a second, judging by large requests too. */
+  /**
+   * Returns what the link carries in half a second, judging by large requests too, or by a
+   * handshake.
+   */
   long getSafeWindowBytes() {
+    if (!hasSample()) {
+      long byteCount = WINDOW_NANOS * FULL_PACKET_BYTES / Math.max(1, handshakeNanos);
+      return Math.min(INITIAL_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, byteCount));
+    }
     return computeWindowBytes(nanosPerByte);
   }
 

@@ -29,6 +29,10 @@ final class MessageQueue {
     this.completions = completions;
   }
 
+  long getFirstSubmittedNanos() {
+    return messages.getFirst().submittedAtNanos;
+  }
+
   boolean isEmpty() {
     return messages.isEmpty();
   }

@@ -8,12 +8,10 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +34,7 @@ final class ReplicaLink {
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   final int endpoint;
+  boolean owesGrant;
 
   private final VerificationKey hostKey;
   private final RandomGenerator random;
@@ -61,8 +60,8 @@ final class ReplicaLink {
 
   private int heldBytes;
 
-  /** The forks of the last lease on this link, which later certificates omit. */
-  private List<Fork> forks = List.of();
+  /** That of the last lease on this link. Later frames omit what it has said. */
+  private @Nullable ViewCertificate lastCertificate;
 
   private @Nullable GroupOrigin origin;
   private boolean hasPlacement;
@@ -122,10 +121,6 @@ final class ReplicaLink {
     return answerDueNanos;
   }
 
-  boolean hasQueuedBytes() {
-    return link != null && link.getQueuedBytes() > 0;
-  }
-
   boolean hasPartialFrame() {
     return link != null && link.hasPartialFrame();
   }
@@ -139,14 +134,25 @@ final class ReplicaLink {
 
   /** Returns {@code certificate} with the forks that the replica has omitted. */
   ViewCertificate restoreForks(ViewCertificate certificate) {
-    return certificate.forks().isEmpty() ? certificate.withForks(forks) : certificate;
+    return certificate.forks().isEmpty() && lastCertificate != null
+        ? certificate.withForks(lastCertificate.forks())
+        : certificate;
   }
 
   /** Like {@link #restoreForks(ViewCertificate)}, and keeps the forks for later certificates. */
   ReplicaFrame.LeaseGrant restoreForks(ReplicaFrame.LeaseGrant grant) {
     ViewCertificate certificate = restoreForks(grant.certificate());
-    forks = certificate.forks();
+    lastCertificate = certificate;
+    owesGrant = false;
     return new ReplicaFrame.LeaseGrant(certificate, grant.nonce(), grant.proof());
+  }
+
+  ReplicaFrame.LeaseGrant expandGrant(ReplicaFrame.CompactGrant grant) {
+    if (lastCertificate == null) {
+      throw new MalformedDataException("the link's first grant is compact");
+    }
+    owesGrant = false;
+    return grant.expand(lastCertificate);
   }
 
   /** Returns whether there is room to keep {@code frame}. Otherwise it is requested again. */
@@ -244,8 +250,9 @@ final class ReplicaLink {
     link = null;
     remoteKey = null;
     hasPlacement = false;
+    owesGrant = false;
     origin = null;
-    forks = List.of();
+    lastCertificate = null;
     heldFrames.clear();
     heldBytes = 0;
     isTimeoutExtended = false;

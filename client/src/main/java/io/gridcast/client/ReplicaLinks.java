@@ -128,15 +128,6 @@ final class ReplicaLinks implements LinkListener {
     return activeMask;
   }
 
-  /** Returns the active slots that have read everything, for which a retransmission can help. */
-  int getDrainedMask() {
-    int mask = activeMask;
-    for (int slot = 0; slot < links.length; slot++) {
-      mask &= links[slot].hasQueuedBytes() ? ~(1 << slot) : ~0;
-    }
-    return mask;
-  }
-
   int getPrimarySlot() {
     return primarySlot;
   }
@@ -168,16 +159,28 @@ final class ReplicaLinks implements LinkListener {
     return mask;
   }
 
-  /** Returns the slots that owe an answer, which may be queued behind other slots' frames. */
-  int getQueuedAnswerMask(long nowNanos) {
+  /** Returns the slots that have not answered the last lease request on their link. */
+  int getOwedGrantMask() {
     int mask = 0;
     for (int slot = 0; slot < links.length; slot++) {
-      mask |= links[slot].getAnswerDueNanos() != Long.MAX_VALUE ? 1 << slot : 0;
+      mask |= links[slot].owesGrant ? 1 << slot : 0;
     }
-    return isDownlinkBusy(nowNanos) ? mask : 0;
+    return mask;
   }
 
-  private boolean isDownlinkBusy(long nowNanos) {
+  void requestLease(int slotMask, ClientFrame.LeaseRequest request, long nowNanos) {
+    for (int slot = 0; slot < links.length; slot++) {
+      links[slot].owesGrant |= Slots.contains(slotMask & openMask, slot);
+    }
+    send(slotMask, request.encode(), true, nowNanos);
+  }
+
+  void flushFrames() {
+    route.getNetwork().flush();
+  }
+
+  /** Returns whether an answer may be queued behind other slots' frames. */
+  boolean isDownlinkBusy(long nowNanos) {
     return getReceivingMask() != 0 || nowNanos < busyUntilNanos;
   }
 
@@ -318,6 +321,8 @@ final class ReplicaLinks implements LinkListener {
       frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
       if (frame instanceof ReplicaFrame.LeaseGrant grant) {
         lease.acceptGrant(links[slot].restoreForks(grant), nowNanos);
+      } else if (frame instanceof ReplicaFrame.CompactGrant grant) {
+        lease.acceptGrant(links[slot].expandGrant(grant), nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewUpdate update) {
         lease.acceptView(links[slot].restoreForks(update.certificate()));
       }

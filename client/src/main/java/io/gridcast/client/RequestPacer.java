@@ -15,10 +15,12 @@ final class RequestPacer {
   /** Added to the round trip, since one request a round trip keeps the replicas saturated. */
   private static final long MAX_HEADROOM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  /** What the interval and a slow request may take together. The rest of 200 ms is for stalls. */
+  /**
+   * What a message's wait and a slow request may take together. The rest of 200 ms is for stalls.
+   */
   private static final long LATENCY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(130);
 
-  /** The limit on the interval once that budget is spent. */
+  /** The limit on the wait once that budget is spent. */
   private static final long MIN_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** Above this mean latency, only fewer requests can reduce it. */
@@ -35,12 +37,16 @@ final class RequestPacer {
   private final LinkEstimate estimate;
 
   private long intervalNanos;
+  private long maxWaitNanos;
 
   /** The recent requests that the pace has not yet paid for, as of {@code sentAtNanos}. */
   private double debtRequests;
 
   private long sentAtNanos = Long.MIN_VALUE;
   private boolean wasCoalesced;
+
+  /** Whether a waiting message was submitted before the last request had its result. */
+  private boolean hasOverlapped;
 
   RequestPacer(LinkEstimate estimate) {
     this.estimate = estimate;
@@ -55,11 +61,11 @@ final class RequestPacer {
     long queueingNanos = Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
         Math.min(GAIN * queueingNanos, meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
-    intervalNanos = Math.min(intervalNanos, getIntervalLimitNanos(meanNanos));
+    maxWaitNanos = getMaxWaitNanos(meanNanos);
   }
 
-  /** Keeps the interval itself from making messages late. See journal/storms.md. */
-  private static long getIntervalLimitNanos(long meanLatencyNanos) {
+  /** Keeps the pace from making a request's first message late. See journal/storms.md. */
+  private static long getMaxWaitNanos(long meanLatencyNanos) {
     long overloadNanos = Math.max(0, meanLatencyNanos - OVERLOAD_LATENCY_NANOS);
     return Math.max(
         LATENCY_BUDGET_NANOS - 2 * meanLatencyNanos, MIN_LIMIT_NANOS + 2 * overloadNanos);
@@ -69,15 +75,19 @@ final class RequestPacer {
    * Returns when the next request may be sent. A caller that awaits each result before its next
    * message cannot coalesce, so it is not held back.
    */
-  long getReadyNanos(boolean hasRequestInFlight) {
+  long getReadyNanos(boolean hasRequestInFlight, long firstSubmittedNanos) {
+    hasOverlapped |= hasRequestInFlight;
     double excessRequests = debtRequests + 1 - BURST_REQUESTS;
-    return excessRequests > 0 && (hasRequestInFlight || wasCoalesced)
-        ? sentAtNanos + (long) (excessRequests * (double) intervalNanos)
+    return excessRequests > 0 && (hasOverlapped || wasCoalesced)
+        ? Math.min(
+            sentAtNanos + (long) (excessRequests * (double) intervalNanos),
+            Math.max(sentAtNanos, firstSubmittedNanos) + maxWaitNanos)
         : Long.MIN_VALUE;
   }
 
   void recordRequest(int messageCount, long nowNanos) {
     wasCoalesced = messageCount > 1;
+    hasOverlapped = false;
     double paidRequests =
         intervalNanos == 0
             ? debtRequests

@@ -110,6 +110,13 @@ final class RequestPipeline {
     }
   }
 
+  void onStatus(int slot, ReplicaFrame.RequestStatus status, long nowNanos) {
+    InFlightRequest request = session.findUnanswered(status.requestId());
+    if (request != null) {
+      sender.onStatus(request, slot, status.isMissing(), nowNanos);
+    }
+  }
+
   void resendRequests(int slotMask, long nowNanos) {
     sender.resetSlots(slotMask);
     for (InFlightRequest request : session.getRequests()) {
@@ -240,7 +247,8 @@ final class RequestPipeline {
       if (queue.getFlushNanos() > nowNanos) {
         return queue.getFlushNanos();
       }
-      long readyNanos = pacer.getReadyNanos(!session.getRequests().isEmpty());
+      long readyNanos =
+          pacer.getReadyNanos(!session.getRequests().isEmpty(), queue.getFirstSubmittedNanos());
       if (readyNanos > nowNanos && !queue.shouldFlush(estimate.getWindowBytes() / 2)) {
         isPacing = true;
         return readyNanos;

@@ -51,7 +51,16 @@ final class RequestSender {
         Math.min(
             MAX_FIRST_RESEND_DELAY_NANOS,
             Math.max(MIN_RESEND_DELAY_NANOS, 3 * estimate.getExpectedLatencyNanos()));
+    request.inFlightBytes = inFlightBytes;
+    if (recipientCount == 1
+        && !estimate.hasLargeSample()
+        && request.getFrameBytes() >= LinkEstimate.LARGE_FRAME_BYTES
+        && request.transferNanos > MAX_PRIMARY_DELAY_NANOS) {
+      request.probe = new RateProbe(links.getActiveMask(), request.primarySlot);
+    }
+    sendProbe(request, nowNanos);
     submitRequest(request, addRecipients(request, recipientCount), nowNanos);
+    sendProbe(request, nowNanos);
     openSession(request, links.getActiveMask(), nowNanos); // The others route their replies by it.
     if (recipientCount == 1) {
       request.retryAtNanos = nowNanos + estimate.getProposalTimeoutNanos(inFlightBytes);
@@ -75,6 +84,7 @@ final class RequestSender {
    * recipients. Further ones wait for the retry timer, so that reconnecting cannot fill the link.
    */
   void resumeRequest(InFlightRequest request, int slotMask, long nowNanos) {
+    request.checkedMask &= ~slotMask;
     if (request.copyCount == Thresholds.SLOT_COUNT) {
       submitRequest(request, slotMask, nowNanos);
       return;
@@ -106,8 +116,7 @@ final class RequestSender {
       if (nowNanos >= request.retryAtNanos) {
         // After an eviction no member has the reply, and the holders alone may be too few to say
         // so.
-        int slotMask = links.getDrainedMask() & ~request.ballot.getHolderMask();
-        fetchReply(request, slotMask, false, nowNanos);
+        checkRequest(request, ~request.ballot.getHolderMask(), nowNanos);
         scheduleResend(request, nowNanos);
         doubleResendDelay(request);
       }
@@ -118,15 +127,33 @@ final class RequestSender {
       if (Integer.bitCount(request.recipientMask) > 1) {
         recipientCount =
             Thresholds.QUORUM; // The correct one of 3 may have failed with an open link.
-        int slotMask = links.getDrainedMask() & ~request.finalReplyMask;
-        submitRequest(request, slotMask & request.recipientMask, nowNanos);
-        fetchReply(request, slotMask & ~request.recipientMask, false, nowNanos);
+        checkRequest(request, ~request.finalReplyMask, nowNanos);
         doubleResendDelay(request);
+      } else if (request.probedSlot >= 0) {
+        // The link has carried the request, so the primary would withhold the whole reply too.
+        links.choosePrimary(links.getActiveMask() & (1 << request.probedSlot));
       }
       submitRequest(request, addRecipients(request, recipientCount), nowNanos);
       scheduleResend(request, nowNanos);
     }
     return request.retryAtNanos;
+  }
+
+  /** Resends to a recipient that lacks the request. Its answer shows that no copy is under way. */
+  void onStatus(InFlightRequest request, int slot, boolean isMissing, long nowNanos) {
+    if (Slots.contains(request.checkedMask, slot)) {
+      request.checkedMask &= ~(1 << slot);
+      if (isMissing && !request.ballot.lacksWholeCopy()) {
+        submitRequest(request, request.recipientMask & (1 << slot), nowNanos);
+      }
+    } else if (request.probe != null && !request.isHedged()) {
+      long transferNanos = request.probe.addAnswer(slot, request.inFlightBytes, nowNanos);
+      if (transferNanos < request.transferNanos) {
+        request.retryAtNanos -= request.transferNanos - transferNanos;
+        request.transferNanos = transferNanos;
+        request.probedSlot = slot;
+      }
+    }
   }
 
   /** Learns from a request that was applied or has expired. */
@@ -180,6 +207,29 @@ final class RequestSender {
     if (slotMask != 0) {
       openSession(request, slotMask, nowNanos);
       links.send(slotMask, request.encodeFrame(), true, nowNanos);
+    }
+  }
+
+  /** Asks each slot only once it has answered, so that a slowed link gets fewer frames. */
+  private void checkRequest(InFlightRequest request, int slotMask, long nowNanos) {
+    int askedMask = slotMask & links.getActiveMask() & ~request.checkedMask;
+    request.checkedMask |= askedMask;
+    sendCheck(request, askedMask, nowNanos);
+  }
+
+  /** The flushes keep the order of the frames across links, and each in its own packet. */
+  private void sendProbe(InFlightRequest request, long nowNanos) {
+    if (request.probe != null) {
+      sendCheck(request, request.probe.slotMask, nowNanos);
+      links.flushFrames();
+    }
+  }
+
+  private void sendCheck(InFlightRequest request, int slotMask, long nowNanos) {
+    if (slotMask != 0) {
+      openSession(request, slotMask, nowNanos);
+      byte[] frame = new ClientFrame.CheckRequest(request.request.sequence(), request.id).encode();
+      links.send(slotMask, frame, true, nowNanos);
     }
   }
 

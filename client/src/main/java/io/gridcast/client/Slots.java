@@ -1,8 +1,23 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.Thresholds;
+
 /** Bit masks of slots, and values that are kept per slot. */
 final class Slots {
   private Slots() {}
+
+  /**
+   * Returns at most {@code count} slots of {@code slotMask}, in rotation from {@code firstSlot}.
+   */
+  static int selectSlots(int slotMask, int firstSlot, int count) {
+    int selectedMask = 0;
+    for (int rank = 0;
+        rank < Thresholds.SLOT_COUNT && Integer.bitCount(selectedMask) < count;
+        rank++) {
+      selectedMask |= slotMask & (1 << ((firstSlot + rank) % Thresholds.SLOT_COUNT));
+    }
+    return selectedMask;
+  }
 
   static boolean contains(int slotMask, int slot) {
     return (slotMask & (1 << slot)) != 0;

@@ -51,6 +51,9 @@ final class StreamFollower {
   /** The slots that were asked to send from a position of this follower. */
   private int startedMask;
 
+  /** The slots that know {@code statedSequence}, or a later position. */
+  private int statedMask;
+
   /**
    * When to state the position after a gap, whose events may fill a member's byte window. A frame
    * for each gap of a sparse stream would exhaust the client's frame budget at the members.
@@ -88,6 +91,7 @@ final class StreamFollower {
         && tally.getNextSequence() > 1) {
       isVerifying = true;
       statedSequence = tally.getNextSequence() - 1;
+      statedMask = 0;
       tally = new EventTally(statedSequence);
     }
   }
@@ -143,7 +147,7 @@ final class StreamFollower {
   void resumeSlots(int slotMask, int intactMask, long nowNanos) {
     int continuedMask = slotMask & intactMask & startedMask;
     restart(slotMask & ~continuedMask, nowNanos);
-    sendPosition(continuedMask, false, nowNanos);
+    sendPosition(continuedMask & ~statedMask, false, nowNanos);
   }
 
   /** Asks the slots in {@code slotMask} to send everything from the next event again. */
@@ -153,16 +157,22 @@ final class StreamFollower {
   }
 
   private void sendPosition(int slotMask, boolean restarts, long nowNanos) {
-    links.send(
-        slotMask,
+    byte[] frame =
         new ClientFrame.Subscribe(stream, tally.getNextSequence(), restarts, window.getBytes())
-            .encode(),
-        false,
-        nowNanos);
+            .encode();
+    statedMask |= slotMask;
+    // The primary is last: only digests that precede a long copy show that it is worth the wait.
+    int primaryMask = 1 << links.getPrimarySlot();
+    links.send(slotMask & ~primaryMask, frame, false, nowNanos);
+    links.send(slotMask & primaryMask, frame, false, nowNanos);
   }
 
-  /** Calls the listener, and returns the next deadline. */
-  long poll(long nowNanos) {
+  /**
+   * Calls the listener, and returns the next deadline.
+   *
+   * @param needsClockSample whether messages wait for a lease that no backlog has delayed
+   */
+  long poll(boolean needsClockSample, long nowNanos) {
     if (hasNews) {
       deliverEvents(nowNanos);
     }
@@ -179,7 +189,7 @@ final class StreamFollower {
         stalledRestartNanos = nowNanos + restartDelayNanos;
       }
     } else if (tally.getNextSequence() - statedSequence >= WINDOW_STEP
-        || window.isHalfConsumed()
+        || (window.isHalfConsumed() && !needsClockSample)
         || nowNanos >= gapStatementNanos) {
       statePosition(0, nowNanos);
     }
@@ -208,6 +218,7 @@ final class StreamFollower {
 
   /** Moves every member's window, and has those in {@code restartMask} send everything again. */
   private void statePosition(int restartMask, long nowNanos) {
+    statedMask = 0;
     statedSequence = tally.getNextSequence();
     gapStatementNanos = Long.MAX_VALUE;
     window.recordStatement(links.getReceivingMask() != 0, nowNanos);

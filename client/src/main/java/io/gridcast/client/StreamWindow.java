@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,10 +14,12 @@ final class StreamWindow {
   private static final long STATEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int REQUEST_WINDOWS = 4;
+  private static final long MAX_GROWTH_FACTOR = 8;
 
   private final LinkEstimate estimate;
   private int windowBytes;
   private long consumedBytes;
+  private long priorMeasuredBytes = Long.MAX_VALUE;
   private long statedAtNanos;
 
   StreamWindow(LinkEstimate estimate) {
@@ -40,7 +43,13 @@ final class StreamWindow {
   void recordStatement(boolean isReceiving, long nowNanos) {
     long measuredBytes =
         2 * consumedBytes * STATEMENT_INTERVAL_NANOS / Math.max(1, nowNanos - statedAtNanos);
-    resizeWindow(Math.min(measuredBytes, 2L * windowBytes));
+    // An event counts at its third copy, so one interval may leave 4 of 7 copies to the next.
+    long provenBytes =
+        Math.max(
+            Math.min(measuredBytes, priorMeasuredBytes),
+            measuredBytes * Thresholds.MATCHING_COPIES / Thresholds.SLOT_COUNT);
+    resizeWindow(Math.min(provenBytes, MAX_GROWTH_FACTOR * windowBytes));
+    priorMeasuredBytes = measuredBytes;
     // The time of an event that is still in transfer counts from an earlier statement.
     statedAtNanos = consumedBytes == 0 && isReceiving ? statedAtNanos : nowNanos;
     consumedBytes = 0;

@@ -275,7 +275,7 @@ final class Subscriptions {
   }
 
   /** Delivers events, and returns the next deadline. */
-  long poll(long nowNanos) {
+  long poll(boolean needsClockSample, long nowNanos) {
     polledAtNanos = nowNanos;
     long deadlineNanos = Long.MAX_VALUE;
     for (StreamId stream : STREAMS) {
@@ -286,7 +286,7 @@ final class Subscriptions {
       }
       Entry entry = entries[stream.ordinal()];
       if (entry != null) {
-        deadlineNanos = Math.min(deadlineNanos, pollEntry(entry, nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, pollEntry(entry, needsClockSample, nowNanos));
       }
     }
     return endedMask != 0 ? nowNanos : deadlineNanos;
@@ -300,7 +300,7 @@ final class Subscriptions {
     }
   }
 
-  private long pollEntry(Entry entry, long nowNanos) {
+  private long pollEntry(Entry entry, boolean needsClockSample, long nowNanos) {
     if (nowNanos < entry.locateAtNanos) {
       return entry.locateAtNanos;
     }
@@ -319,7 +319,7 @@ final class Subscriptions {
       failEntry(entry, new SubscriptionDeniedException(entry.stream));
       return Long.MAX_VALUE;
     }
-    long deadlineNanos = entry.follower.poll(nowNanos);
+    long deadlineNanos = entry.follower.poll(needsClockSample, nowNanos);
     if (!entry.follower.isRolledBack()) {
       entry.isResuming &= entry.follower.isVerifying();
       return deadlineNanos;

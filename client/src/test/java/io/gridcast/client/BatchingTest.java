@@ -5,7 +5,6 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.Operation;
-import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +100,6 @@ class BatchingTest {
   }
 
   @Test
-  @ExpectedFailure("weakened-fault-tests")
   void coalescesStormIntoFewerThan450Requests() {
     SplittableRandom random = new SplittableRandom(1);
     fixture.group.commitNanos = () -> 5 * MILLI;

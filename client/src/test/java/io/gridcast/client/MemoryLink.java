@@ -14,6 +14,7 @@ final class MemoryLink implements Link {
   private final VerificationKey remoteKey;
   MemoryLink peer;
   boolean isClosed;
+  boolean hasPartialFrame;
 
   /** While true, frames stay in this end's queue. */
   boolean isBlocked;
@@ -73,6 +74,11 @@ final class MemoryLink implements Link {
   @Override
   public int getQueuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public boolean hasPartialFrame() {
+    return hasPartialFrame;
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +117,6 @@ class PrimaryTest {
   }
 
   @Test
-  @ExpectedFailure("hostile-primary-delays-distant-client")
   void silentPrimaryDoesNotDelayTheFirstLargeRequestOfADistantClient() {
     CoreFixture distant = CoreFixture.createConnected();
     distant.group.commitNanos = () -> 60 * MILLI;

@@ -21,7 +21,7 @@ class RequestPacerTest {
       pacer.recordRequest(1, 0);
     }
 
-    assertThat(pacer.getReadyNanos(true) > 0).isEqualTo(expectedPaced);
+    assertThat(pacer.getReadyNanos(true, Long.MIN_VALUE) > 0).isEqualTo(expectedPaced);
   }
 
   @ParameterizedTest
@@ -37,6 +37,6 @@ class RequestPacerTest {
       pacer.recordRequest(1, 0);
     }
 
-    assertThat(pacer.getReadyNanos(true)).isEqualTo(expectedMillis * MILLI);
+    assertThat(pacer.getReadyNanos(true, Long.MIN_VALUE)).isEqualTo(expectedMillis * MILLI);
   }
 }

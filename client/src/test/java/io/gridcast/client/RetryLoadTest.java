@@ -8,7 +8,6 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +36,6 @@ class RetryLoadTest {
 
   /** The commit's delay stands for the queue of a link whose rate has just fallen. */
   @Test
-  @ExpectedFailure("resends-fill-slowed-link")
   void resendsFitInHalfOfTheThinnestLink() {
     int payloadBytes = 1800;
     int delaySeconds = 6;
@@ -55,6 +53,37 @@ class RetryLoadTest {
             .mapToLong(replica -> replica.countFrames(ClientFrame.Submit.class))
             .sum();
     assertThat(copyCount * payloadBytes).isBetween(1L, delaySeconds * 64_000L / Byte.SIZE / 2);
+  }
+
+  @Test
+  void asksEachMemberOnceWhileItsAnswerIsQueued() {
+    fixture.runFor(SECOND);
+    fixture.submitSpaced(5, 10 * MILLI);
+    for (ScriptedReplica replica : group.replicas) {
+      replica.receivedFrames.clear();
+      replica.sendDelayNanos = 3 * SECOND;
+    }
+
+    assertThat(fixture.submitSpaced(1, 4 * SECOND).get(0).result).isNotNull();
+
+    for (ScriptedReplica replica : group.replicas) {
+      assertThat(replica.countFrames(ClientFrame.Submit.class)).isEqualTo(1);
+      assertThat(replica.countFrames(ClientFrame.CheckRequest.class)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void keepsLeaseBesideTwoMembersThatWithholdGrantsAndKeepTheDownlinkBusy() {
+    fixture.runFor(SECOND);
+    List<ScriptedReplica> silentReplicas = Arrays.asList(group.replicas).subList(0, 3);
+    silentReplicas.forEach(ScriptedReplica::becomeSilent); // The third has failed.
+
+    for (int step = 0; step < 1200; step++) {
+      fixture.clientLinks[0].hasPartialFrame = true;
+      fixture.clientLinks[1].hasPartialFrame = true;
+      fixture.runFor(100 * MILLI);
+      assertThat(fixture.getStatus().leased()).as("step=%d", step).isTrue();
+    }
   }
 
   @Test

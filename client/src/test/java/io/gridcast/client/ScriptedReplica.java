@@ -13,7 +13,9 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** One incarnation of a {@link ScriptedGroup}. It is correct until a test sets its fields. */
@@ -40,6 +42,7 @@ final class ScriptedReplica implements LinkListener {
 
   private final ScriptedGroup group;
   private final int slot;
+  private final Set<Long> pendingIds = new HashSet<>();
   private ClientFrame.Subscribe subscription;
   private long nextSequence;
   private Credential credential;
@@ -141,14 +144,11 @@ final class ScriptedReplica implements LinkListener {
       openSession = open;
     } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
       digestThreshold = threshold.minBytes();
-    } else if (frame instanceof ClientFrame.FetchReply fetch && isFetchEvicted) {
-      send(
-          new ReplicaFrame.Reply(
-              fetch.requestId(), 0, 0, ReplicaFrame.Status.SESSION_EVICTED, List.of()));
+
     } else if (frame instanceof ClientFrame.FetchReply fetch) {
-      group.replies.values().stream()
-          .filter(reply -> reply.requestId() == fetch.requestId())
-          .forEach(fetch.whole() ? this::sendUnchanged : this::send);
+      sendStoredReply(fetch.requestId(), fetch.whole());
+    } else if (frame instanceof ClientFrame.CheckRequest check) {
+      checkRequest(check.requestId());
     } else if (frame instanceof ClientFrame.Submit submit) {
       handleRequest(submit.request());
     } else if (frame instanceof ClientFrame.LeaseRequest request) {
@@ -175,6 +175,23 @@ final class ScriptedReplica implements LinkListener {
     }
   }
 
+  /** Returns whether there is one. */
+  private boolean sendStoredReply(long requestId, boolean isWhole) {
+    if (isFetchEvicted) {
+      send(new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.SESSION_EVICTED, List.of()));
+      return true;
+    }
+    List<ReplicaFrame.Reply> replies =
+        group.replies.values().stream().filter(reply -> reply.requestId() == requestId).toList();
+    replies.forEach(isWhole ? this::sendUnchanged : this::send);
+    return !replies.isEmpty();
+  }
+
+  private void checkRequest(long requestId) {
+    boolean isMissing = !sendStoredReply(requestId, false) && !pendingIds.contains(requestId);
+    send(new ReplicaFrame.RequestStatus(requestId, isMissing));
+  }
+
   private void grantLease(Digest nonce) {
     if (group.isSigning && isInView()) {
       NonceTree tree = new NonceTree(List.of(Digest.ZERO, nonce, Digest.ZERO));
@@ -191,7 +208,13 @@ final class ScriptedReplica implements LinkListener {
     if (reply != null) {
       send(reply);
     } else if (isOrdering && isInView()) {
-      group.scheduler.schedule(group.commitNanos.getAsLong(), () -> group.commitRequest(signed));
+      pendingIds.add(signed.getId());
+      group.scheduler.schedule(
+          group.commitNanos.getAsLong(),
+          () -> {
+            pendingIds.remove(signed.getId());
+            group.commitRequest(signed);
+          });
     }
   }
 }

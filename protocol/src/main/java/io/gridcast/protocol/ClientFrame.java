@@ -6,6 +6,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
 /** A frame from a client to a replica. Its types differ from those of {@link PeerFrame}. */
@@ -59,7 +60,7 @@ public sealed interface ClientFrame extends Encodable {
   record Subscribe(StreamId stream, long nextSequence, boolean restart, int windowBytes)
       implements ClientFrame {
     /** The headers of an event's 7 copies or digests, with a share of their packets. */
-    private static final int EVENT_OVERHEAD_BYTES = 700;
+    private static final int EVENT_OVERHEAD_BYTES = 900;
 
     public Subscribe(StreamId stream, long nextSequence, boolean restart) {
       this(stream, nextSequence, restart, Integer.MAX_VALUE);
@@ -67,7 +68,9 @@ public sealed interface ClientFrame extends Encodable {
 
     /** Returns what {@code event} takes of the window. */
     public static int getCostBytes(Event event) {
-      return event.payload().length + EVENT_OVERHEAD_BYTES;
+      int payloadBytes = event.payload().length;
+      int copyCount = payloadBytes < DigestThreshold.MIN_BYTES ? Thresholds.SLOT_COUNT : 1;
+      return copyCount * payloadBytes + EVENT_OVERHEAD_BYTES;
     }
 
     @Override
@@ -187,9 +190,23 @@ public sealed interface ClientFrame extends Encodable {
     /** The threshold of a new link. */
     public static final int NONE = Integer.MAX_VALUE;
 
+    /** The threshold of a thin link. Below it, a digest saves too little of a packet. */
+    public static final int MIN_BYTES = 256;
+
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(8).putInt(minBytes);
+    }
+  }
+
+  /**
+   * Asks for the {@link ReplicaFrame.RequestStatus} of a request of the link's session, and for its
+   * reply if the link has not carried that.
+   */
+  record CheckRequest(long sequence, long requestId) implements ClientFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(9), sequence).putLong(requestId);
     }
   }
 
@@ -214,6 +231,7 @@ public sealed interface ClientFrame extends Encodable {
       case 7 ->
           new FetchReply(Varint.readCounter(decoder), decoder.getLong(), decoder.getBoolean());
       case 8 -> new DigestThreshold(decoder.getInt());
+      case 9 -> new CheckRequest(Varint.readCounter(decoder), decoder.getLong());
       default -> throw new MalformedDataException("unknown client frame type=" + type);
     };
   }

@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -138,6 +139,54 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /** A {@link LeaseGrant} without what it shares with the link's previous one. */
+  record CompactGrant(
+      long logIndex, long timestampMicros, byte[] signature, Digest nonce, List<Digest> proof)
+      implements ReplicaFrame {
+    /** Returns null unless {@link #expand} restores {@code grant} from {@code previous}. */
+    public static @Nullable CompactGrant compress(
+        LeaseGrant grant, @Nullable ViewCertificate previous) {
+      ViewCertificate next = grant.certificate();
+      boolean isRepeated =
+          previous != null
+              && previous.view().equals(next.view())
+              && previous.epochMicros() == next.epochMicros()
+              && previous.forks().equals(next.forks())
+              && previous.signerHost() == next.signerHost();
+      return isRepeated
+          ? new CompactGrant(
+              next.logIndex(),
+              next.timestampMicros(),
+              next.signature(),
+              grant.nonce(),
+              grant.proof())
+          : null;
+    }
+
+    public LeaseGrant expand(ViewCertificate previous) {
+      return new LeaseGrant(
+          new ViewCertificate(
+              previous.historyId(),
+              previous.shard(),
+              previous.view(),
+              logIndex,
+              timestampMicros,
+              previous.epochMicros(),
+              previous.forks(),
+              NonceTree.computeRoot(nonce, proof),
+              previous.signerHost(),
+              signature),
+          nonce,
+          proof);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(12), logIndex).putLong(timestampMicros);
+      encoder.putFixedBytes(signature).put(nonce).putList(proof);
+    }
+  }
+
   /** A newer view, which inherits the client's lease. */
   record ViewUpdate(ViewCertificate certificate) implements ReplicaFrame {
     @Override
@@ -225,6 +274,18 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /**
+   * Answers every {@link ClientFrame.CheckRequest}.
+   *
+   * @param isMissing whether the request is neither pending at this replica nor ordered
+   */
+  record RequestStatus(long requestId, boolean isMissing) implements ReplicaFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(11).putLong(requestId).putBoolean(isMissing);
+    }
+  }
+
   /** Returns whether {@code frame} is a {@link PlacementUpdate} or an {@link OriginNotice}. */
   static boolean isGreeting(byte[] frame) {
     return frame.length > 0 && (frame[0] == PlacementUpdate.TYPE || frame[0] == OriginNotice.TYPE);
@@ -253,6 +314,14 @@ public sealed interface ReplicaFrame extends Encodable {
       case 8 -> new ViewNotice(Varint.readCounter(decoder));
       case PlacementUpdate.TYPE -> new PlacementUpdate(Placement.readFrom(decoder));
       case OriginNotice.TYPE -> new OriginNotice(GroupOrigin.readFrom(decoder));
+      case 11 -> new RequestStatus(decoder.getLong(), decoder.getBoolean());
+      case 12 ->
+          new CompactGrant(
+              Varint.readCounter(decoder),
+              decoder.getCounter(),
+              decoder.getFixedBytes(Signer.SIGNATURE_BYTES),
+              Digest.readFrom(decoder),
+              decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

@@ -17,7 +17,6 @@ import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.runtime.AccessLink;
 import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +48,7 @@ class ThinLinkScenarioTest {
   }
 
   private final List<Long> latencies = new ArrayList<>();
+  private long seed = 1;
   private Scenario scenario;
   private AccessLink link;
   private SimulatedClient client;
@@ -138,14 +138,16 @@ class ThinLinkScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("large-event-overhead-on-thin-link")
   void largeEventsCostTheirSizePlusFivePercentAt64Kbit() {
     assertLargeEventOverhead(64, 0.05);
   }
 
-  @Test
-  void receivesOneCopyOfLargeEventsAt64Kbit() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void receivesOneCopyOfLargeEventsAt64Kbit(long scenarioSeed) {
+    seed = scenarioSeed;
     assertLargeEventOverhead(64, 0.25);
+    assertNoFailure("updates during the first backlog");
   }
 
   private void assertLargeEventOverhead(int kilobitsPerSecond, double maxOverhead) {
@@ -189,11 +191,19 @@ class ThinLinkScenarioTest {
     assertFirstLargeMessageIsTimely(Adversary.NONE);
   }
 
-  /** Small messages cannot tell a distant link from a thin one, so the primary gets more time. */
   @Test
-  @ExpectedFailure("manual-contradicts-itself")
   void firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary() {
     assertFirstLargeMessageIsTimely(Adversary.SILENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 256, 2000})
+  void firstLargeMessageCrossesAThinLinkOnce(int kilobitsPerSecond) {
+    connectClient(kilobitsPerSecond, Adversary.NONE);
+    long initialBytes = link.getSentBytes();
+    submitUpdate(16 * 1024, SendOptions.DEFAULT);
+    assertNoFailure("16 KiB");
+    assertThat(link.getSentBytes() - initialBytes).isLessThan(20_000);
   }
 
   private void assertFirstLargeMessageIsTimely(Adversary adversary) {
@@ -243,7 +253,7 @@ class ThinLinkScenarioTest {
   }
 
   private void connectClient(ClientId id, int kilobitsPerSecond, Adversary adversary) {
-    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 1);
+    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 1, seed);
     scenario = shard.scenario;
     for (int slot = Thresholds.MAX_HOSTILE + 1;
         slot < Thresholds.SLOT_COUNT && adversary != Adversary.NONE;

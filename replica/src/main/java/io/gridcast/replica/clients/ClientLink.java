@@ -9,6 +9,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -26,6 +27,9 @@ final class ClientLink {
 
   /** The forks of its last lease. Later certificates omit them, and the client restores them. */
   List<Fork> forks = List.of();
+
+  /** The certificate of its last lease. */
+  @Nullable ViewCertificate lease;
 
   /** Whether the client counts it as a member's. A forwarded link only ever asks for a lease. */
   boolean isActive;

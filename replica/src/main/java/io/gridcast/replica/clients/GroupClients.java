@@ -7,6 +7,7 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
@@ -195,6 +196,9 @@ public final class GroupClients {
       sender.openSession(open);
     } else if (frame instanceof ClientFrame.FetchReply fetch) {
       fetchReply(sender, fetch);
+    } else if (frame instanceof ClientFrame.CheckRequest check) {
+      checkRequest(sender, check, nowNanos);
+      return true;
     } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
       sender.digestThreshold = threshold.minBytes();
     } else if (frame instanceof ClientFrame.LeaseRequest request) {
@@ -229,11 +233,25 @@ public final class GroupClients {
     return true;
   }
 
+  private void checkRequest(ClientLink sender, ClientFrame.CheckRequest check, long nowNanos) {
+    Request header = createHeader(sender, check.sequence());
+    boolean isMissing = !context.isMember() || !roster.synchronizeState(nowNanos);
+    if (!isMissing && executor.getSessions().getSequenceStatus(header).canApply()) {
+      isMissing = !ordering.isPending(sender.credential, header.session(), check.sequence());
+    } else if (!isMissing) {
+      sendStoredReply(sender, header, check.requestId(), false);
+    }
+    clients.send(sender, new ReplicaFrame.RequestStatus(check.requestId(), isMissing).encode());
+  }
+
+  private static Request createHeader(ClientLink sender, long sequence) {
+    return new Request(
+        sender.credential, sender.getOpenSession().session(), sequence, 0, 0, false, List.of());
+  }
+
   private void fetchReply(ClientLink sender, ClientFrame.FetchReply fetch) {
-    long session = sender.getOpenSession().session();
+    Request header = createHeader(sender, fetch.sequence());
     if (context.isMember()) {
-      Request header =
-          new Request(sender.credential, session, fetch.sequence(), 0, 0, false, List.of());
       sendStoredReply(sender, header, fetch.requestId(), fetch.whole());
     }
   }

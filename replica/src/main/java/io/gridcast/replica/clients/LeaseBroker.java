@@ -151,15 +151,27 @@ final class LeaseBroker {
       Map.Entry<ClientLink, Digest> leaf = requestedLeaves.get(index);
       ClientLink link = leaf.getKey();
       if (requestedNonces.remove(link) != null) {
-        ViewCertificate sent =
-            link.forks.equals(certificate.forks()) ? certificate.withForks(List.of()) : certificate;
-        link.forks = certificate.forks();
-        sender.accept(
-            link,
-            new ReplicaFrame.LeaseGrant(sent, leaf.getValue(), tree.getProof(index)).encode());
+        ReplicaFrame.LeaseGrant grant =
+            new ReplicaFrame.LeaseGrant(certificate, leaf.getValue(), tree.getProof(index));
+        sender.accept(link, compressGrant(link, grant).encode());
       }
     }
     requestedTree = null;
     requestedLeaves = List.of();
+  }
+
+  private static ReplicaFrame compressGrant(ClientLink link, ReplicaFrame.LeaseGrant grant) {
+    ViewCertificate certificate = grant.certificate();
+    ReplicaFrame compact = ReplicaFrame.CompactGrant.compress(grant, link.lease);
+    boolean hasForks = link.forks.equals(certificate.forks());
+    link.lease = certificate;
+    link.forks = certificate.forks();
+    if (compact != null) {
+      return compact;
+    }
+    return hasForks
+        ? new ReplicaFrame.LeaseGrant(
+            certificate.withForks(List.of()), grant.nonce(), grant.proof())
+        : grant;
   }
 }
