@@ -6,18 +6,27 @@ import io.gridcast.monitoring.metrics.HostMonitor;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.Health;
+import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.monitoring.status.StatusJson;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.replica.GroupCounters;
+import io.gridcast.replica.process.GroupCountersFile;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +88,28 @@ class SharedShardTest {
         .hasToString(expectedGroups);
     assertThat(StatusJson.toJson(status).get("groups").findValuesAsText("shard"))
         .containsExactly("0", "0", "1", "1");
+  }
+
+  @Test
+  void raisesAnAlarmForEachFailingGroupOfTheReplicasOwnShard() throws IOException {
+    HostBundle bundle = createBundle();
+    List<GroupCounters> counters =
+        Stream.of(0, 2, 3)
+            .map(group -> new GroupCounters(group, 0, 0, 0, 0, 0, "group=" + group + " <\n"))
+            .toList();
+    Files.createDirectories(bundle.getRunDirectory());
+    new HostCounters(
+            Map.of(
+                new ReplicaEndpoint(1, 0),
+                GroupCountersFile.decodeCounters(GroupCountersFile.encodeCounters(counters))))
+        .publishCounters(bundle);
+    WormholeStatus status = Objects.requireNonNull(StatusFixtures.createReport(bundle, 0).status());
+
+    assertThat(HostCounters.readCounters(bundle).listMissingAlarms(status, bundle.getShards()))
+        .extracting(Alarm::message)
+        .containsExactly(
+            "an application call failed: shard=1 group=2 ??",
+            "an application call failed: shard=1 group=3 ??");
   }
 
   private DeploymentStatus mergeReport(HostReport report, List<Alarm> alarms) {

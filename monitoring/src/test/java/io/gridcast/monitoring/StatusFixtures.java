@@ -122,7 +122,13 @@ final class StatusFixtures {
           new ReplicaEndpoint(shard.id(), 0),
           List.of(
               new GroupCounters(
-                  group, counterValue, counterValue, counterValue, counterValue, counterValue)));
+                  group,
+                  counterValue,
+                  counterValue,
+                  counterValue,
+                  counterValue,
+                  counterValue,
+                  "")));
     }
     return new HostReport(
         host,

@@ -3,10 +3,14 @@ package io.gridcast.replica;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.nio.charset.StandardCharsets;
 
 /**
  * What one incarnation reports about one group of its shard. {@link ReplicaCounter} defines the
  * values.
+ *
+ * @param failure the location of the group's last rejected call in the last 5 minutes, or empty
  */
 public record GroupCounters(
     int group,
@@ -14,7 +18,8 @@ public record GroupCounters(
     long lateRequests,
     long latencyP50Micros,
     long latencyP99Micros,
-    long stateBytes)
+    long stateBytes,
+    String failure)
     implements Encodable {
   public static GroupCounters readFrom(Decoder decoder) {
     return new GroupCounters(
@@ -23,12 +28,16 @@ public record GroupCounters(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
-        decoder.getCounter());
+        decoder.getCounter(),
+        new String(
+            decoder.getBytes(WormholeCall.FailureReport.MAX_LOCATION_BYTES),
+            StandardCharsets.US_ASCII));
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putInt(group).putLong(appliedMessages).putLong(lateRequests);
     encoder.putLong(latencyP50Micros).putLong(latencyP99Micros).putLong(stateBytes);
+    encoder.putBytes(failure.getBytes(StandardCharsets.US_ASCII));
   }
 }

@@ -132,7 +132,8 @@ final class GroupReplica implements GroupStatus {
         latencies.getLateCount(),
         latencies.getP50Micros(),
         latencies.getP99Micros(),
-        context.getStore().getStateBytes());
+        context.getStore().getStateBytes(),
+        roundDriver.getRecentFailure(nowNanos));
   }
 
   private void addToActive(List<GroupReplica> activeGroups) {

@@ -43,7 +43,7 @@ public record GroupReport(
     long shardValue = replica.getCounter(counter);
     GroupCounters counters =
         countersBySlot.getOrDefault(
-            replica.committed().slot(), new GroupCounters(group, 0, 0, 0, 0, 0));
+            replica.committed().slot(), new GroupCounters(group, 0, 0, 0, 0, 0, ""));
     // The shard's sums begin at 0 with each incarnation, while its predecessor's file may remain.
     return switch (counter) {
       case APPLIED_MESSAGES -> Math.min(shardValue, counters.appliedMessages());

@@ -9,6 +9,7 @@ import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.tools.Alarms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -190,15 +191,11 @@ public final class StatusCollector {
     try {
       WormholeStatus status = bundle.createAdminClient(ANSWER_TIMEOUT).getStatus();
       checkShards(status, bundle.getShards());
+      HostCounters counters = HostCounters.readCounters(bundle);
+      status = Alarms.addAlarms(status, counters.listMissingAlarms(status, bundle.getShards()));
       status = DiskAlarms.addAlarms(bundle, status);
       return new HostReport(
-          bundle,
-          status.pid(),
-          status,
-          "",
-          status.cell().alarms(),
-          bundle.getShards(),
-          HostCounters.readCounters(bundle));
+          bundle, status.pid(), status, "", status.cell().alarms(), bundle.getShards(), counters);
     } catch (IOException | RefusedException e) {
       return new HostReport(
           bundle,

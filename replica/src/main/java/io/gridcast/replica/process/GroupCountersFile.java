@@ -11,7 +11,7 @@ public final class GroupCountersFile {
   public static final String FILE_NAME = "groups.counters";
 
   /** Holds the counters of {@code Placement.MAX_GROUPS} groups. */
-  public static final int MAX_FILE_BYTES = 32 * 1024;
+  public static final int MAX_FILE_BYTES = 64 * 1024;
 
   private static final int VERSION = 1;
 

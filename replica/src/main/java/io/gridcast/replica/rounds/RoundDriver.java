@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * result, for a timeout or for throttling a sender. Nothing here is replicated state.
  */
 public final class RoundDriver implements Rounds.DecisionListener {
+  private static final long FAILURE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private static final long ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A round that is open for longer shows that the group does not serve its clients. */
@@ -73,6 +75,8 @@ public final class RoundDriver implements Rounds.DecisionListener {
 
   private long retryNanos;
   private @Nullable Failure failure;
+  private String lastFailure = "";
+  private long lastFailureNanos;
 
   public RoundDriver(
       GroupContext groupContext,
@@ -173,11 +177,19 @@ public final class RoundDriver implements Rounds.DecisionListener {
               + (sender == null ? "" : " sender=" + sender)
               + " cause="
               + findCause(call);
-      context.getPorts().wormhole().send(createFailureReport(group, location));
+      WormholeCall.FailureReport report = createFailureReport(group, location);
+      context.getPorts().wormhole().send(report);
+      lastFailure = report.location();
+      lastFailureNanos = context.getPorts().clock().getAsLong();
     }
     if (speculation.hasSent(call)) {
       supervisor.replaceWorker();
     }
+  }
+
+  /** The wormhole keeps one report for a shard, in which another group's would hide this one. */
+  public String getRecentFailure(long nowNanos) {
+    return nowNanos - lastFailureNanos < FAILURE_RETENTION_NANOS ? lastFailure : "";
   }
 
   /**

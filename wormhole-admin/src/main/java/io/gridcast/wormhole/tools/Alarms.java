@@ -144,7 +144,9 @@ public final class Alarms {
           -1,
           "the replicas of shard=" + id + " diverged: " + facts.divergence());
     }
-    facts.failure().ifPresent(report -> addFailureAlarm(id, report));
+    facts
+        .failure()
+        .ifPresent(report -> alarms.add(createFailureAlarm(id, diagnostics.host(), report)));
     for (ShardStatus.Slot slot : shard.slots()) {
       checkSlot(id, slot, facts.slots().get(slot.slot()));
     }
@@ -208,13 +210,13 @@ public final class Alarms {
         .toList();
   }
 
-  private void addFailureAlarm(int shard, WormholeCall.FailureReport report) {
+  public static Alarm createFailureAlarm(int shard, int slot, WormholeCall.FailureReport report) {
     AlarmType type = report.diverged() ? AlarmType.REPLICA_DIVERGED : AlarmType.APPLICATION_FAILED;
     String cause =
         report.diverged()
             ? "the replica diverged from the committed checkpoint"
             : "an application call failed";
-    addAlarm(type, shard, diagnostics.host(), cause + ": shard=" + shard + " " + report.location());
+    return new Alarm(type, shard, slot, cause + ": shard=" + shard + " " + report.location());
   }
 
   private void checkSlot(int shard, ShardStatus.Slot slot, Diagnostics.Slot facts) {
