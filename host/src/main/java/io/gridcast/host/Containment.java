@@ -126,7 +126,7 @@ final class Containment implements AutoCloseable {
       List<Placement.Shard> shards = bundle.getShards();
       for (int index = 0; index < endpoints.size(); index++) {
         for (int portOffset : shards.get(index % shards.size()).portOffsets()) {
-          for (int port : host.listEndpointPorts(portOffset, endpoints.get(index).index())) {
+          for (int port : host.listPortsAtOffset(portOffset, endpoints.get(index).index())) {
             for (InetAddress address : addresses) {
               ports.reservePort(
                   new InetSocketAddress(address, port), Isolation.getFirstUserId(bundle) + index);

@@ -65,6 +65,7 @@ public final class Host implements AutoCloseable {
     this.options = options;
     this.isolation = isolation;
     this.lock = lock;
+    StoredShards.checkPlacement(bundle);
     Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
     syncBundle(bundle);
     this.rosterCollector = new RosterCollector(bundle, options.log());
@@ -136,6 +137,7 @@ public final class Host implements AutoCloseable {
         }
       }
       CapacityMonitor.checkDisk(bundle);
+      StoredShards.checkPlacement(bundle);
       Wormhole.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));

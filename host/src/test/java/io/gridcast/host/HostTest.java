@@ -7,6 +7,7 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,25 @@ class HostTest {
     int basePort = Ports.findFreeRange(Inventory.getLocalPortCount(1));
     deployment = Deployment.createDevelopment(directory, Inventory.createLocal(1, basePort), null);
     bundle = deployment.getHostBundle("host-0");
+  }
+
+  @Test
+  void refusesAPlacementThatContradictsItsData(@TempDir Path cell) throws IOException {
+    Inventory inventory =
+        Inventory.createLocal(2, Ports.findFreeRange(Inventory.getLocalPortCount(2)));
+    Host.formatHost(Deployment.createDevelopment(cell, inventory, null).getHostBundle("host-0"));
+    for (Path path : FileTrees.listTree(cell)) {
+      if (path.endsWith("placement")) {
+        Files.delete(path); // As in a backup of the administrator's directory from before shards.
+      }
+    }
+    HostBundle changed =
+        Deployment.createDevelopment(cell, inventory.withShardsPerCell(1), null)
+            .getHostBundle("host-0");
+
+    assertThatThrownBy(
+            () -> Host.open(changed, LaunchOptions.DEFAULT, Isolation.createDisabled()).close())
+        .hasMessageContaining("has other shards than the stored data");
   }
 
   @Test

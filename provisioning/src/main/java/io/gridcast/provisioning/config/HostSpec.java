@@ -24,8 +24,13 @@ public record HostSpec(String name, int cell, String address, String controlAddr
     return GroupDescriptor.getEndpointPort(basePort, 1);
   }
 
+  /** Returns the two TCP ports of an endpoint of the host's group number {@code groupIndex}. */
+  public List<Integer> listEndpointPorts(int groupIndex, int endpoint) {
+    return listPortsAtOffset(getPortCount(groupIndex), endpoint);
+  }
+
   /** Returns the two TCP ports of an endpoint at {@code portOffset} from the base port. */
-  public List<Integer> listEndpointPorts(int portOffset, int endpoint) {
+  public List<Integer> listPortsAtOffset(int portOffset, int endpoint) {
     int port = GroupDescriptor.getEndpointPort(basePort + portOffset, endpoint);
     return List.of(port, port + 1);
   }
@@ -35,7 +40,7 @@ public record HostSpec(String name, int cell, String address, String controlAddr
     List<Integer> ports = new ArrayList<>();
     for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
       for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
-        ports.addAll(listEndpointPorts(getPortCount(groupIndex), endpoint));
+        ports.addAll(listEndpointPorts(groupIndex, endpoint));
       }
     }
     return ports;
