@@ -13,6 +13,7 @@ import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.tools.AdminDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -55,7 +56,7 @@ final class WireTargets {
   }
 
   private static Object decodeAdminMessage(byte[] bytes, Class<?> type) throws IOException {
-    return AdminCodec.readMessage(new DataInputStream(new ByteArrayInputStream(bytes)), type);
+    return AdminDecoder.readMessage(new DataInputStream(new ByteArrayInputStream(bytes)), type);
   }
 
   private static byte[] encodeAdminMessage(Object value) throws IOException {

@@ -9,9 +9,9 @@ import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
-import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.tools.AdminDecoder;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -147,7 +147,7 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
         throw new IOException("HTTP status=" + connection.getResponseCode());
       }
-      return AdminCodec.readMessage(
+      return AdminDecoder.readMessage(
           new DataInputStream(connection.getInputStream()), HostAnswer.class);
     } finally {
       connection.disconnect();

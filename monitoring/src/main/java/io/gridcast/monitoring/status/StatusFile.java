@@ -2,6 +2,7 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
+import io.gridcast.wormhole.tools.AdminDecoder;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.nio.file.StandardCopyOption;
 record StatusFile<T>(String name, Class<T> type, T emptyValue) {
   T readValue(HostBundle bundle) {
     try (DataInputStream input = new DataInputStream(Files.newInputStream(getPath(bundle)))) {
-      return AdminCodec.readMessage(input, type);
+      return AdminDecoder.readMessage(input, type);
     } catch (IOException absentOrTorn) {
       return emptyValue;
     }

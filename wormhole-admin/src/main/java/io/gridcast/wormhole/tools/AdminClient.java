@@ -113,11 +113,11 @@ public record AdminClient(Path socket, Duration timeout) {
       channel.connect(UnixDomainSocketAddress.of(socket));
       AdminCodec.writeMessage(new DataOutputStream(Channels.newOutputStream(channel)), request);
       DataInputStream input = new DataInputStream(Channels.newInputStream(channel));
-      String refusal = AdminCodec.readMessage(input, String.class);
+      String refusal = AdminDecoder.readMessage(input, String.class);
       if (!refusal.isEmpty()) {
         throw new RefusedException(refusal);
       }
-      return AdminCodec.readMessage(input, resultType);
+      return AdminDecoder.readMessage(input, resultType);
     } catch (AsynchronousCloseException e) {
       throw new IOException(
           "socket=" + socket + " gave no answer in timeoutMillis=" + timeout.toMillis(), e);

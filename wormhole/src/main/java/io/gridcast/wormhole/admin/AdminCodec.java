@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.admin;
 
 import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import java.io.Closeable;
@@ -8,14 +9,10 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,15 +20,13 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The admin socket's encoding: a version, a length, and a value whose record components follow each
- * other in declaration order. The reader names the type, so the bytes never choose a class.
+ * other in declaration order.
  */
 public final class AdminCodec {
-  private static final int VERSION = 3;
-  private static final int MAX_MESSAGE_BYTES = 16 << 20;
-  private static final int MAX_ELEMENTS = 1 << 16;
+  public static final int VERSION = 3;
 
   /** Looking components up takes far longer than calling them. */
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
+  public static final ClassValue<RecordComponent[]> COMPONENTS =
       new ClassValue<>() {
         @Override
         protected RecordComponent[] computeValue(Class<?> type) {
@@ -47,18 +42,18 @@ public final class AdminCodec {
     output.write(new Encoder(4096).putBytes(encoder.toBytes()).toBytes());
   }
 
-  public static <T> T readMessage(DataInputStream input, Class<T> type) throws IOException {
-    int length = input.readInt();
-    if (length < 0 || length > MAX_MESSAGE_BYTES) {
-      throw new IOException(
-          "admin messageLength=" + length + " is outside 0.." + MAX_MESSAGE_BYTES);
-    }
+  /** Reads the only message that a wormhole receives. */
+  public static AdminRequest readRequest(DataInputStream input) throws IOException {
     try {
-      Decoder decoder = new Decoder(input.readNBytes(length));
-      decoder.expectVersion("admin protocol", VERSION);
-      return type.cast(readValue(decoder, type));
+      Decoder in =
+          new Decoder(input.readNBytes(Decoder.checkRange("length", input.readInt(), 128)));
+      in.expectVersion("admin protocol", VERSION);
+      AdminRequest.Operation operation = in.getEnum(AdminRequest.Operation.values());
+      int shard = (int) in.getLong();
+      return new AdminRequest(
+          operation, shard, (int) in.getLong(), in.getBoolean(), Digest.readFrom(in), in.getLong());
     } catch (MalformedDataException e) {
-      throw new IOException("malformed admin message: " + e.getMessage(), e);
+      throw new IOException("malformed admin request: " + e.getMessage(), e);
     }
   }
 
@@ -100,60 +95,6 @@ public final class AdminCodec {
           throw new IllegalStateException("cannot read component=" + component, e);
         }
       }
-    }
-  }
-
-  private static Object readValue(Decoder decoder, Type type) {
-    if (type instanceof ParameterizedType generic) {
-      Object collection = readCollection(decoder, generic.getActualTypeArguments());
-      return generic.getRawType().equals(Optional.class)
-          ? ((List<?>) collection).stream().findFirst()
-          : collection;
-    }
-    Class<?> rawType = (Class<?>) type;
-    if (rawType == long.class || rawType == Long.class) {
-      return decoder.getLong();
-    } else if (rawType == int.class || rawType == Integer.class) {
-      return (int) decoder.getLong();
-    } else if (rawType == boolean.class) {
-      return decoder.getBoolean();
-    } else if (rawType == String.class) {
-      return new String(decoder.getBytes(MAX_MESSAGE_BYTES), StandardCharsets.UTF_8);
-    } else if (rawType.isEnum()) {
-      Object[] constants = rawType.getEnumConstants();
-      int code = decoder.getByte();
-      if (code >= constants.length) {
-        throw new MalformedDataException("unknown " + rawType.getSimpleName() + " code=" + code);
-      }
-      return constants[code];
-    }
-    return readRecord(decoder, rawType);
-  }
-
-  /** Reads a list for one type argument, and a map for two. */
-  private static Object readCollection(Decoder decoder, Type[] arguments) {
-    List<Object> elements = decoder.getList(MAX_ELEMENTS, input -> readValue(input, arguments[0]));
-    if (arguments.length == 1) {
-      return elements;
-    }
-    Map<Object, Object> map = new LinkedHashMap<>();
-    decoder.getInt(); // The count of values equals the count of keys.
-    elements.forEach(key -> map.put(key, readValue(decoder, arguments[1])));
-    return map;
-  }
-
-  private static Object readRecord(Decoder decoder, Class<?> type) {
-    RecordComponent[] components = COMPONENTS.get(type);
-    Class<?>[] types = new Class<?>[components.length];
-    Object[] values = new Object[components.length];
-    for (int index = 0; index < components.length; index++) {
-      types[index] = components[index].getType();
-      values[index] = readValue(decoder, components[index].getGenericType());
-    }
-    try {
-      return type.getConstructor(types).newInstance(values);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("cannot construct type=" + type, e);
     }
   }
 }

@@ -49,11 +49,8 @@ public record WormholeConfig(
     if (controlAddresses.size() != Thresholds.SLOT_COUNT
         || Set.copyOf(controlAddresses).size() != Thresholds.SLOT_COUNT) {
       throw new IllegalArgumentException(
-          "control_address="
-              + controlAddresses
-              + " must list "
-              + Thresholds.SLOT_COUNT
-              + " distinct addresses");
+          "control_address=%s must list %s distinct addresses"
+              .formatted(controlAddresses, Thresholds.SLOT_COUNT));
     }
     if (replicaCommand.isEmpty()) {
       throw new IllegalArgumentException("replica_command.0 is missing");

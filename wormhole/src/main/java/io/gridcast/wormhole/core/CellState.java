@@ -7,7 +7,6 @@ import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.RebuildKind;
-import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -114,14 +113,9 @@ final class CellState {
         .putList(List.copyOf(shards.values()));
     List<Encodable> histories =
         shards.values().stream().map(shard -> shard.history.captureEntries()).toList();
-    List<List<Fork>> forks = shards.values().stream().map(shard -> shard.forks).toList();
-    Encoder recoveryStates = new Encoder(4096);
-    shards.values().forEach(shard -> shard.writeRecoveryState(recoveryStates));
     return output -> {
       output.putFixedBytes(encoder.toBytes());
       histories.forEach(output::put);
-      forks.forEach(output::putList);
-      output.putFixedBytes(recoveryStates.toBytes());
     };
   }
 
@@ -136,8 +130,6 @@ final class CellState {
         .getList(Integer.MAX_VALUE, ShardState::readFrom)
         .forEach(shard -> shards.put(shard.id, shard));
     shards.values().forEach(shard -> shard.history = EntryHistory.readFrom(decoder));
-    shards.values().forEach(shard -> shard.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
-    shards.values().forEach(shard -> shard.restoreRecoveryState(decoder));
   }
 
   private void postponeSchedule(long stepMicros, List<LogRecord.Boot> survivingBoots) {

@@ -44,6 +44,7 @@ final class EntryHistory {
 
   static EntryHistory readFrom(Decoder decoder) {
     EntryHistory history = new EntryHistory(decoder.getCounter());
+    history.truncatedCount = decoder.getCounter();
     int[] offsets =
         new int[decoder.getBoundedInt("offsetBytes", decoder.getRemaining()) / Integer.BYTES];
     ByteBuffer.wrap(decoder.getFixedBytes(offsets.length * Integer.BYTES))
@@ -141,6 +142,7 @@ final class EntryHistory {
     captured = true;
     EntryHistory view = new EntryHistory(firstIndex);
     view.count = count;
+    view.truncatedCount = truncatedCount;
     view.bytes = bytes;
     view.offsets = offsets;
     return view::writeTo;
@@ -149,10 +151,8 @@ final class EntryHistory {
   private void writeTo(Encoder encoder) {
     ByteBuffer encodedOffsets = ByteBuffer.allocate((count + 1) * Integer.BYTES);
     encodedOffsets.asIntBuffer().put(offsets, 0, count + 1);
-    encoder
-        .putLong(firstIndex)
-        .putBytes(encodedOffsets.array())
-        .putBytes(Arrays.copyOf(bytes, offsets[count]));
+    encoder.putLong(firstIndex).putLong(truncatedCount);
+    encoder.putBytes(encodedOffsets.array()).putBytes(Arrays.copyOf(bytes, offsets[count]));
   }
 
   private void indexEntry(LogEntry entry) {

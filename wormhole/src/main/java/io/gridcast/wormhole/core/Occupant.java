@@ -52,11 +52,11 @@ final class Occupant implements Encodable {
 
   /**
    * The entry that it has reported as missing, or 0. It outlasts a restart after a join timeout, or
-   * the reports of all slots might never coincide. {@link ShardState} stores it.
+   * the reports of all slots might never coincide.
    */
   long missingIndex;
 
-  /** Whether the last incarnation was a blocked joiner at its join timeout. Stored likewise. */
+  /** Whether the last incarnation was a blocked joiner at its join timeout. */
   boolean wasBlockedAtTimeout;
 
   Occupant(int endpoint, long createdAtMicros) {
@@ -85,6 +85,8 @@ final class Occupant implements Encodable {
     occupant.image = Image.readFrom(decoder);
     occupant.progress = decoder.getEnum(Progress.values());
     occupant.stalledAtMicros = decoder.getLong();
+    occupant.missingIndex = decoder.getCounter();
+    occupant.wasBlockedAtTimeout = decoder.getBoolean();
     return occupant;
   }
 
@@ -95,5 +97,6 @@ final class Occupant implements Encodable {
     encoder.putEnum(stopCause).putLong(joinIndex).put(joinCheckpoint).putLong(requiredIndex);
     encoder.putInt(joinTimeoutCount).putInt(crashCount).putLong(crashedAtMicros);
     encoder.put(image).putEnum(progress).putLong(stalledAtMicros);
+    encoder.putLong(missingIndex).putBoolean(wasBlockedAtTimeout);
   }
 }

@@ -39,14 +39,8 @@ final class OperatorOrders {
     int otherCount = shard.countMembersExcept(slot);
     if (otherCount < Thresholds.QUORUM && !queueIfUnsafe) {
       throw new RefusedException(
-          "rebuilding slot="
-              + slot
-              + " of shard="
-              + shard.id
-              + " would leave memberCount="
-              + otherCount
-              + ", below quorum="
-              + Thresholds.QUORUM);
+          "rebuilding slot=%s of shard=%s would leave memberCount=%s, below quorum=%s"
+              .formatted(slot, shard.id, otherCount, Thresholds.QUORUM));
     }
     if (!shard.slots[slot].ordered) {
       addOrder(new Command.OrderRebuild(shard.id, slot, shard.slots[slot].orderCount));

@@ -119,14 +119,8 @@ final class Rollout implements Encodable {
         && !shard.slots[slotIndex].provenImage.equals(pinnedImage)
         && pinCount > 1) {
       failure =
-          "image="
-              + pinnedImage.digest()
-              + " failed in shard="
-              + shard.id
-              + " slot="
-              + slotIndex
-              + " with cause="
-              + occupant.stopCause;
+          "image=%s failed in shard=%s slot=%s with cause=%s"
+              .formatted(pinnedImage.digest(), shard.id, slotIndex, occupant.stopCause);
     }
   }
 

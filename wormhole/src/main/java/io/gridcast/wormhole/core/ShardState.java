@@ -237,34 +237,6 @@ final class ShardState implements Encodable {
         + (Math.floorDiv(lastTurnMicros - firstTurnMicros, intervalMicros) + 1) * intervalMicros;
   }
 
-  /** Writes the state that concerns missing data. */
-  void writeRecoveryState(Encoder encoder) {
-    encoder
-        .put(olderCheckpoints)
-        .putLong(history.truncatedCount)
-        .putLong(truncatedAtMicros)
-        .putLong(replayIndex);
-    for (SlotState slot : slots) {
-      slot.listOccupants()
-          .forEach(
-              occupant ->
-                  encoder.putLong(occupant.missingIndex).putBoolean(occupant.wasBlockedAtTimeout));
-    }
-  }
-
-  void restoreRecoveryState(Decoder decoder) {
-    olderCheckpoints.restoreFrom(decoder);
-    history.truncatedCount = decoder.getCounter();
-    truncatedAtMicros = decoder.getCounter();
-    replayIndex = decoder.getLong();
-    for (SlotState slot : slots) {
-      for (Occupant occupant : slot.listOccupants()) {
-        occupant.missingIndex = decoder.getCounter();
-        occupant.wasBlockedAtTimeout = decoder.getBoolean();
-      }
-    }
-  }
-
   static ShardState readFrom(Decoder decoder) {
     ShardState shard = new ShardState(decoder.getInt(), decoder.getLong());
     Arrays.setAll(shard.slots, slot -> SlotState.readFrom(decoder));
@@ -282,6 +254,10 @@ final class ShardState implements Encodable {
     shard.rebuildFinishedAtMicros = decoder.getLong();
     shard.reactiveRefillMicros = decoder.getLong();
 
+    shard.truncatedAtMicros = decoder.getCounter();
+    shard.replayIndex = decoder.getLong();
+    shard.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom);
+    shard.olderCheckpoints.restoreFrom(decoder);
     return shard;
   }
 
@@ -293,13 +269,9 @@ final class ShardState implements Encodable {
     encoder.putInt(applications.size());
     applications.forEach((index, version) -> encoder.putLong(index).put(version));
     Rollout.putText(encoder, divergence);
-    encoder
-        .put(view)
-        .put(checkpoint)
-        .putLong(lastBatchMicros)
-        .putLong(lastTurnMicros)
-        .putLong(rebuildStartedAtMicros)
-        .putLong(rebuildFinishedAtMicros)
-        .putLong(reactiveRefillMicros);
+    encoder.put(view).put(checkpoint).putLong(lastBatchMicros).putLong(lastTurnMicros);
+    encoder.putLong(rebuildStartedAtMicros).putLong(rebuildFinishedAtMicros);
+    encoder.putLong(reactiveRefillMicros).putLong(truncatedAtMicros).putLong(replayIndex);
+    encoder.putList(forks).put(olderCheckpoints);
   }
 }

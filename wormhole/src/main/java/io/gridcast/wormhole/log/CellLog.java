@@ -402,16 +402,13 @@ public final class CellLog {
 
   private void onRoleChanged(Effect.ChangeRole change) {
     ports.logMessage(
-        "role="
-            + change.role()
-            + " term="
-            + change.term()
-            + " leaderHost="
-            + change.leaderHost()
-            + " quorumDelayMicros="
-            + links.quorumDelayNanos / 1000
-            + ": "
-            + change.reason());
+        "role=%s term=%s leaderHost=%s quorumDelayMicros=%s: %s"
+            .formatted(
+                change.role(),
+                change.term(),
+                change.leaderHost(),
+                links.quorumDelayNanos / 1000,
+                change.reason()));
     prober.onRoleChanged(change.role(), ports.getNanos());
     if (change.isNewLeader()) {
       reportChannel.onLeaderChanged(change.term(), change.leaderHost() == settings.host());

@@ -73,8 +73,7 @@ final class AdminServer implements Runnable {
 
   private void answerRequest(SocketChannel connection) throws IOException {
     AdminRequest request =
-        AdminCodec.readMessage(
-            new DataInputStream(Channels.newInputStream(connection)), AdminRequest.class);
+        AdminCodec.readRequest(new DataInputStream(Channels.newInputStream(connection)));
     DataOutputStream output = new DataOutputStream(Channels.newOutputStream(connection));
     try {
       Object result = handler.apply(request);

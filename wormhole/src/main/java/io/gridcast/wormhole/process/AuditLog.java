@@ -71,10 +71,8 @@ final class AuditLog {
     }
     if (isFailing) {
       System.err.println(
-          "wormhole: file="
-              + file.path()
-              + " is written again; droppedLineCount="
-              + droppedLineCount);
+          "wormhole: file=%s is written again; droppedLineCount=%s"
+              .formatted(file.path(), droppedLineCount));
     }
     isFailing = false;
     droppedLineCount = 0;

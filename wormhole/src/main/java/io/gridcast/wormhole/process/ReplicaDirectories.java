@@ -57,10 +57,8 @@ final class ReplicaDirectories {
         .findFirst()
         .map(
             found ->
-                "file="
-                    + found
-                    + " marks another cell's replicas, not those of cellId="
-                    + config.cellId());
+                "file=%s marks another cell's replicas, not those of cellId=%s"
+                    .formatted(found, config.cellId()));
   }
 
   /** Creates the endpoint's directory unless it exists. This makes an earlier erasure durable. */
