@@ -181,7 +181,7 @@ class GridcastCommandTest {
     String command =
         "plan --state-mib 4096 --groups-per-host 60 --shards 5 --update-bytes 1000 --update-rate ";
     assertThat(runCommand(command + 100).output())
-        .contains("7.01 TB a day for 100 updates/s", "25.72 TB a day with planned rebuilds");
+        .contains("6.83 TB a day for 100 updates/s", "25.54 TB a day with planned rebuilds");
     assertThat(runCommand(command + -1).exitCode()).isEqualTo(2);
   }
 

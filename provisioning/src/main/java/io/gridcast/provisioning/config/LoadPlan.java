@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What one host needs for its cell's messages. The constants are measurements of the grid
- * application, which journal/shard-placement.md records.
+ * What one host needs for its cell's messages. The constants are for the grid application, and
+ * journal/shard-placement.md has the source of each.
  *
  * @param updatesPerSecond the rate of one group
  * @param updateBytes the keys, values and events that one update stores
@@ -15,10 +15,11 @@ import java.util.concurrent.TimeUnit;
  */
 public record LoadPlan(
     List<Placement.Shard> shards, long updatesPerSecond, long updateBytes, long stateMib) {
-  /** A host's CPU time for one message, in its replica and its wormhole together. */
-  private static final double CPU_SECONDS_PER_UPDATE = 0.3e-3;
+  /** A host's CPU time for one more message, in its replica and its wormhole together. */
+  private static final double CPU_SECONDS_PER_UPDATE = 0.14e-3;
 
-  private static final double IDLE_CORES_PER_SHARD = 0.05;
+  /** For the rounds and heartbeats of a shard with a low rate. */
+  private static final double BASE_CORES_PER_SHARD = 0.13;
 
   /** The rest of the cores absorbs bursts, attacks and rebuilds. */
   private static final double MAX_CPU_UTILIZATION = 0.5;
@@ -29,7 +30,7 @@ public record LoadPlan(
   /** The wormhole, the launcher, the HTTP server and the operating system. */
   private static final long HOST_MEMORY_MIB = 2048;
 
-  private static final long REPLICA_MEMORY_MIB = 768;
+  private static final long REPLICA_MEMORY_MIB = 400;
   private static final long GROUP_MEMORY_MIB = 32;
 
   /** A state's indexes stay in the heap, and the collector needs room beside them. */
@@ -42,7 +43,7 @@ public record LoadPlan(
   private static final int LOG_BLOCK_BYTES = 4096;
 
   private static final int MAX_ROUNDS_PER_SECOND = 500;
-  private static final int MAX_CELL_LOG_SYNCS_PER_SECOND = 1000;
+  private static final int MAX_CELL_LOG_SYNCS_PER_SECOND = 500;
   private static final int CELL_LOG_BYTES_PER_UPDATE = 128;
 
   public LoadPlan {
@@ -54,7 +55,7 @@ public record LoadPlan(
   }
 
   public double getUsedCores() {
-    return IDLE_CORES_PER_SHARD * shards.size()
+    return BASE_CORES_PER_SHARD * shards.size()
         + CPU_SECONDS_PER_UPDATE * getCellUpdatesPerSecond();
   }
 
