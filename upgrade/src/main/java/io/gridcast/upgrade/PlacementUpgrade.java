@@ -5,7 +5,6 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.RecoveryPlan;
-import io.gridcast.provisioning.config.ShardLayout;
 import java.io.IOException;
 import java.util.Map;
 
@@ -24,7 +23,7 @@ final class PlacementUpgrade {
     Deployment signedDeployment = deployment.writePlacements(options.shardCount());
     if (inventory.placements().isEmpty()) {
       for (Placement.Shard shard : signedDeployment.getInventory().listShards()) {
-        options.progress().accept("placed " + ShardLayout.describeShard(shard));
+        options.progress().accept("shard=" + shard.id() + " gets groups=" + shard.groups());
       }
     }
     return signedDeployment;

@@ -13,7 +13,12 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.replica.delivery.ShardState;
 import io.gridcast.replica.process.RosterExporter;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.lsm.OfflineShard;
+import io.gridcast.storage.lsm.ShardManifest;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
@@ -78,6 +83,8 @@ class ShardUpgradeTest {
         .isDirectoryContaining("glob:**/state-0-*")
         .isDirectoryContaining("glob:**/state-1-*");
     assertThat(replica.resolve(RosterExporter.getFileName(0))).hasBinaryContent(expectedRoster);
+    assertThat(readManifest(replica).metadata())
+        .isEqualTo(ShardState.encodeInitial(GroupLimits.DEFAULT));
   }
 
   @Test
@@ -144,6 +151,22 @@ class ShardUpgradeTest {
     List<Path> copies =
         Deployment.open(cell).getHostBundles().stream().map(HostBundle::getStateDirectory).toList();
     Upgrade.upgradeHost(HostBundle.open(cell.resolve("hosts/host-0")), copies, OPTIONS);
+  }
+
+  private static ShardManifest readManifest(Path replica) throws Exception {
+    String prefix = "state-shard-";
+    Digest root =
+        FileTrees.listDirectory(replica).stream()
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.startsWith(prefix))
+            .map(name -> Digest.parseHex(name.substring(prefix.length())))
+            .findAny()
+            .orElseThrow();
+    try (OfflineShard shard =
+        OfflineShard.importCheckpoint(
+            FileSystemDisk.openWritable(replica), root, List.of(), LsmOptions.DEFAULT)) {
+      return shard.getManifest();
+    }
   }
 
   private static void replaceText(Path file, String pattern, String replacement) throws Exception {

@@ -101,6 +101,22 @@ class StateMigrationTest {
     }
   }
 
+  @Test
+  void readsLimitsThatDifferFromTheDefault() {
+    GroupLimits expectedLimits = new GroupLimits(1024, 100, 86_400);
+    rows.put(
+        new byte[] {0},
+        new Encoder(64)
+            .putByte(4)
+            .putLong(7)
+            .putLong(8)
+            .put(Digest.ZERO)
+            .putLong(expectedLimits.toBits())
+            .toBytes());
+
+    assertThat(StateMigration.readLimits(store)).isEqualTo(expectedLimits);
+  }
+
   private void writeStream(StreamKey key, long firstSequence, long nextSequence, byte[] payload) {
     long payloadBytes = (nextSequence - firstSequence) * payload.length;
     rows.put(
