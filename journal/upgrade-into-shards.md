@@ -37,3 +37,30 @@ case without quotas have run.
 
 The first version converted one group after another, and checked the space for each. With 60 groups of 4 GB that is an hour of outage, and a refusal could come at its end.
 It now replays all groups, checks the space for their sum, and then writes them, each phase in parallel.
+
+One host of 0.3.0 with 7 groups, 1.9 GiB of `state.dat` and 1.7 GiB of new files, after a kill. The runs alternated on 32 cores with a load of 54 to 85. A heap of
+300 MiB selects one thread, so that row also has the smaller heap. All six printed the same `state=`.
+
+| threads | seconds | user CPU, s |
+| --- | --- | --- |
+| 1 | 57.0, 55.9, 60.4 | 31.9, 27.0, 29.5 |
+| 7 | 19.8, 14.8, 13.0 | 38.3, 32.3, 33.5 |
+
+Deleting each group's `state.dat` after its conversion would need the space of only one group. It was rejected, since the old release could then not start again, and `--undo` would be gone.
+
+## Trials
+
+Release 0.3.0 ran 7 groups on 7 hosts from `init` and `start`, with last indexes from 93 to 3,309, a rebuild, a revocation and a restore. Clients kept their bundles.
+
+| cell | shards | result |
+| --- | --- | --- |
+| killed under load; the upgrade killed at 5 different steps | 2 | All 3,699 confirmed records were read. 21 cursors resumed at the right event, and 7 withdrawn ones were refused. |
+| stopped cleanly and restored from that backup; upgraded, undone, run under 0.3.0, upgraded again | 5 | The same. The 7 cursors from after the backup were refused too. |
+| a custom jar, killed | 1 | Every group had its own rows, and took new ones. |
+
+The first two then survived a rebuild, a kill of all hosts and a replaced host. One run listed a rebuild of shard 1 among the old audit lines of group 1; the reader now keeps the field's name.
+
+## Old formats outside `upgrade`
+
+The old client row and the repair of 0.1.0's rosters moved into it. These stay outside, since no upgrade rewrites their data: cursor files with `HistoryId.UPGRADED`,
+audit lines with `group=` or `REBUILD_SKIPPED`, and the image store's test for an image of another release, by which it refuses one.
