@@ -13,6 +13,7 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
@@ -25,6 +26,7 @@ import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,7 @@ class GroupIsolationScenarioTest {
   private static final CellSettings SETTINGS =
       CellSettings.DEFAULT.withLayout(new CellSettings.Layout(1, 3, false));
   private static final int MIB = 1 << 20;
+  private static final byte[] LARGE_VALUE = new byte[StateReader.MAX_VALUE_BYTES];
 
   private final List<RawClient> disruptors = new ArrayList<>();
   private long maxUnsavedBytes;
@@ -79,39 +83,73 @@ class GroupIsolationScenarioTest {
    */
   @Test
   void bulkLoadThatFillsTheMemtableAndThenTheState() {
-    Scenario scenario =
-        new Scenario(
-            SETTINGS.withCheckpointIntervalMicros(TimeUnit.DAYS.toMicros(1)),
-            1,
-            false,
-            options -> LsmOptions.DEFAULT);
+    Scenario scenario = createScenarioWithoutPeriodicCheckpoints();
     scenario.environment.setGroupLimits(new GroupLimits(112, GroupLimits.MIN_STREAM_MIB, 900));
-    byte[] value = new byte[StateReader.MAX_VALUE_BYTES];
-    installUpdate(
-        scenario,
-        replica ->
-            (message, transaction) -> {
-              for (int row = 0; row < 2; row++) {
-                transaction.put(
-                    new Encoder(16)
-                        .putByte(0xff)
-                        .putFixedBytes(message.payload())
-                        .putByte(row)
-                        .toBytes(),
-                    value);
-              }
-            });
+    installUpdate(scenario, replica -> GroupIsolationScenarioTest::writeLargeRows);
 
     runDisruptors(scenario, 1, 1, 4);
 
     List<Outcome> outcomes = listOutcomes();
-    assertThat(outcomes.stream().filter(Outcome::succeeded).count() * 2 * value.length)
+    assertThat(outcomes.stream().filter(Outcome::succeeded).count() * 2 * LARGE_VALUE.length)
         .isGreaterThan(36L * MIB);
     assertThat(outcomes.get(outcomes.size() - 1).value())
         .asString(StandardCharsets.UTF_8)
         .contains("state quota exceeded");
     assertThat(maxUnsavedBytes).isLessThan(24L * MIB);
     assertOthersTimely(scenario);
+  }
+
+  @Test
+  void memtableAtItsBoundStopsOnlyItsGroupUntilACheckpointCommits() {
+    Scenario scenario = createScenarioWithoutPeriodicCheckpoints();
+    installUpdate(scenario, replica -> GroupIsolationScenarioTest::writeLargeRows);
+    List<Runnable> heldVotes = new ArrayList<>();
+    for (SimulatedReplica replica : scenario.shard.getReplicas()) {
+      replica.setCallFilter(
+          call -> {
+            if (!(call instanceof WormholeCall.CheckpointVote)) {
+              return call;
+            }
+            heldVotes.add(() -> replica.injectCall(call));
+            return null;
+          });
+    }
+
+    runDisruptors(scenario, 1, 1, 5);
+    int answeredCount = listOutcomes().size();
+    assertOthersTimely(scenario);
+    assertThat(maxUnsavedBytes).isBetween(18L * MIB, 20L * MIB);
+    assertThat(listOutcomes()).hasSize(answeredCount);
+
+    heldVotes.forEach(Runnable::run);
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    assertThat(listOutcomes()).hasSize(answeredCount + Limits.SESSION_WINDOW);
+  }
+
+  @Test
+  void groupThatCannotSealGetsNoVotesAtItsLagBoundAndCatchesUp() {
+    Scenario scenario = new Scenario(SETTINGS.withCheckpointIntervalMicros(3_000_000));
+    AtomicBoolean canSeal = new AtomicBoolean(true);
+    scenario.shard.setWrapperFactory(replica -> new SealGate(0, canSeal::get));
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+
+    canSeal.set(false);
+    scenario.runTraffic(100, 6 * Nanos.SECOND);
+    RawClient lateClient = scenario.createRawClient();
+    SignedRequest request = scenario.signUpdate(lateClient, 1, 0);
+    RawClient refusedClient = scenario.createRawClient(1);
+    SignedRequest refused = scenario.signUpdate(refusedClient, 1, 0);
+    lateClient.sendRequest(Faults.ALL_HOSTS, request); // Its entry makes the lag exceed 2 s.
+    assertOthersTimely(scenario);
+    refusedClient.sendRequest(Faults.ALL_HOSTS, refused);
+    scenario.cell.runFor(Nanos.SECOND);
+    assertThat(lateClient.getReplies()).isEmpty();
+    assertThat(scenario.countCommits(refused.digest())).isZero();
+
+    canSeal.set(true);
+    scenario.waitUntil(
+        "the reply", () -> refusedClient.getReplies().size() == Thresholds.SLOT_COUNT);
+    scenario.waitForConvergence();
   }
 
   @ParameterizedTest
@@ -127,6 +165,21 @@ class GroupIsolationScenarioTest {
 
       assertThat(sender.getRefusalCount()).isGreaterThanOrEqualTo(2);
       assertOthersTimely(scenario);
+    }
+  }
+
+  private static Scenario createScenarioWithoutPeriodicCheckpoints() {
+    return new Scenario(
+        SETTINGS.withCheckpointIntervalMicros(TimeUnit.DAYS.toMicros(1)),
+        1,
+        false,
+        options -> LsmOptions.DEFAULT);
+  }
+
+  private static void writeLargeRows(Message message, Transaction transaction) {
+    for (int row = 0; row < 2; row++) {
+      Encoder key = new Encoder(16).putByte(0xff).putFixedBytes(message.payload()).putByte(row);
+      transaction.put(key.toBytes(), LARGE_VALUE);
     }
   }
 

@@ -120,7 +120,7 @@ public final class ApplyScheduler {
       long endNanos = context.getPorts().clock().getAsLong();
       long durationNanos = endNanos - stepStartNanos;
       next.virtualNanos += STEP_NANOS + durationNanos;
-      if (durationNanos > MAX_POLL_NANOS && groups.size() > 1) {
+      if (durationNanos > MAX_POLL_NANOS && groups.size() > 1 && context.isMember()) {
         next.backoffEndNanos = endNanos + Math.min(MAX_BACKOFF_NANOS, durationNanos / 2);
       }
       stepStartNanos = endNanos;

@@ -36,6 +36,8 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   public Executor executor = new Executor(store, this, 0);
   BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
   long nowMicros = 1000;
+  boolean yieldsAlways;
+  int yieldCount;
 
   private final Map<List<Object>, Long> sequences = new HashMap<>();
   private final List<Reply> replies = new ArrayList<>();
@@ -66,6 +68,11 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
     chargedNanos.merge(sender, workNanos, Long::sum);
   }
 
+  @Override
+  public boolean shouldYield() {
+    return yieldsAlways;
+  }
+
   /** Returns the next request of {@code session}, with {@code count} equal operations. */
   SignedRequest createRequest(
       ClientId client, long session, Operation.Kind kind, int count, byte[] payload) {
@@ -86,7 +93,12 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   List<Reply> commitRequests(List<SignedRequest> requests) {
     long index = executor.getAppliedIndex() + 1;
     replies.clear();
-    executor.applyEntry(new LogEntry.BatchCommitted(index, nowMicros, Digest.ZERO), requests, this);
+    LogEntry entry = new LogEntry.BatchCommitted(index, nowMicros, Digest.ZERO);
+    for (boolean isComplete = executor.applyEntry(entry, requests, this);
+        !isComplete;
+        yieldCount++) {
+      isComplete = executor.continueEntry(this);
+    }
     return List.copyOf(replies);
   }
 
