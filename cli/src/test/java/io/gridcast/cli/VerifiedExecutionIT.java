@@ -47,7 +47,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@link FaultyApplication} on real processes. No assertion depends on latency. */
+/**
+ * Runs {@link FaultyApplication} on real processes, in a shard of 2 groups. No assertion depends on
+ * latency.
+ */
 @Timeout(600)
 class VerifiedExecutionIT {
   private static final List<Integer> HOSTILE_SLOTS = List.of(5, 6);
@@ -78,11 +81,13 @@ class VerifiedExecutionIT {
 
   @BeforeEach
   void startCell() throws Exception {
-    Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
+    Inventory local =
+        Inventory.createLocal(2, Ports.findFreeRange(Inventory.getLocalPortCount(2)))
+            .withShardsPerCell(1);
     Deployment deployment =
         Deployment.createDevelopment(
             directory.resolve("cell"),
-            local.withClients(32, 1, 1).withRecovery(local.recovery().withInterval(0)),
+            local.withClients(64, 1, 1).withRecovery(local.recovery().withInterval(0)),
             writeJar());
     LaunchOptions options =
         LaunchOptions.DEFAULT.withMainClasses(
@@ -104,14 +109,14 @@ class VerifiedExecutionIT {
   void faultyCallsLoseNoConfirmedWriteAcrossARebuildAndAPowerFailure() throws Exception {
     checkTrainingLog();
     GroupClient writer = connectSubstation();
+    GroupClient neighbor =
+        runtime.connect(cell.getDeployment().getClientBundle(ClientId.ofSubstation(1)), 1);
+    List<String> neighborRows = new CopyOnWriteArrayList<>();
     AtomicBoolean isWriting = new AtomicBoolean(true);
     CompletableFuture<Void> writes =
-        CompletableFuture.runAsync(
-            () -> {
-              while (isWriting.get()) {
-                recordRow(sendCase(writer, "plain").join());
-              }
-            });
+        CompletableFuture.allOf(
+            writeRows(writer, confirmedRows, isWriting),
+            writeRows(neighbor, neighborRows, isWriting));
     try {
       startAttack(AttackKind.LIE, AttackKind.EQUIVOCATE, AttackKind.FALSE_ACK);
       long rebuildCount = orderRebuild();
@@ -131,8 +136,20 @@ class VerifiedExecutionIT {
     runRejectedCases();
     runAmbiguousCases();
 
-    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(confirmedRows);
+    assertThat(readRows(connectSubstation(), confirmedRows.size()))
+        .containsExactlyInAnyOrderElementsOf(confirmedRows);
+    assertThat(readRows(neighbor, neighborRows.size())).isNotEmpty().isEqualTo(neighborRows);
     assertThat(listAlarms()).noneMatch(alarm -> alarm.type().name().contains("DIVERGED"));
+  }
+
+  private static CompletableFuture<Void> writeRows(
+      GroupClient writer, List<String> rows, AtomicBoolean isWriting) {
+    return CompletableFuture.runAsync(
+        () -> {
+          while (isWriting.get()) {
+            rows.add(new String(sendCase(writer, "plain").join().value(), UTF_8));
+          }
+        });
   }
 
   /** The application aborts both sample updates, at each of 4 replicas. */
@@ -223,10 +240,9 @@ class VerifiedExecutionIT {
   }
 
   /** Reads one row more than was confirmed, which must be absent. */
-  private List<String> readRows() throws IOException {
-    GroupClient reader = connectSubstation();
+  private static List<String> readRows(GroupClient reader, int confirmedCount) {
     List<CompletableFuture<Result>> results = new ArrayList<>();
-    for (int index = 0; index <= confirmedRows.size(); index++) {
+    for (int index = 0; index <= confirmedCount; index++) {
       results.add(reader.query(Integer.toString(index).getBytes(UTF_8), OPTIONS));
       results.get(Math.max(0, index - 256)).join(); // Bounds the queries in flight.
     }
@@ -249,7 +265,8 @@ class VerifiedExecutionIT {
   }
 
   private GroupClient connectSubstation() throws IOException {
-    ClientId client = ClientId.ofSubstation(nextSubstation++);
+    ClientId client = ClientId.ofSubstation(2 * nextSubstation++); // The even ones are in group 0.
+
     return runtime.connect(cell.getDeployment().getClientBundle(client), 0);
   }
 

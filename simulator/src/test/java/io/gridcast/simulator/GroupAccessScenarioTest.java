@@ -14,7 +14,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.cluster.CellSettings;
-import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
@@ -140,7 +139,7 @@ class GroupAccessScenarioTest {
   @Test
   void recordDecidesOnlyTheRoundOfTheGroupThatItNames() {
     Scenario verified = new Scenario(createSettings(false), 1, true);
-    try (Environment unused = verified.environment) {
+    try (verified.environment) {
       verified.cell.runFor(3 * Nanos.SECOND);
       long roundIndex = verified.shard.getLog().getEntries().size() + 1L;
       SimulatedClient sender = verified.workload.getClients().get(0);

@@ -16,7 +16,6 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.cluster.CellSettings;
-import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedClient;
@@ -156,7 +155,7 @@ class GroupIsolationScenarioTest {
   @EnumSource(names = {"HANG", "CRASH", "RANDOM_VALUE"})
   void faultyApplication(CallFault fault) {
     Scenario scenario = new Scenario(SETTINGS, 1, true);
-    try (Environment unused = scenario.environment) {
+    try (scenario.environment) {
       SimulatedClient sender = scenario.workload.getClients().get(0);
       sender.submitFault(fault);
       sender.submitFault(fault);
