@@ -7,13 +7,17 @@ import io.gridcast.client.SendOptions;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.Operation;
+import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.simulator.AttackedGroup.FirstProposers;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
@@ -24,8 +28,27 @@ class BurstScenarioTest {
   private final AttackedGroup shard =
       new AttackedGroup(CellSettings.DEFAULT, 14, 1, FirstProposers.HOSTILE_SLOTS);
 
+  /** The simulator's tiny segments cost 3 more syncs for every 16 requests, commands included. */
   @Test
-  void burstUnderSlowCensorsStaysTimelyAndCommandsGoFirst() {
+  void burstUnderSlowCensorsStaysTimely() {
+    measureBurstsUnderSlowCensors();
+  }
+
+  @Test
+  void commandsGoFirstInABurstUnderSlowCensors() {
+    shard.scenario.environment.setBatchSegmentBytes(SegmentedBatchLog.DEFAULT_SEGMENT_BYTES);
+    Faults.ALL_HOSTS.forEach(shard.scenario::rebuildSlot);
+
+    for (AttackedGroup.BurstLatencies burst : measureBurstsUnderSlowCensors()) {
+      assertThat(getMedian(burst.commandNanos()))
+          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3)
+          .isLessThan(35 * Nanos.MILLISECOND);
+    }
+  }
+
+  /** Asserts that no update is late. */
+  private List<AttackedGroup.BurstLatencies> measureBurstsUnderSlowCensors() {
+    List<AttackedGroup.BurstLatencies> bursts = new ArrayList<>();
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       shard.scenario.faults.slowDisk(host, 12 * Nanos.MILLISECOND);
     }
@@ -40,9 +63,9 @@ class BurstScenarioTest {
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
-      assertThat(getMedian(burst.commandNanos()))
-          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3);
+      bursts.add(burst);
     }
+    return bursts;
   }
 
   /** Small requests go to all members and large ones to the primary, in one session's pipeline. */

@@ -7,6 +7,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.simulator.attack.VoteEcho;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
@@ -125,6 +126,25 @@ class CompactionScenarioTest {
 
     assertThat(scenario.countCommits(earlier)).isOne();
     assertThat(scenario.countCommits(later)).as("commits while throttled").isZero();
+  }
+
+  @Test
+  void throttledProposalsDoNotOccupyTheirProposersWindow() {
+    Scenario scenario = createScenario(CellSettings.DEFAULT);
+    RawClient substation = scenario.createRawClient();
+    RawClient console = scenario.createHostileClient(ClientId.ofConsole(77));
+    fillBacklog(scenario);
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    for (int sequence = 1; sequence <= OrderingLimits.MAX_OPEN_BATCHES; sequence++) {
+      scenario.injectProposal(0, Faults.ALL_HOSTS, scenario.signUpdate(substation, sequence, 0));
+    }
+    SignedRequest command =
+        console.signUrgentRequest(1, 1, new Operation(Operation.Kind.LOCATE_STREAM, new byte[1]));
+
+    Digest proposal = scenario.injectProposal(0, Faults.ALL_HOSTS, command);
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS / 2);
+
+    assertThat(scenario.countCommits(proposal)).isOne();
   }
 
   @Test

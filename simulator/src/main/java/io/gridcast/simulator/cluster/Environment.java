@@ -38,6 +38,7 @@ public final class Environment implements AutoCloseable {
   private final Map<String, Long> coverage = new TreeMap<>();
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
+  private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
 
   /** Messages and memtables have their real sizes, so the backlog has too. */
@@ -63,6 +64,15 @@ public final class Environment implements AutoCloseable {
 
   public CellSettings getSettings() {
     return settings;
+  }
+
+  int getBatchSegmentBytes() {
+    return batchSegmentBytes;
+  }
+
+  /** Applies to the replicas that start afterwards. */
+  public void setBatchSegmentBytes(int byteCount) {
+    batchSegmentBytes = byteCount;
   }
 
   public Scheduler getScheduler() {

@@ -336,7 +336,7 @@ public final class SimulatedReplica {
                         environment.getLsmOptions(),
                         ports));
     ReplicaSettings settings = shard.createReplicaSettings(getSlot());
-    batchLog = new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES);
+    batchLog = new SegmentedBatchLog(disk, keptDisk, environment.getBatchSegmentBytes());
     ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
