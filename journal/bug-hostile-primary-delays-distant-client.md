@@ -22,6 +22,8 @@ The primary's timeout follows from that bound. If it passes, the member that ans
 Simulated, with a round trip of 50 ms and 16 KiB: beside 2 silent members at 100 Mbit/s the message meets 200 ms. At 64, 256 and 2,000 kbit/s it
 crosses the link once (`firstLargeMessageCrossesAThinLinkOnce`).
 
+With real TCP and no fault, a store of 16 KiB took 2.4 s at 64 kbit/s and 0.64 s at 256, which is one copy (one run each).
+
 **Rejected on paper.** The handshake's time is mostly distance and a cold JVM. One frame after the request needs a baseline, and the only one at hand includes a commit.
 
 **Limits.** Behind one FIFO queue the spacing covers the whole request, so the bound is too high by the number of its packets: at 10 Mbit/s it allows

@@ -32,6 +32,9 @@ placement version, so a restore of the cell to before a move must issue a higher
 
 Simulated at 100 Mbit/s, a small frame passes a backlog of several megabytes within 6 ms. The kernel's send buffer is outside that: Java cannot set `TCP_NOTSENT_LOWAT`.
 
+On real processes, a console of 24 groups in 2 shards had its first results after 0.45 and 0.63 s, over 14 connections in place of 168. It still had 14 after planned swaps.
+A comparison of shared and separate links beside another group's bulk writes showed nothing: on a busy machine, the shard itself stalled for up to 3.7 s in both.
+
 - A channel needs no handshake, whose rate is what limited the cost of hellos. So an unauthorized link gets one channel, and a key 50 a second.
 - A core closes a link that may be half dead. Its next dial must not return to it, and closing it for all would let a hanging group disturb the others. So the link only takes no new channel.
 - A preface in a frame of its own would leave a link with no channel, which no timeout covers. It is part of the first channel's frame.

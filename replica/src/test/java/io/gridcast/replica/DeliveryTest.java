@@ -7,12 +7,15 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
@@ -69,6 +72,7 @@ class DeliveryTest {
   private final List<WormholeCall> calls = new ArrayList<>();
   private final Set<Link> openLinks = new HashSet<>();
   private final List<Long> releasedIndexes = new ArrayList<>();
+  private final List<byte[]> sentFrames = new ArrayList<>();
   private long extraRetainedBytes;
 
   private final MemoryDisk stateDisk = new MemoryDisk();
@@ -123,12 +127,15 @@ class DeliveryTest {
     core =
         new ReplicaCore(
             new ReplicaSettings(
-                Placement.issueForOneShard(
+                Placement.issue(
                     Identity.generate(),
+                    1,
                     Collections.nCopies(
                         Thresholds.SLOT_COUNT,
                         InetSocketAddress.createUnresolved("test.invalid", 1)),
-                    List.of(0)),
+                    List.of(
+                        new Placement.Shard(0, List.of(0), List.of(0)),
+                        new Placement.Shard(1, List.of(1), List.of(2)))),
                 0,
                 0,
                 key,
@@ -377,7 +384,28 @@ class DeliveryTest {
     runUntilIdle();
   }
 
+  @Test
+  void answersClientOfAnotherShardWithThePlacementAlone() {
+    Link redirected =
+        openLink(new Credential(1, ClientId.ofSubstation(1), 1, VerificationKey.NONE, SIGNATURE));
+    openLink(new Credential(2, ClientId.ofSubstation(1), 1, VerificationKey.NONE, SIGNATURE));
+
+    assertThat(sentFrames)
+        .map(frame -> Decoder.decode(frame, ReplicaFrame::readFrom))
+        .singleElement()
+        .isInstanceOf(ReplicaFrame.PlacementUpdate.class);
+    assertThat(openLinks).containsExactly(redirected);
+    nowNanos += 5000 * MILLISECOND;
+    runUntilIdle();
+    assertThat(openLinks).isEmpty();
+    assertThat(core.getCounter(ReplicaCounter.REJECTED_UNAUTHORIZED)).isEqualTo(1);
+  }
+
   private Link openLink(int client) {
+    return openLink(createCredential(client));
+  }
+
+  private Link openLink(Credential credential) {
     Link link =
         createProxy(
             Link.class,
@@ -385,6 +413,7 @@ class DeliveryTest {
                 switch (method.getName()) {
                   case "getRemoteKey" -> VerificationKey.NONE;
                   case "close" -> openLinks.remove(proxy);
+                  case "send" -> sentFrames.add((byte[]) arguments[0]);
                   case "hashCode" -> System.identityHashCode(proxy);
                   case "equals" -> proxy == arguments[0];
                   case "getQueuedBytes" -> 0;
@@ -393,7 +422,7 @@ class DeliveryTest {
                 });
     openLinks.add(link);
     core.onOpen(link, nowNanos);
-    core.onFrame(link, new ClientFrame.Hello(createCredential(client)).encode(), nowNanos);
+    core.onFrame(link, new ClientFrame.Hello(credential).encode(), nowNanos);
     return link;
   }
 
