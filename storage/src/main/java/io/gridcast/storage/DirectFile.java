@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** A second descriptor of a file, with O_DIRECT. It copies through reused, aligned buffers. */
@@ -21,17 +20,10 @@ final class DirectFile implements AutoCloseable {
   private static final int ALIGNMENT_BYTES = DiskFile.BLOCK_BYTES;
   private static final int MIN_BUFFER_BYTES = 64 * 1024;
 
-  /** These keep the device busy. More would only be ahead of every sync in its queue. */
-  private static final int MAX_CONCURRENT_TRANSFERS = 3;
-
-  /** A shorter read takes no permit, since ordering may be waiting for it. */
-  private static final int MIN_LIMITED_READ_BYTES = 256 * 1024;
-
   /** All files share it. It holds as many buffers as there have been concurrent calls. */
   private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
 
   private final FileChannel channel;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TRANSFERS);
 
   private DirectFile(FileChannel channel) {
     this.channel = channel;
@@ -59,36 +51,18 @@ final class DirectFile implements AutoCloseable {
   }
 
   void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
-    permits.acquireUninterruptibly();
-    try {
-      ByteBuffer buffer = takeBuffer(length);
-      for (int index = 0; index < pieces.size(); index++) {
-        buffer.put(pieces.get(index));
-      }
-      for (buffer.flip(); buffer.hasRemaining(); ) {
-        channel.write(buffer, position + buffer.position());
-      }
-      IDLE_BUFFERS.add(buffer);
-    } finally {
-      permits.release();
+    ByteBuffer buffer = takeBuffer(length);
+    for (int index = 0; index < pieces.size(); index++) {
+      buffer.put(pieces.get(index));
     }
+    for (buffer.flip(); buffer.hasRemaining(); ) {
+      channel.write(buffer, position + buffer.position());
+    }
+    IDLE_BUFFERS.add(buffer);
   }
 
   /** Returns false, with the pieces unchanged, if one read does not supply {@code length} bytes. */
   boolean readPieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
-    if (length < MIN_LIMITED_READ_BYTES) {
-      return readThroughBuffer(channel, position, pieces, length);
-    }
-    permits.acquireUninterruptibly();
-    try {
-      return readThroughBuffer(channel, position, pieces, length);
-    } finally {
-      permits.release();
-    }
-  }
-
-  private static boolean readThroughBuffer(
-      FileChannel channel, long position, List<ByteBuffer> pieces, int length) throws IOException {
     int skippedBytes = (int) (position % ALIGNMENT_BYTES);
     int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
     ByteBuffer buffer = takeBuffer(alignedLength).limit(alignedLength);

@@ -75,6 +75,13 @@ public final class BlockCache implements RangeReader {
     return byteCount;
   }
 
+  /**
+   * Treats a verified range that the caller has read like one that {@link #readRange} has missed.
+   */
+  void offerRange(BlockFile file, int position, byte[] bytes) {
+    admitRange(new Key(file.getDigest(), position, bytes.length), bytes, false);
+  }
+
   private byte[] loadRange(BlockFile file, int position, int length, boolean isPrefetch) {
     byte[] bytes = findRange(file, position, length);
     if (bytes == null) {

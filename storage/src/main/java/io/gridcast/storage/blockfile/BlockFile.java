@@ -88,9 +88,7 @@ public final class BlockFile implements AutoCloseable {
     int skippedBytes = position % getBlockBytes();
     int blockCount = (skippedBytes + length + getBlockBytes() - 1) / getBlockBytes();
     byte[] blocks = new byte[blockCount * getBlockBytes()];
-    if (getDiskFile().readThroughCache(position - skippedBytes, blocks)) {
-      deviceReadCount.incrementAndGet();
-    }
+    readUnverified(position - skippedBytes, blocks);
     verifyBlocks(position - skippedBytes, blocks, blocks.length);
     return length == blocks.length
         ? blocks
@@ -233,7 +231,13 @@ public final class BlockFile implements AutoCloseable {
     return Objects.requireNonNull(file, "the file is not published");
   }
 
-  private void checkRange(int position, int length) {
+  void readUnverified(int position, byte[] target) {
+    if (getDiskFile().readThroughCache(position, target)) {
+      deviceReadCount.incrementAndGet();
+    }
+  }
+
+  void checkRange(int position, int length) {
     if (position < 0 || length < 0 || length > getContentBytes() - position) {
       throw new MalformedDataException(
           "position=%d length=%d is outside contentBytes=%d"
@@ -241,7 +245,7 @@ public final class BlockFile implements AutoCloseable {
     }
   }
 
-  private void verifyBlocks(int position, byte[] buffer, int length) {
+  void verifyBlocks(int position, byte[] buffer, int length) {
     if (!blockDigests.matchesBlocks(position, buffer, 0, length)) {
       throw createDamageException(position);
     }

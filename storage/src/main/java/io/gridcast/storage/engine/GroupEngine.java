@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,10 @@ public final class GroupEngine implements ImportTarget {
   private final Set<Digest> fetchedFiles = new HashSet<>();
 
   private @Nullable Digest restoreRoot;
+  private @Nullable Manifest targetManifest;
+  private Map<Digest, Integer> targetFileSizes = Map.of();
   private @Nullable LiveGroup liveGroup;
-  private Set<Digest> missingFiles = Set.of();
+  private Set<Digest> missingFiles = new LinkedHashSet<>();
   private boolean hasChanged;
   private long deadlineNanos = Long.MAX_VALUE;
   private volatile long stateBytes;
@@ -103,14 +106,14 @@ public final class GroupEngine implements ImportTarget {
 
   void setRestoreRoot(Digest root) {
     restoreRoot = root;
+    targetManifest = null;
     hasChanged = true;
   }
 
   /** No file of the restored root may be missing. */
   ShardEngine.RestoredGroup openRestoredGroup() {
     FileCatalog catalog = files.getCatalog();
-    Manifest manifest =
-        Objects.requireNonNull(Manifest.findManifest(catalog, Objects.requireNonNull(restoreRoot)));
+    Manifest manifest = Objects.requireNonNull(targetManifest);
     return new ShardEngine.RestoredGroup(
         manifest, new Snapshot(manifest.runs(), catalog, context.cache()));
   }
@@ -153,19 +156,26 @@ public final class GroupEngine implements ImportTarget {
 
   private void advanceRestore(Digest root) {
     FileCatalog catalog = files.getCatalog();
-    Manifest manifest = Manifest.findManifest(catalog, root);
-    // Most files of an earlier target are still needed, so their imports go on meanwhile.
-    missingFiles = new LinkedHashSet<>(manifest == null ? missingFiles : manifest.listFiles());
-    missingFiles.removeIf(catalog::hasFile);
-    if (manifest == null) {
-      missingFiles.add(root);
-      return;
+    if (targetManifest == null) {
+      targetManifest = Manifest.findManifest(catalog, root);
+      if (targetManifest == null) {
+        // Most files of an earlier target are still needed, so their imports go on meanwhile.
+        missingFiles.removeIf(catalog::hasFile);
+        missingFiles.add(root);
+        return;
+      }
+      targetFileSizes = targetManifest.getFileSizes();
+      missingFiles = new LinkedHashSet<>(targetFileSizes.keySet());
+      stateBytes = targetManifest.getTotalBytes();
     }
-    Map<Digest, Integer> fileSizes = manifest.getFileSizes();
-    stateBytes = manifest.getTotalBytes();
-    remainingBytes = missingFiles.stream().mapToLong(file -> fileSizes.getOrDefault(file, 0)).sum();
-    files.collectGarbage(
-        file -> fileSizes.containsKey(file) || file.equals(root) || !fetchedFiles.contains(file));
+    missingFiles.removeIf(catalog::hasFile);
+    remainingBytes =
+        missingFiles.stream().mapToLong(file -> targetFileSizes.getOrDefault(file, 0)).sum();
+    Predicate<Digest> isNeeded = file -> targetFileSizes.containsKey(file) || file.equals(root);
+    fetchedFiles.removeIf(file -> !catalog.hasFile(file));
+    if (!fetchedFiles.stream().allMatch(isNeeded)) {
+      files.collectGarbage(isNeeded.or(file -> !fetchedFiles.contains(file)));
+    }
   }
 
   private void postAction(Runnable action) {

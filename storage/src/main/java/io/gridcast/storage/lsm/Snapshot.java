@@ -4,6 +4,7 @@ import io.gridcast.storage.blockfile.BlockCache;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.RangeReader;
+import io.gridcast.storage.blockfile.ScanReader;
 import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.storage.table.BloomFilter;
 import io.gridcast.storage.table.MergingCursor;
@@ -40,7 +41,8 @@ public final class Snapshot {
    */
   private final @Nullable Location[] locations = new Location[LOCATION_COUNT];
 
-  private record Location(byte[] key, Table table, int blockIndex) {}
+  /** {@code table} is null if no run has the key. */
+  private record Location(byte[] key, @Nullable Table table, int blockIndex) {}
 
   public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
     this.catalog = catalog;
@@ -111,7 +113,9 @@ public final class Snapshot {
     int locationIndex = (int) keyHash & (LOCATION_COUNT - 1);
     Location location = locations[locationIndex];
     if (location != null && Arrays.equals(location.key, key)) {
-      return location.table.findRow(location.blockIndex, key, reader);
+      return location.table == null
+          ? null
+          : location.table.findRow(location.blockIndex, key, reader);
     }
     for (int index = 0; index < runs.size(); index++) {
       Table table = runs.get(index).findCandidateTable(key, keyHash);
@@ -124,6 +128,8 @@ public final class Snapshot {
         }
       }
     }
+    // An insertion looks its key up twice: to read it, and to count the state's size.
+    locations[locationIndex] = new Location(key.clone(), null, 0);
     return null;
   }
 
@@ -136,7 +142,9 @@ public final class Snapshot {
     private boolean isKeyTaken;
 
     MergingIterator(byte[] fromKey, byte[] toKey) {
-      cursor = new MergingCursor(runs, () -> this, fromKey, toKey);
+      cursor =
+          new MergingCursor(
+              runs, () -> new ScanReader(cache, () -> hasMissedCache = true), fromKey, toKey);
     }
 
     @Override
