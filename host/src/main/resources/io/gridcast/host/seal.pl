@@ -26,8 +26,9 @@ my $name_pattern = qr/\Astate-(?:[0-9]{1,9}|shard)-[0-9a-f]{64}\z/;
 # The largest block file: 64 MiB of content, and its digests.
 my $max_file_bytes = 65 << 20;
 
-# A hostile directory can be endless, and its files can have gigabytes of unwritten pages.
-my $timeout_seconds = 3;
+# A hostile directory can be endless, and its files can have gigabytes of unwritten pages. The
+# 3,300 files of 12 groups take 1.7 s on an idle disk, and get 9 s.
+my $timeout_seconds = 3 + int($max_file_count / 2048);
 
 # Opens a regular file. It resolves the name once, and waits for neither a FIFO nor a lease.
 sub open_file {
