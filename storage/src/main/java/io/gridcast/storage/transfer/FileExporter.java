@@ -10,9 +10,18 @@ import org.jspecify.annotations.Nullable;
 /** Serves every verified piece of a shard's files, also of those that are being imported. */
 record FileExporter(List<ImportTarget> targets, FileImporter importer) {
   /** A decoded request. */
-  interface Request {
+  record Request(int requestId, @Nullable BlockFile file, int pieceIndex) {
     /** Runs on a worker. */
-    Response readResponse(FrameBuffers buffers);
+    Response readResponse(FrameBuffers buffers) {
+      int pieceBytes = file == null ? 0 : file.getStoredPieceBytes(pieceIndex);
+      byte[] buffer = buffers.takeBuffer(PieceResponse.HEADER_BYTES + pieceBytes);
+      PieceResponse.writeHeader(buffer, requestId);
+      boolean isRead =
+          file != null
+              && pieceBytes > 0
+              && file.tryExportPiece(pieceIndex, buffer, PieceResponse.HEADER_BYTES, pieceBytes);
+      return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0));
+    }
   }
 
   record Response(byte[] buffer, int frameBytes) {}
@@ -20,18 +29,7 @@ record FileExporter(List<ImportTarget> targets, FileImporter importer) {
   /** Runs on the transfer thread, and throws {@link MalformedDataException}. */
   Request decodeRequest(byte[] frame) {
     PieceRequest request = Decoder.decode(frame, PieceRequest::readFrom);
-    BlockFile file = findFile(request);
-    return buffers -> {
-      int pieceBytes = file == null ? 0 : file.getStoredPieceBytes(request.pieceIndex());
-      byte[] buffer = buffers.takeBuffer(PieceResponse.HEADER_BYTES + pieceBytes);
-      PieceResponse.writeHeader(buffer, request.requestId());
-      boolean isRead =
-          file != null
-              && pieceBytes > 0
-              && file.tryExportPiece(
-                  request.pieceIndex(), buffer, PieceResponse.HEADER_BYTES, pieceBytes);
-      return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0));
-    };
+    return new Request(request.requestId(), findFile(request), request.pieceIndex());
   }
 
   private @Nullable BlockFile findFile(PieceRequest request) {

@@ -52,16 +52,11 @@ final class MissingPiece {
 
   /** Runs on a worker. Returns false, with nothing written, if the source sent wrong bytes. */
   boolean verifyAndStore(byte[] frame, int pieceBytes) {
-    return pieceBytes == 0
-        || file.addPiece(pieceIndex, frame, PieceResponse.HEADER_BYTES, pieceBytes);
+    return file.addPiece(pieceIndex, frame, PieceResponse.HEADER_BYTES, pieceBytes);
   }
 
-  /** Records the verified answer of {@code slot}, and returns the number of new bytes. */
-  int completeRequest(int slot, int pieceBytes, long nowNanos) {
-    if (pieceBytes == 0) {
-      markLacking(slot, nowNanos);
-      return 0;
-    }
+  /** Records a verified answer, and returns the number of new bytes. */
+  int completeRequest(int pieceBytes) {
     int newBytes = isStored ? 0 : pieceBytes; // Another source may have been first.
     isStored = true;
     onStored.run();
@@ -111,7 +106,7 @@ final class MissingPiece {
     answeredSlotMask &= ~(1 << slot);
   }
 
-  private void markLacking(int slot, long nowNanos) {
+  void markLacking(int slot, long nowNanos) {
     markCancelled(slot);
     if (lackingSlotMask == 0) {
       firstLackingNanos = nowNanos;

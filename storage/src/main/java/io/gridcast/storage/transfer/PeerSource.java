@@ -164,11 +164,13 @@ final class PeerSource implements LinkListener {
         throw new MalformedDataException("requestId=" + requestId + " is not open");
       }
       int pieceBytes = frameBytes - PieceResponse.HEADER_BYTES;
-      startStoring(request, pieceBytes, buffer);
       unansweredRequests.remove(requestId);
       if (pieceBytes > 0) {
+        startStoring(request, pieceBytes, buffer);
         window.recordResponse(request.sentNanos, nowNanos);
       } else {
+        // Not through a worker: on a slow disk, one refusal or another would always be waiting.
+        request.piece.markLacking(slot, nowNanos);
         window.recordRefusal();
       }
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
@@ -216,9 +218,7 @@ final class PeerSource implements LinkListener {
     storingWorkers.execute(
         () -> {
           if (request.piece.verifyAndStore(buffer, pieceBytes)) {
-            context
-                .mailbox()
-                .postAction(nowNanos -> completeRequest(request, pieceBytes, nowNanos));
+            context.mailbox().postAction(nowNanos -> completeRequest(request, pieceBytes));
           } else {
             context.mailbox().postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
           }
@@ -234,9 +234,9 @@ final class PeerSource implements LinkListener {
     }
   }
 
-  private void completeRequest(PendingRequest request, int pieceBytes, long nowNanos) {
+  private void completeRequest(PendingRequest request, int pieceBytes) {
     taskCount--;
-    long newBytes = request.piece.completeRequest(slot, pieceBytes, nowNanos);
+    long newBytes = request.piece.completeRequest(pieceBytes);
     if (newBytes > 0) {
       context.counters().fetchedBytes.addAndGet(newBytes);
       backoffNanos = MIN_BACKOFF_NANOS;

@@ -216,6 +216,20 @@ class FileTransferTest {
   }
 
   @Test
+  void keepsReportingBlockedRestoreWhileItsWorkersAreSlow() {
+    Replica joiner =
+        cluster.startReplica(
+            JOINER_SLOT, new MemoryDisk(), null, new Checkpoint(9, new Digest(1, 2, 3, 4)));
+    joiner.maxTaskDelayNanos = (int) SECOND;
+    cluster.runFor(5 * SECOND);
+
+    for (int sample = 0; sample < 10; sample++) {
+      cluster.runFor(SECOND);
+      assertThat(joiner.shard.isRestoreBlocked()).isTrue();
+    }
+  }
+
+  @Test
   void answersRequestsOutsideItsFilesWithNothing() {
     VerificationKey key = cluster.createKey();
     cluster.changeView(JOINER_SLOT, Member.State.JOINING, key);

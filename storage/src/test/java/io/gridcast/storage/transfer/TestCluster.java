@@ -66,6 +66,7 @@ final class TestCluster {
 
     long responseDelayNanos;
     long servedBytes;
+    int maxTaskDelayNanos = 300_000;
     private final List<TestLink> links = new ArrayList<>();
     private boolean running = true;
     private long pollNanos = Long.MAX_VALUE;
@@ -88,7 +89,7 @@ final class TestCluster {
               disk,
               predecessorDisk,
               network,
-              task -> scheduleWhileRunning(random.nextInt(300_000), task),
+              task -> scheduleWhileRunning(random.nextInt(maxTaskDelayNanos), task),
               () -> {},
               () -> schedulePoll(nowNanos),
               random.nextLong());
