@@ -142,9 +142,14 @@ public final class Snapshot {
     private boolean isKeyTaken;
 
     MergingIterator(byte[] fromKey, byte[] toKey) {
-      cursor =
-          new MergingCursor(
-              runs, () -> new ScanReader(cache, () -> hasMissedCache = true), fromKey, toKey);
+      cursor = new MergingCursor(runs, this::createReader, fromKey, toKey);
+    }
+
+    /** Only the oldest run, which has no filters, is dense enough for reading ahead. */
+    private RangeReader createReader(SortedRun run) {
+      return run.tables().get(0).hasFilters()
+          ? this
+          : new ScanReader(cache, () -> hasMissedCache = true);
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.gridcast.storage.table;
 
 import io.gridcast.storage.blockfile.RangeReader;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the keys of several runs in ascending order, for a scan or a merge. */
@@ -20,14 +20,15 @@ public final class MergingCursor {
   /** Covers {@code fromKey <= key < toKey}. A null {@code toKey} sets no limit. */
   public MergingCursor(
       List<SortedRun> runsNewestFirst,
-      Supplier<RangeReader> readers,
+      Function<SortedRun, RangeReader> readers,
       byte[] fromKey,
       byte @Nullable [] toKey) {
     this.toKey = toKey;
     cursors = new RunCursor[runsNewestFirst.size()];
     cursorCount = cursors.length;
     for (int age = cursors.length - 1; age >= 0; age--) {
-      cursors[age] = new RunCursor(runsNewestFirst.get(age), age, readers.get(), fromKey);
+      SortedRun run = runsNewestFirst.get(age);
+      cursors[age] = new RunCursor(run, age, readers.apply(run), fromKey);
       restoreOrder(age);
     }
     countVersions();

@@ -46,7 +46,7 @@ class MergingCursorTest {
     }
     for (int count = 0; count < 5000; count++) {
       byte[] fromKey = createKey(random);
-      MergingCursor cursor = new MergingCursor(runs, () -> BlockFile::readRange, fromKey, null);
+      MergingCursor cursor = new MergingCursor(runs, run -> BlockFile::readRange, fromKey, null);
       Map.Entry<byte[], Integer> expected = expectedLengths.ceilingEntry(fromKey);
       for (int rowCount = 0; rowCount < 3 && expected != null; rowCount++) {
         assertThat(cursor.getVersion(0).copyKey()).isEqualTo(expected.getKey());
