@@ -57,6 +57,7 @@ Release 0.3.0 ran 7 groups on 7 hosts from `init` and `start`, with last indexes
 | killed under load; the upgrade killed at 5 different steps | 2 | All 3,699 confirmed records were read. 21 cursors resumed at the right event, and 7 withdrawn ones were refused. |
 | stopped cleanly and restored from that backup; upgraded, undone, run under 0.3.0, upgraded again | 5 | The same. The 7 cursors from after the backup were refused too. |
 | a custom jar, killed | 1 | Every group had its own rows, and took new ones. |
+| 1.7 GiB, killed; only one host kept its `state.dat` | 2 | All 350,000 records were read. |
 
 The first two then survived a rebuild, a kill of all hosts and a replaced host. One run listed a rebuild of shard 1 among the old audit lines of group 1; the reader now keeps the field's name.
 
