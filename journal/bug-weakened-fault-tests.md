@@ -8,7 +8,7 @@
 
 | | what was loosened | outcome |
 | --- | --- | --- |
-| F2 | a storm's p99 of 30 ms | Restored for 2 mixes. With `EQUIVOCATE` and `LIE` it is 63 to 111 ms: **expected failure**. |
+| F2 | a storm's p99 of 30 ms | Restored for 2 mixes. With `EQUIVOCATE` and `LIE` it is 63 to 111 ms: **expected failure**. The client's rules are not the cause: without its pacer and its primary, seed 2 has the same 86 ms. |
 | F2 | bursts at 25 and 60 times the rate, with repeated switches, a p99 of 20 ms and a maximum of 25 | Restored at 25. At 60, 6 of 12 seeds miss a limit, by up to 17 ms: **expected failure** over seeds 3 to 34. Seeds 3 and 4 must stay below 50 and 100 ms. |
 | F2 | no hedge, fetch or accusation on slow disks | Restored. It holds in 51 of 52 runs with other seeds. |
 | F3 | the median under a slow proposer, without direct votes | 5.3 ms against a limit of 2.7: **expected failure** in `SlowProposerScenarioTest`. |
