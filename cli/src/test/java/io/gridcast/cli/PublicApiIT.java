@@ -102,6 +102,8 @@ class PublicApiIT {
   private static String describeChanges(List<JApiClass> types) {
     Options options = Options.newDefault();
     options.setOutputOnlyModifications(true);
-    return new StdoutOutputGenerator(options, types).generate();
+    return types.stream().map(JApiClass::getFullyQualifiedName).toList()
+        + "\n"
+        + new StdoutOutputGenerator(options, types).generate();
   }
 }

@@ -26,7 +26,7 @@ final class CommandRefusals {
       TagSet update, long tagNumber, String refusal, Message message, Transaction transaction) {
     int substation = update.substation();
     int refusedCount = 0;
-    List<Long> claimedNumbers = new ArrayList<>();
+    List<GridEvent.CommandIssued> claimed = new ArrayList<>();
     for (byte[] row :
         Table.COMMANDS.scanValues(
             transaction,
@@ -38,7 +38,7 @@ final class CommandRefusals {
         continue;
       }
       if (mayStillOperate(state, message)) {
-        claimedNumbers.add(state.issued().commandNumber());
+        claimed.add(state.issued());
       } else if (Commands.decideClaim(state, message, transaction) == CommandClaim.Status.GRANTED) {
         storeRefusal(state, refusal, transaction);
         refusedCount++;
@@ -47,10 +47,15 @@ final class CommandRefusals {
     Selections selections = new Selections(transaction, substation, message);
     selections.releaseSelection(update.point());
     selections.save();
-    int claimedCount = claimedNumbers.size();
+    int claimedCount = claimed.size();
     int firstIndex = Math.max(0, claimedCount - TagSet.Receipt.MAX_LISTED_COMMANDS);
     return new TagSet.Receipt(
-        tagNumber, refusedCount, claimedCount, claimedNumbers.subList(firstIndex, claimedCount));
+        tagNumber,
+        refusedCount,
+        claimedCount,
+        claimed.subList(firstIndex, claimedCount).stream()
+            .map(GridEvent.CommandIssued::commandNumber)
+            .toList());
   }
 
   static CommandState cancelCommand(

@@ -75,7 +75,9 @@ final class Tags {
     if (matches.size() > 1) {
       throw new RejectedMessageException(
           "tags="
-              + matches.stream().map(Tag::number).toList()
+              + matches.stream()
+                  .map(match -> "" + match.number())
+                  .collect(Collectors.joining(", ", "[", "]"))
               + " have that reason; specify one by its number");
     }
     Tag tag = matches.get(0);
