@@ -164,6 +164,7 @@ class VerifiedScenarioTest implements AutoCloseable {
 
   @Test
   void membersWithoutAWorkerFetchTheChunksOfARecord() {
+    scenario.cell.runFor(Nanos.SECOND); // The records of the first views must not be counted.
     List.of(0, 1, 2).forEach(slot -> scenario.getReplica(slot).killWorker());
     long fetchCount = scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES);
 

@@ -65,7 +65,7 @@ public final class GroupQueue {
   private final ArrayDeque<Queued> unloaded = new ArrayDeque<>();
   private final ArrayDeque<Long> dueCheckpointIndexes = new ArrayDeque<>();
   private long sealedIndex;
-  private boolean isOldestStarted;
+
   private long newestIndex;
   private long newestMicros;
   private long cachedBytes;
@@ -184,20 +184,18 @@ public final class GroupQueue {
     }
     loadEntries(nowNanos);
     Queued oldest = loaded.peek();
+    boolean isOldestStarted = executor.isWithinEntry();
     if (oldest == null || !(isOldestStarted || prefetcher.mayApplyOldest(nowNanos))) {
       return false;
     }
-    RecordHeader header = oldest.content == null ? null : oldest.content.header();
-    if (header != null && !applyRecord((LogEntry.BatchCommitted) oldest.entry, header, nowNanos)) {
+    if (isOldestStarted) {
+      executor.continueEntry(listener);
+    } else if (startEntry(oldest, nowNanos)) {
+      prefetcher.onOldestStarted();
+    } else {
       return false;
     }
-    if (isOldestStarted) {
-      isOldestStarted = !executor.continueEntry(listener);
-    } else {
-      prefetcher.onOldestStarted();
-      isOldestStarted = header == null && !startEntry(oldest);
-    }
-    if (!isOldestStarted) {
+    if (!executor.isWithinEntry()) {
       removeOldest(nowNanos);
     }
     context.requestPoll();
@@ -259,17 +257,22 @@ public final class GroupQueue {
     return true;
   }
 
-  /** Returns whether the entry is complete. */
-  private boolean startEntry(Queued queued) {
+  /** Returns false if the entry waits for a chunk of its record. */
+  private boolean startEntry(Queued queued, long nowNanos) {
+    RecordHeader header = queued.content == null ? null : queued.content.header();
+    if (header != null) {
+      return applyRecord((LogEntry.BatchCommitted) queued.entry, header, nowNanos);
+    }
+
     if (queued.entry instanceof LogEntry.ApplicationActivated activation) {
       activateVersion(activation.version());
     } else if (queued.entry instanceof LogEntry.ViewCommitted) {
       executor.setLimits(queued.limits);
     }
-    return executor.applyEntry(queued.entry, queued.requests, listener);
+    executor.applyEntry(queued.entry, queued.requests, listener);
+    return true;
   }
 
-  /** Returns false if the entry waits for a chunk of its record. */
   private boolean applyRecord(LogEntry.BatchCommitted entry, RecordHeader header, long nowNanos) {
     boolean isCompaction = header.kind() == RecordHeader.Kind.COMPACTION;
     // Its voters may have released the chunks of a record that comes too late to decide anything.

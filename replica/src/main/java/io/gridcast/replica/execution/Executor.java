@@ -78,6 +78,7 @@ public final class Executor {
   private @Nullable SignedRequest releasedRequest;
 
   private RequestRunner.@Nullable RunningRequest runningRequest;
+  private boolean hasStartedQueue;
 
   public Executor(StateStore store, @Nullable StateMachine directApplication, int group) {
     this.directApplication = directApplication;
@@ -166,16 +167,14 @@ public final class Executor {
       }
     }
     unstartedRequests = Collections.emptyIterator();
-    finishEntry(started, listener);
-    return true;
+    return finishEntry(started, listener);
   }
 
-  /** Applies the group's next entry, whose record {@link Rounds#awaitsRecord} accepts. */
-  public void applyRecord(
+  /** Like {@link #applyEntry}, for an entry whose record {@link Rounds#awaitsRecord} accepts. */
+  public boolean applyRecord(
       LogEntry.BatchCommitted shardEntry, MemberRecord record, Listener listener) {
-    LogEntry started = startEntry(shardEntry);
-    rounds.applyRecord(record, started, listener);
-    finishEntry(started, listener);
+    rounds.startRecord(record, startEntry(shardEntry));
+    return continueEntry(listener);
   }
 
   private LogEntry startEntry(LogEntry shardEntry) {
@@ -184,6 +183,7 @@ public final class Executor {
           "entry index=" + shardEntry.index() + " does not follow appliedIndex=" + appliedIndex);
     }
     ledger.startEntry(shardEntry.timestampMicros());
+    hasStartedQueue = false;
     entry = GroupPositions.translateEntry(shardEntry, groupOrigin);
     return entry;
   }
@@ -202,21 +202,32 @@ public final class Executor {
     runner.applyEffects(call, runner.computeEffects(directApplication, call), origin);
   }
 
-  private void finishEntry(LogEntry finished, Listener listener) {
-    if (rounds.hasWork()) {
-      StateMachine application = directApplication;
-      if (application == null) {
-        rounds.openNextRound(finished, listener);
-      } else {
-        rounds.invalidateRound(); // A direct version has replaced a verified one.
-        rounds.applyQueue(finished, call -> runner.computeEffects(application, call), listener);
-      }
+  private void startQueue(LogEntry started) {
+    StateMachine application = directApplication;
+    if (application == null) {
+      rounds.startNextRound(started);
+    } else {
+      rounds.invalidateRound(); // A direct version has replaced a verified one.
+      rounds.startQueue(started, call -> runner.computeEffects(application, call));
+    }
+  }
+
+  /** Applies the entry's decision, if any, and then the queue. Returns false if either yields. */
+  private boolean finishEntry(LogEntry finished, Listener listener) {
+    if (!rounds.continueQueue(listener)) {
+      return false;
+    }
+    if (!hasStartedQueue && rounds.hasWork()) {
+      hasStartedQueue = true;
+      startQueue(finished);
+      return finishEntry(finished, listener);
     }
     if (directApplication != null) {
       rounds.finishDirectEntry();
     }
     streams.finishEntry(listener);
     appliedIndex = finished.index() - groupOrigin.indexOffset();
+    return true;
   }
 
   /** Returns about how much the next checkpoint would write. It is equal on all replicas. */
@@ -276,6 +287,11 @@ public final class Executor {
   /** Returns the group's index of the entry that is being applied. */
   public long getEntryIndex() {
     return Objects.requireNonNull(entry).index();
+  }
+
+  /** Returns whether an entry has yielded, and is not yet complete. */
+  public boolean isWithinEntry() {
+    return entry != null && entry.index() != appliedIndex + groupOrigin.indexOffset();
   }
 
   public GroupOrigin getGroupOrigin() {

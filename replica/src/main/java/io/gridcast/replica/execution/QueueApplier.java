@@ -46,6 +46,9 @@ final class QueueApplier {
   private final RequestRunner runner;
   private final LongSupplier epochMicros;
 
+  /** Whether {@link #applyHead} has yielded within the head's request. */
+  private boolean hasYielded;
+
   QueueApplier(
       RequestQueue queue,
       QueueExpiry expiry,
@@ -102,8 +105,12 @@ final class QueueApplier {
     return calls;
   }
 
-  /** Applies the queue's operations, up to the first call for which {@code source} has nothing. */
-  void applyHead(LogEntry entry, EffectsSource source, Executor.Listener listener) {
+  /**
+   * Applies the queue's operations, up to the first call for which {@code source} has nothing.
+   *
+   * @return false if it has yielded, so that it must be called again with the same arguments
+   */
+  boolean applyHead(LogEntry entry, EffectsSource source, Executor.Listener listener) {
     for (RequestQueue.Item item; (item = queue.findHead()) != null; queue.removeHead()) {
       SignedRequest signed = item.signed();
       Origin origin =
@@ -116,15 +123,16 @@ final class QueueApplier {
         Call call = Objects.requireNonNull(findCall(item, 0, List.of()));
         Effects effects = source.takeEffects(call);
         if (effects == null) {
-          return;
+          return true;
         }
         runner.applyEffects(call, effects, origin);
       } else if (RosterUpdate.isSessionless(signed.request())) {
         RosterUpdate.decodeEntries(signed.request()).forEach(sessions::applyRosterEntry);
       } else if (!applyRequest(item, signed, origin, source, listener)) {
-        return;
+        return !hasYielded;
       }
     }
+    return true;
   }
 
   /** Returns whether the request is complete, and answered. */
@@ -135,11 +143,14 @@ final class QueueApplier {
       EffectsSource source,
       Executor.Listener listener) {
     Request request = signed.request();
-    if (hasUnpublishedSender(request)) {
+    if (!hasYielded && hasUnpublishedSender(request)) {
       sessions.applyRosterEntry(Sessions.createSenderEntry(request));
     }
     List<Outcome> outcomes = queue.getHeadOutcomes();
-    ReplicaFrame.Status status = getStatus(item, request);
+    // Its own operations may have revoked its key, which a yield must not make visible.
+    ReplicaFrame.Status status =
+        hasYielded ? ReplicaFrame.Status.APPLIED : getStatus(item, request);
+    hasYielded = false;
     if (status != ReplicaFrame.Status.APPLIED && !outcomes.isEmpty()) {
       outcomes.addAll(
           Collections.nCopies(item.getOperationCount() - outcomes.size(), getRefusal(status)));
@@ -164,6 +175,11 @@ final class QueueApplier {
               Decoder.decode(
                   operation.payload(),
                   decoder -> OperationRunner.readRosterEntries(decoder, operation.kind())));
+        }
+        hasYielded =
+            RequestRunner.OUTBOX_SCANS.contains(operation.kind()) && listener.shouldYield();
+        if (hasYielded) {
+          return false;
         }
       } else {
         outcomes.add(Objects.requireNonNull(findRefusal(item, request, outcomes.size())));

@@ -23,7 +23,7 @@ final class RequestRunner {
   static final Outcome READ_ONLY =
       OperationRunner.createFailure("the console is read-only: it may send no update or multicast");
 
-  private static final Set<Operation.Kind> OUTBOX_SCANS =
+  static final Set<Operation.Kind> OUTBOX_SCANS =
       EnumSet.of(
           Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
 

@@ -45,6 +45,9 @@ public final class Rounds {
     default void onSenderThrottled(ClientId sender, long exemptNumber) {}
   }
 
+  /** An application of the queue's head that has not ended, and what follows it. */
+  private record HeadRun(LogEntry entry, QueueApplier.EffectsSource source, Runnable onEnd) {}
+
   private final List<DecisionListener> decisionListeners = new ArrayList<>();
   private final int group;
   private final RowStore store;
@@ -69,6 +72,7 @@ public final class Rounds {
   private int roundLimit = Round.MAX_CALLS;
   private long invalidationCount;
   private @Nullable Round cachedRound;
+  private @Nullable HeadRun headRun;
 
   Rounds(
       int group,
@@ -177,15 +181,15 @@ public final class Rounds {
     closeRound();
   }
 
-  /** Applies the record if it decides the open round. A malformed one decides nothing. */
-  void applyRecord(MemberRecord record, LogEntry entry, Executor.Listener listener) {
+  /** Starts to apply the record if it decides the open round. A malformed one decides nothing. */
+  void startRecord(MemberRecord record, LogEntry entry) {
     Round round = awaitsRecord(record.header()) ? findOpenRound() : null;
     if (round == null) {
       return;
     }
     Runnable decision;
     try {
-      decision = decodeDecision(record, round, entry, listener);
+      decision = decodeDecision(record, round, entry);
     } catch (MalformedDataException e) {
       return; // The round stays open, until a valid record or its timeout commits.
     }
@@ -194,18 +198,15 @@ public final class Rounds {
     decision.run();
   }
 
-  /** Opens the next round, if none is open, after applying what needs no call. */
-  void openNextRound(LogEntry entry, Executor.Listener listener) {
+  /** Starts to apply what needs no call, if no round is open. The next round opens after that. */
+  void startNextRound(LogEntry entry) {
     if (roundIndex == NO_ROUND) {
-      applyQueue(entry, call -> null, listener);
-      roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();
-      roundEndNumber = queue.getNextNumber();
-      roundStartMicros = entry.timestampMicros();
+      startQueue(entry, call -> null);
     }
   }
 
-  /** Applies the queue as far as {@code source} has effects. No round may be open. */
-  void applyQueue(LogEntry entry, QueueApplier.EffectsSource source, Executor.Listener listener) {
+  /** Starts to apply the queue as far as {@code source} has effects. No round may be open. */
+  void startQueue(LogEntry entry, QueueApplier.EffectsSource source) {
     if (!unregisteredRequests.isEmpty()) {
       revocations.revokeSuccessors(List.of());
     }
@@ -215,10 +216,22 @@ public final class Rounds {
     }
     unregisteredRequests.clear();
     expireRequests(entry);
-    applier.applyHead(entry, source, listener);
-    if (queue.isEmpty()) {
-      expiry.resetMargin();
+    headRun = new HeadRun(entry, source, () -> openRound(entry));
+  }
+
+  /** Applies what has been started, if anything. Returns false if it has yielded. */
+  boolean continueQueue(Executor.Listener listener) {
+    HeadRun run = headRun;
+    if (run == null) {
+      return true;
     }
+    if (!applier.applyHead(run.entry, run.source, listener)) {
+      invalidationCount++; // The worker may now read a state that lies within the entry.
+      return false;
+    }
+    headRun = null;
+    run.onEnd.run();
+    return true;
   }
 
   void flushChanges(long nowMicros) {
@@ -260,8 +273,7 @@ public final class Rounds {
   }
 
   /** Decodes all of the record before anything applies. */
-  private Runnable decodeDecision(
-      MemberRecord record, Round round, LogEntry entry, Executor.Listener listener) {
+  private Runnable decodeDecision(MemberRecord record, Round round, LogEntry entry) {
     return switch (record.header().kind()) {
       case RESULT -> {
         List<byte[]> encodedEffects = round.decodeResult(record.getBody());
@@ -270,15 +282,9 @@ public final class Rounds {
           Call.Kind kind = round.calls().get(effects.size()).kind();
           effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
         }
-        yield () -> {
-          int callCount = applyResult(effects, entry, listener);
-          for (DecisionListener observer : decisionListeners) {
-            observer.onResultApplied(round, encodedEffects.subList(0, callCount));
-          }
-          chargeLoneCall(round, entry.timestampMicros());
-        };
+        yield () -> startResult(round, encodedEffects, effects, entry);
       }
-      case TIMEOUT -> () -> applyTimeout(round, entry, listener);
+      case TIMEOUT -> () -> applyTimeout(round, entry);
       case COMPACTION, CHECKPOINT ->
           throw new IllegalArgumentException(
               "kind=" + record.header().kind() + " decides no round");
@@ -289,19 +295,28 @@ public final class Rounds {
     };
   }
 
-  /** Applies the calls before the first that has expired, and returns their count. */
-  private int applyResult(ArrayDeque<Effects> effects, LogEntry entry, Executor.Listener listener) {
+  /** Starts to apply the calls before the first that has expired. */
+  private void startResult(
+      Round round, List<byte[]> encodedEffects, ArrayDeque<Effects> effects, LogEntry entry) {
     long expiredNumber = expireRequests(entry);
-    int resultCount = effects.size();
-    applier.applyHead(
-        entry, call -> call.number() < expiredNumber ? effects.poll() : null, listener);
-    if (effects.isEmpty()) {
+    headRun =
+        new HeadRun(
+            entry,
+            call -> call.number() < expiredNumber ? effects.poll() : null,
+            () -> finishResult(round, encodedEffects, effects.size(), entry));
+  }
+
+  private void finishResult(
+      Round round, List<byte[]> encodedEffects, int unappliedCount, LogEntry entry) {
+    if (unappliedCount == 0) {
       roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
       expiry.resetMargin();
     } else {
       expiry.increaseMargin(entry.timestampMicros());
     }
-    return resultCount - effects.size();
+    List<byte[]> appliedEffects = encodedEffects.subList(0, encodedEffects.size() - unappliedCount);
+    decisionListeners.forEach(observer -> observer.onResultApplied(round, appliedEffects));
+    chargeLoneCall(round, entry.timestampMicros());
   }
 
   private void chargeLoneCall(Round round, long nowMicros) {
@@ -324,7 +339,7 @@ public final class Rounds {
     return expiredNumber;
   }
 
-  private void applyTimeout(Round round, LogEntry entry, Executor.Listener listener) {
+  private void applyTimeout(Round round, LogEntry entry) {
     expireRequests(entry);
     roundLimit = Math.max(1, round.calls().size() / 2);
     if (round.calls().size() > 1) {
@@ -332,10 +347,15 @@ public final class Rounds {
     }
     Call rejected = round.calls().get(0);
     invalidationCount++;
-    applier.applyHead(
-        entry,
-        call -> call.number() == rejected.number() ? Effects.createRejection(TIMEOUT_REASON) : null,
-        listener);
+    headRun =
+        new HeadRun(
+            entry,
+            call ->
+                call.number() == rejected.number() ? Effects.createRejection(TIMEOUT_REASON) : null,
+            () -> finishRejection(rejected, entry));
+  }
+
+  private void finishRejection(Call rejected, LogEntry entry) {
     ClientId sender = rejected.origin().sender();
     if (sender != null) {
       throttles.chargeTimeout(sender, entry.timestampMicros());
@@ -358,6 +378,15 @@ public final class Rounds {
     for (DecisionListener observer : decisionListeners) {
       observer.onSenderThrottled(sender, exemptNumber);
     }
+  }
+
+  private void openRound(LogEntry entry) {
+    if (queue.isEmpty()) {
+      expiry.resetMargin();
+    }
+    roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();
+    roundEndNumber = queue.getNextNumber();
+    roundStartMicros = entry.timestampMicros();
   }
 
   private void closeRound() {

@@ -133,7 +133,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
 
   /** Must follow each application of entries, before the worker's next message. */
   public void poll(long nowNanos) {
-    if (!isVerified) {
+    if (!isVerified || executor.isWithinEntry()) {
       return;
     }
     clock.advanceTo(nowNanos);

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
+import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Fork;
@@ -35,6 +38,19 @@ class GroupInShardTest {
     assertThat(yielding.chargedNanos).isNotEmpty().isEqualTo(fixture.chargedNanos);
     assertThat(yielding.store.entries.values())
         .containsExactlyElementsOf(fixture.store.entries.values());
+  }
+
+  @Test
+  void queueOfAVerifiedVersionYieldsAfterEachOutboxScan() {
+    ExecutorFixture yielding = new ExecutorFixture();
+    yielding.yieldsAlways = true;
+
+    assertThat(commitOutboxScans(yielding)).isEqualTo(commitOutboxScans(fixture));
+    assertThat(yielding.yieldCount).isEqualTo(5);
+    assertThat(yielding.store.entries.values())
+        .containsExactlyElementsOf(fixture.store.entries.values());
+    assertThat(yielding.executor.getRounds().getGeneration())
+        .isGreaterThan(fixture.executor.getRounds().getGeneration());
   }
 
   @Test
@@ -65,6 +81,20 @@ class GroupInShardTest {
     assertThat(replies).extracting(ReplicaFrame.Reply::logIndex).containsExactly(502L);
     assertThat(messages).extracting(Message::logIndex).containsExactly(502L);
     assertThat(messages).extracting(Message::epochMicros).containsExactly(900L);
+  }
+
+  private static byte[] commitOutboxScans(ExecutorFixture target) {
+    target.commitUpdate(
+        CLIENT,
+        (message, transaction) ->
+            transaction.sendEvent(CLIENT, new byte[9], Transaction.NO_EXPIRY));
+    target.executor.setDirectApplication(null);
+    byte[] range = Acknowledgement.createCumulative(1).encode();
+    SignedRequest scans = target.createRequest(CLIENT, 1, Operation.Kind.READ_CHECKSUMS, 5, range);
+    ReplicaFrame.Reply reply = target.commitRequests(List.of(scans)).get(0);
+    assertThat(reply.outcomes()).hasSize(5).allMatch(Outcome::succeeded);
+    target.executor.sealCheckpoint();
+    return reply.encode();
   }
 
   private static SignedRequest createUpdate(ExecutorFixture target, int operationCount) {
