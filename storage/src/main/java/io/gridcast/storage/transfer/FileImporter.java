@@ -40,7 +40,7 @@ final class FileImporter {
     copier = new PredecessorCopier(context);
     verifiers = new BoundedExecutor(context.tasks(), MAX_VERIFYING_TASKS);
     peers =
-        new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS), 0);
+        new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS));
   }
 
   void updateView(View view, long nowNanos) {

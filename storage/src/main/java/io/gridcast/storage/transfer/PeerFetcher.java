@@ -27,15 +27,14 @@ final class PeerFetcher {
 
   private final PieceQueue queue;
   private final List<PeerSource> peers = new ArrayList<>();
-  private long lastRetryNanos;
+  private long nextRetryNanos = Long.MIN_VALUE;
 
-  PeerFetcher(TransferContext context, PieceQueue queue, Executor storingWorkers, long nowNanos) {
+  PeerFetcher(TransferContext context, PieceQueue queue, Executor storingWorkers) {
     this.queue = queue;
     FrameBuffers buffers = new FrameBuffers(context.format());
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      peers.add(new PeerSource(context, queue, storingWorkers, buffers, slot, nowNanos));
+      peers.add(new PeerSource(context, queue, storingWorkers, buffers, slot));
     }
-    lastRetryNanos = nowNanos;
   }
 
   void updateView(View view, long nowNanos) {
@@ -44,9 +43,9 @@ final class PeerFetcher {
 
   /** Returns whether {@link MissingPiece#isUnsupplied} has been updated in this call. */
   boolean poll(long nowNanos) {
-    boolean isRetryDue = nowNanos - lastRetryNanos >= RETRY_INTERVAL_NANOS;
+    boolean isRetryDue = nowNanos >= nextRetryNanos;
     if (isRetryDue) {
-      lastRetryNanos = nowNanos;
+      nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
       int connectedSlotMask = peers.stream().mapToInt(PeerSource::getConnectedMask).sum();
       queue.forEachMissingPiece(item -> item.retrySources(connectedSlotMask, nowNanos));
     }

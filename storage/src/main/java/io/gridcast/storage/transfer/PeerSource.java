@@ -48,14 +48,12 @@ final class PeerSource implements LinkListener {
       PieceQueue queue,
       Executor storingWorkers,
       FrameBuffers buffers,
-      int slot,
-      long nowNanos) {
+      int slot) {
     this.storingWorkers = storingWorkers;
     this.buffers = buffers;
     this.context = context;
     this.queue = queue;
     this.slot = slot;
-    deadlineNanos = nowNanos;
   }
 
   /** Returns this source's bit in a mask of slots if it is connected, and otherwise 0. */

@@ -45,7 +45,10 @@ final class TestCluster {
               .thenComparingLong(ScheduledEvent::sequence));
   private final Replica[] replicas = new Replica[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private View view = View.INITIAL;
-  private long nowNanos;
+
+  /** A monotonic clock has no fixed origin. */
+  private long nowNanos = -3600 * SECOND;
+
   private long eventCount;
 
   private record ScheduledEvent(long timeNanos, long sequence, Runnable action) {}
