@@ -108,7 +108,7 @@ Levelled compaction was not built: on paper it rewrites a row about 5 times on e
 - **A deletion looks its key up**, so every tombstone hides a value, and a merge can drop a queue's tombstones long before they reach the oldest run.
   Those over rows of the oldest run remain until they are a quarter of its rows. The first scan after a restore steps over them, which was not measured.
 - **One sync for all groups was not reached.** A round writes all groups' files, syncs each, and syncs the directory once: 25 syncs for 12 groups every 10 s.
-  Java has no `syncfs`, and a file that groups share could not be named, linked or freed by group.
+  Java has no `syncfs`, and a file that groups share could not be named, linked or freed by group. [Packs](shard-store.md) later reached it.
 - **Libraries.** Keys are hashed with hash4j's XXH3, whose output is specified. The filter's layout is defined here, because it is part of the root. Guava's
   filter takes a key and not its hash, so it would hash again for each run. That was not measured.
 - **Reads use the page cache.** The feared read-ahead did not appear: a cold read moved 4.3 KB, and 7.7 in one run. The tree's `mincore` probe needs mappings,

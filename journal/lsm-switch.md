@@ -15,7 +15,7 @@
   those that were merged between them.
 - **A joiner moves at the first commit, and then at every second.** Moving at each leaves it one interval for 4 round trips and the changed files.
   Members keep a checkpoint for two. A joiner that needs longer than that never finishes while the load lasts. With 200 ms of extra delay and a
-  checkpoint each second, a simulated joiner was admitted in under 4 s.
+  checkpoint each second, a simulated joiner was admitted in under 4 s. [That rule was later replaced](bug-slow-joiner-never-restores.md).
 - **The simulator keeps the real backlog of 32 MiB** in scenarios and in seeds that check latency, since messages have their real sizes.
 
 ## Failures and wrong guesses

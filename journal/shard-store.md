@@ -1,0 +1,70 @@
+# One store for a shard's groups
+
+## Problem
+
+A shard restores, transfers and checkpoints about 12 groups together, but one slow group must not hold up the others. And a checkpoint of 12 groups took
+[25 syncs](lsm-store.md), each a commit of the file system's journal on the device that votes wait for.
+
+## One sync
+
+| option | syncs | result |
+| --- | --- | --- |
+| a table and a manifest for each group, and the shard's manifest | 26 | built first |
+| the groups' manifests inside the shard's | 14 | on paper: 370 KB for 12 states of 4 GB, also for unchanged groups |
+| `syncfs` | 1 | Java 17 lacks it, and it waits for the other replicas' writes |
+| one file that is part of the root | 2 | on paper: a group could no longer be moved or backed up alone |
+| **a pack, which is local to the replica** | **2** | 14 flushes of the device for 7 checkpoints of 12 groups, in each of 3 runs; 249 bytes for a row of 213 |
+
+The second sync is the directory's. The earlier objection, that a shared file cannot be named or freed by group, holds only if the root names it.
+A pack costs space, since it stays until its last member is merged. So it is limited to 4 MiB, and its members to one piece.
+
+The first plan sealed packs like other files. A successor would then index packs of a hostile predecessor, which can list any names: every bound on that
+index also let them hide the successor's own packs after a restart. So packs are not linked, and their members are copied or fetched, about 20 MB for 12 groups.
+
+A group's memtable waits at most 100 ms for the other groups. After that it is written alone, which costs syncs but no root changes.
+
+## Figures
+
+A machine of 32 cores with no other load, though its host was busy in the second of 3 runs. JDK 25 with C2, `experiments/lsm-store`, 4,366 MiB in 11 runs.
+
+| measure | result |
+| --- | --- |
+| one group from linked files | 2.5, 4.0 and 3.4 s; 6.5 to 8.2 s of CPU |
+| one group from peers, 2 of 6 hostile | 6.1, 10.0 and 6.9 s; 16.2, 20.2 and 18.9 s of CPU |
+| sealing the 3,339 files of 12 groups | 1.6 to 1.8 s |
+| verifying those 52,401 MiB, with one copy on the disk | 38.0 and 36.1 s, 78 to 81 s of CPU; a timeout of the harness cut off the first run |
+| p99 of a nearby sync meanwhile | 3.7 to 4.0 ms |
+| heap for their digests, indexes and filters | 708 MiB, or 55 MiB for 4 GiB |
+
+The shard's restore reads 1.5 GB/s, half of what 16 readers got from that disk. Four workers hash, which is half of a host of 8 cores, and the deadline has room.
+More were not tried. Sealing had a fixed timeout of 3 s, which a busy disk would have exceeded, so it now grows with the number of files.
+
+**A fetch still misses 10 s of CPU for 4 GB.** One profile on a shared machine, 15.4 s for 4,349 MiB:
+
+| part | seconds |
+| --- | --- |
+| the JIT compilers | 4.5 |
+| SHA-256 | 2.9 |
+| copies between the heap and native buffers | 1.3 |
+| AES-GCM | 0.5 |
+| the rest of the workers: writes and wake-ups in the kernel, checksums | 3.2 |
+| the rest of the transfer thread: the socket, TLS records, scheduling | 2.2 |
+| starting the JVM | 0.6 |
+
+No single part of the store is left to remove. The transfer's own threads take 10.1 s, or 8.9 for 4 GB.
+
+## Scans
+
+A scan of 10 rows reads two adjacent blocks of the oldest run half of the time. Reading ahead, 2 blocks and then up to 8, in 3 alternating runs, in µs:
+
+| scan | before | reading ahead in every run |
+| --- | --- | --- |
+| 10 rows from the device | 166, 188, 195 | 133, 168, 154 |
+| 10 rows from the page cache | 17, 27, 23 | 19, 37, 33 |
+| 1,000 rows from the page cache | 429, 580, 520 | 410, 573, 591 |
+
+Because of the second row, only the oldest run now reads ahead. That variant was not measured on a quiet machine. The guess that system calls slow long scans
+was wrong: in a profile, SHA-256 takes about 30% and the merging of runs 10%. They remain about 1.5 times slower than the tree's.
+
+A keyed checksum of 8 bytes in place of each block's digest would remove most of that hashing, and 24 MiB of heap for 4 GB. It was not built: a read would then be
+protected from a changed file by something weaker than the digest, and every restore would compute both.
