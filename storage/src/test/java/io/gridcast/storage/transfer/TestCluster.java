@@ -276,7 +276,7 @@ final class TestCluster {
     private TestLink remote;
     private int maxFrameBytes = Limits.MAX_HELLO_BYTES;
     private int queuedBytes;
-    private long lastDeliveryNanos;
+    private long lastDeliveryNanos = Long.MIN_VALUE;
     private boolean closed;
 
     TestLink(Replica owner, LinkListener listener, VerificationKey localKey, boolean accepted) {
