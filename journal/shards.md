@@ -1,0 +1,82 @@
+# Several groups in one replica
+
+## The problem
+
+At 83 messages a second a replica sleeps between messages, so each one meets cold caches. A message cost 0.15 ms in one busy group, and 4 to 7 ms in a
+cell of 60. [short-path](short-path.md) shows that no tuning of one process for each group removes that. So about 12 groups now share a shard: one
+process, one log and one stream of votes. This entry is about what that does to applying, to checkpoints and to workers.
+
+## What separate groups cost
+
+One shard carried 1,000 messages a second from 156 substations, as 1 group and as 12. The runs alternated, and had 20 s after 20 s of warm-up. Other work
+kept 18 to 30 of the machine's 32 cores busy, so the latencies say nothing about the change.
+
+| run | groups | CPU a message, ms | allocated bytes a message | MiB a replica | p99, ms | late |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 3.10 | 9,263 | 405 | 108 | 0 |
+| 2 | 12 | 3.07 | 9,761 | 406 | 44 | 0 |
+| 3 | 1 | 2.84 | 9,119 | 404 | 195 | 183 |
+| 4 | 12 | 2.66 | 9,998 | 405 | 92 | 0 |
+
+Twelve states cost no CPU that these runs can show, and 5 to 10% more allocation.
+
+## Sharing the thread
+
+One queue in log order would let any waiting group stop all others. So a dispatcher passes entries to a queue for each group, and a scheduler serves the
+group that has used the least time. A thread for each group was not built: it brings back the wake-ups that shards remove.
+
+The unit of scheduling matters more than the order. An entry may take 200 ms, a request 120 ms and a call 50 ms, so an entry yields between calls. That was
+expected to be enough, and was not. In `GroupIsolationScenarioTest`, 10 clients of one group send calls of 50 ms. The times are simulated:
+
+| rule | slowest message of the other groups, with 1 and 3 calls a request | expensive calls answered |
+| --- | --- | --- |
+| fair queueing, and yielding between calls | 690 and 609 ms | 62 and 63 |
+| the same, and a backoff of half a long step | 53 and 52 ms | 42 and 42 |
+
+A scheduler that never idles starts the next long call whenever the others wait for the network, and they then wait for it again at each hop. The backoff
+costs the expensive group a third of its rate. It applies neither to a shard of one group nor to a joiner. A pause of the JVM within a step looks like a long
+call, and delays that group by up to 25 ms more at that replica.
+
+At first only direct applications yielded, on the guess that a verified group does little on this thread. But its built-in operations run there, and one
+request of `READ_CHECKSUMS` over a full outbox took 92 to 163 ms on the busy machine. The queue now yields after each such scan. The worker could then read a
+state within an entry, so a yield discards its results, and the member casts no vote for a round until the entry ends. To check that no result depends on
+yielding, 4 of the 7 replicas were made to yield at every chance: 200 direct and 200 verified seeds passed.
+
+| other scenario in group 0 | slowest message of the other groups, simulated |
+| --- | --- |
+| 60 clients with full windows of 100 calls, about 35,000 calls a second | 57 ms |
+| a load that fills the memtable, and then the state | 7 ms |
+| calls that hang, crash or disagree | 4 to 6 ms |
+
+On real processes, one run of `VerifiedExecutionIT` timed a writer of a second group while the first one's calls hung and a slot was rebuilt. Its
+slowest of 649 messages took 50 ms.
+
+Two costs stay shared. A missing batch delays every group, since the log has only its digest. Sending events is limited for each client, not for each group.
+
+## Checkpoints
+
+A checkpoint used to follow 12 MiB of changed state. Groups now apply at their own pace, so nobody knows that sum when a faster group passes the index.
+
+| option | result |
+| --- | --- |
+| Only the log's limits, and no votes for a group with a full memtable | Rejected on paper. With no entry there is no checkpoint, so a lone group deadlocks. With other traffic it writes one memtable in 10 s. |
+| A lower limit on the log's bytes | Rejected on paper. A request of 8 bytes can write 256 KiB, and every group would write small tables more often. |
+| Members vote for a `CHECKPOINT` record | Built. The index is still a function of the log, and a load gets checkpoints as often as before. |
+
+A group may ask only while fewer than 2 checkpoints are uncommitted. Otherwise it could fill the window of 4, which stops the whole shard.
+
+The limit on entries rose from 2,048 to 16,384. At 2,000 entries a second, 12 groups would have written 12 tables each second, and now do so every 8 s. The
+time, the log's hash and the agreed limits moved from each group's metadata to the shard's, so that an idle group writes nothing. That move first left an
+upgraded shard with the default limits until 4 joiners had declared theirs, which could have trimmed retained events. `ShardState.encodeInitial` carries them over.
+
+## Workers
+
+A pool of 2 or 3 workers for a shard would save memory. But an application's static fields would then carry data between groups, and two hanging calls
+would stop all of them. Starting workers on demand saves nothing, since every view is a call in every group. So each group has its own, and they share one
+spare: 13 JVMs for 12 groups, where separate replicas had 24. A preloaded second version has one for each group, or 11 groups would wait for a load at its activation.
+
+## The simulator
+
+Random seeds now have 1 to 3 groups in a shard, and half have offsets. The first 100 direct and 200 verified seeds passed. Of 200 with `--restore`, 2 did not converge.
+In seed 48 the recovery answered `IMPOSSIBLE`, apparently because rollouts had pinned an image without the backups' application version. In seed 166 one
+joiner never reported the missing checkpoint, so the recovery waited.
