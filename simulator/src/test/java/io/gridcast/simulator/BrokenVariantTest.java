@@ -98,8 +98,7 @@ class BrokenVariantTest {
 
   @Test
   void randomSeedsCatchTalliesThatOutliveTheirView() throws IOException {
-    assertSeedsCatch(
-        "QUORUM", "io.gridcast.wormhole.core.VoteTally", "digestsByVoter.forEach(Set::clear);", "");
+    assertSeedsCatch("QUORUM", "io.gridcast.wormhole.core.VoteTally", "voterMasks.clear();", "");
   }
 
   @Test

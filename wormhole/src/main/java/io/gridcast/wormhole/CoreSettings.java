@@ -69,7 +69,7 @@ public record CoreSettings(
     checkRange("segmentBytes", segmentBytes, 1024, 1 << 28);
   }
 
-  /** Returns the settings for a LAN. */
+  /** Returns the settings for a LAN. A segment is as large as the snapshot of 5 busy shards. */
   public static CoreSettings createDefault(
       int host, List<Integer> shards, Duration rebuildInterval) {
     return new CoreSettings(
@@ -83,7 +83,7 @@ public record CoreSettings(
         Duration.ofMillis(500),
         DEFAULT_TRANSFERS_PER_HOST,
         50_000_000,
-        (2 << 20) + shards.size() * (128 << 10));
+        Math.min(shards.size(), 5) * (2 << 20));
   }
 
   /**
