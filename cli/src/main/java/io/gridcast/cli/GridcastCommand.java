@@ -12,6 +12,7 @@ import io.gridcast.cli.grid.StandardOutput;
 import io.gridcast.cli.grid.TagCommand;
 import io.gridcast.cli.grid.WatchCommand;
 import io.gridcast.cli.operations.AuditCommand;
+import io.gridcast.cli.operations.BackupCommand;
 import io.gridcast.cli.operations.ClientCommand;
 import io.gridcast.cli.operations.ColdStartCommand;
 import io.gridcast.cli.operations.DashboardCommand;
@@ -22,6 +23,7 @@ import io.gridcast.cli.operations.InitCommand;
 import io.gridcast.cli.operations.PlanCommand;
 import io.gridcast.cli.operations.RebuildCommand;
 import io.gridcast.cli.operations.ReplayCommand;
+import io.gridcast.cli.operations.RestoreCommand;
 import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
 import io.gridcast.cli.operations.UpgradeCommand;
@@ -160,6 +162,8 @@ public final class GridcastCommand {
     subcommands.add(ImageCommand.class);
     subcommands.add(ColdStartCommand.class);
     subcommands.add(UpgradeCommand.class);
+    subcommands.add(BackupCommand.class);
+    subcommands.add(RestoreCommand.class);
 
     // Measurement.
     ServiceLoader.load(ToolCommand.class).stream().forEach(tool -> subcommands.add(tool.type()));

@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Network;
@@ -12,6 +13,7 @@ import io.gridcast.wormhole.api.Verifier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client protocol for one identity in one group, without I/O, threads or a clock. Applications
@@ -26,6 +28,7 @@ public final class ClientCore {
   private final MessageBudget budget;
   private final Completions completions;
   private final Lease lease;
+  private final CellPlacement placement;
 
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
@@ -73,6 +76,7 @@ public final class ClientCore {
       long nowNanos) {
     access.checkKey(signer.getKey());
     Credential credential = access.credential();
+    this.placement = placement;
     budget = new MessageBudget(settings);
     completions = new Completions(budget);
     lease = new Lease(access.descriptor(), verifier, random);
@@ -225,6 +229,14 @@ public final class ClientCore {
   private void removeMessage(PendingMessage message) {
     pipeline.replaceMessage(message, null);
     completions.failMessage(message, new ClientClosedException());
+  }
+
+  Lease getLease() {
+    return lease;
+  }
+
+  @Nullable Placement findPlacement() {
+    return placement.findPlacement();
   }
 
   int getHistoryCount() {

@@ -269,6 +269,11 @@ public final class GroupClient implements AutoCloseable {
     driver.close();
   }
 
+  /** Runs {@code task} on the I/O thread. Returns false if this client is closed. */
+  boolean postTask(Consumer<ClientCore> task) {
+    return driver.postTask(task);
+  }
+
   private Subscription startSubscription(
       StreamId stream, StreamStart start, EventListener listener, boolean isAcknowledging) {
     Objects.requireNonNull(start, "start");

@@ -4,6 +4,7 @@ import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client knows of its group's log within one history, in group indexes. It outlives a move
@@ -82,5 +83,19 @@ final class GroupLog {
   boolean isOfCurrentHistory(BranchPosition position) {
     return origin.earlierHistories().stream()
         .allMatch(history -> position.branchMicros() >= history.end().startMicros());
+  }
+
+  /** Tells the owner of a cursor of {@code historyId} of a restore from there, or returns null. */
+  @Nullable String describeRestore(HistoryId historyId, boolean isInherited) {
+    return origin.earlierHistories().stream()
+        .filter(history -> history.historyId().equals(historyId))
+        .findFirst()
+        .map(
+            history ->
+                "the group was restored from a backup that ends at logIndex="
+                    + history.end().lastIndex()
+                    + (isInherited ? " and holds" : " and may lack")
+                    + " the cursor's last event")
+        .orElse(null);
   }
 }

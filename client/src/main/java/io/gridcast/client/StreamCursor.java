@@ -273,13 +273,17 @@ public final class StreamCursor {
    */
   @Nullable String findMismatch(StreamCursor end, GroupLog log) {
     String streamMismatch = findStreamMismatch(end);
-    if (streamMismatch != null) {
-      return streamMismatch;
-    }
     boolean isInherited = log.isInherited(historyId, lastEntry);
+    String restore = log.describeRestore(historyId, isInherited);
+    if (streamMismatch != null) {
+      return restore == null || deployment.equals(end.deployment)
+          ? streamMismatch
+          : streamMismatch + ": the keys are new, and " + restore;
+    }
     if (!historyId.equals(end.historyId) && !isInherited) {
       return describeMismatch("history", historyId, end.historyId)
-          + ": a format or a forced cold start has replaced its stream";
+          + ": "
+          + (restore == null ? "a format or a forced cold start has replaced its stream" : restore);
     }
     List<Fork> forks = log.getForks();
     if (lastEntry.isWithdrawn(forks) || !(isInherited || log.isOfCurrentHistory(lastEntry))) {

@@ -71,7 +71,7 @@ public record Credential(
         || switch (kind) {
           case QUERY, LOCATE_STREAM, READ_ROSTER, READ_CHECKSUMS, READ_SEQUENCES, ACKNOWLEDGE ->
               true;
-          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER -> false;
+          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER, TRANSFER -> false;
         };
   }
 

@@ -40,7 +40,9 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
      */
     READ_CHECKSUMS,
     /** Like {@code READ_CHECKSUMS}, but returns their {@link OutboxSequences}. */
-    READ_SEQUENCES
+    READ_SEQUENCES,
+    /** Administrators only: a step of a backup or a restore. */
+    TRANSFER
   }
 
   public static Operation readFrom(Decoder decoder) {

@@ -35,7 +35,9 @@ public record RecordHeader(
     /** The result of a step of compaction. The body names that step, and the subject is 0. */
     COMPACTION,
     /** Empty. It makes a checkpoint due, if the subject is the index of the shard's last one. */
-    CHECKPOINT
+    CHECKPOINT,
+    /** A snapshot that becomes the state of an empty group. The subject is 0. */
+    ADOPT
   }
 
   public static boolean isRecord(byte[] batch) {

@@ -4,6 +4,8 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.backup.GroupAdopter;
+import io.gridcast.replica.backup.OpenTransfers;
 import io.gridcast.replica.clients.GroupClients;
 import io.gridcast.replica.delivery.DeliveryQueue;
 import io.gridcast.replica.delivery.GroupQueue;
@@ -14,6 +16,7 @@ import io.gridcast.replica.ordering.Backpressure;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.GroupStatus;
 import io.gridcast.replica.rounds.RoundDriver;
+import io.gridcast.storage.TransferStore;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -32,6 +35,8 @@ final class GroupReplica implements GroupStatus {
   private final GroupClients clients;
   private final MaintenanceVoter maintenanceVoter;
   private final LatencyWindow latencies;
+  private final OpenTransfers transfers;
+  private final GroupAdopter adopter;
   private long appliedMessageCount;
   private boolean isActive;
 
@@ -43,6 +48,17 @@ final class GroupReplica implements GroupStatus {
     ordering = shard.ordering().addGroup(this);
     roundDriver = new RoundDriver(context, executor, shard.applications(), ordering);
     executor.getRounds().addListener(roundDriver);
+    clients = shard.clients().addGroup(context, executor, roundDriver, ordering);
+    TransferStore transferStore = shard.context().getPorts().shardStore().getTransferStore(group);
+    transfers = new OpenTransfers(executor, transferStore);
+    adopter =
+        new GroupAdopter(
+            context,
+            executor,
+            transferStore,
+            transfers,
+            ordering.getRecordVoter(),
+            clients::closeLinks);
     queue =
         new GroupQueue(
             context,
@@ -50,9 +66,10 @@ final class GroupReplica implements GroupStatus {
             roundDriver::activateVersion,
             shard.fetcher(),
             ordering,
-            new ExecutionRouter());
+            new ExecutionRouter(),
+            adopter);
     shard.scheduler().addGroup(queue);
-    clients = shard.clients().addGroup(context, executor, roundDriver, ordering);
+
     maintenanceVoter = new MaintenanceVoter(context, ordering.getRecordVoter());
     latencies = new LatencyWindow(shard.context().getPorts().clock().getAsLong());
   }
@@ -107,15 +124,33 @@ final class GroupReplica implements GroupStatus {
       context.clearDeadline();
       roundDriver.poll(nowNanos);
       clients.serveClients(nowNanos);
+      long sealedIndex = queue.getSealedIndex();
+      transfers.closeEndedTransfers(nowNanos);
+      adopter.poll(
+          shard.context().isMember() && getBacklogStartNanos() == Long.MAX_VALUE,
+          sealedIndex,
+          nowNanos);
       if (shard.context().isMember()) {
         maintenanceVoter.voteForCompaction(nowNanos);
         maintenanceVoter.voteForCheckpoint(
-            queue.getSealedIndex(), executor.getUnsavedBytes(), delivery, nowNanos);
+            sealedIndex, needsCheckpoint(sealedIndex), delivery, nowNanos);
       }
     }
     shard.context().pollBy(Math.max(nowNanos, context.getNextPollNanos()));
     isActive = context.getNextPollNanos() != Long.MAX_VALUE;
     return !isActive;
+  }
+
+  /** Takes a committed checkpoint whose root this replica has computed too. */
+  void handleCheckpoint(long index) {
+    transfers.handleCheckpoint(index);
+    adopter.handleCheckpoint(index);
+  }
+
+  private boolean needsCheckpoint(long sealedIndex) {
+    return executor.getUnsavedBytes() >= MaintenanceVoter.CHECKPOINT_BYTES
+        || transfers.needsCheckpoint(sealedIndex)
+        || adopter.needsCheckpoint(sealedIndex);
   }
 
   void runTick(long nowNanos) {
@@ -172,6 +207,7 @@ final class GroupReplica implements GroupStatus {
           latencies.recordLatency(latencyNanos);
           replica.getCounters().recordLatency(latencyNanos);
         }
+        transfers.handleReply(request.request(), reply, replica.getPollNanos());
         clients.sendReply(request, reply);
       }
     }

@@ -44,12 +44,12 @@ final class MaintenanceVoter {
    * a checkpoint due. All members find it full after {@code sealedIndex}, so their votes meet.
    */
   void voteForCheckpoint(
-      long sealedIndex, long unsavedBytes, DeliveryQueue delivery, long nowNanos) {
+      long sealedIndex, boolean isNeeded, DeliveryQueue delivery, long nowNanos) {
     if (checkpointDigest != null && checkpointSubject != sealedIndex) {
       recordVoter.closeRecord(checkpointDigest);
       checkpointDigest = null;
     }
-    if (checkpointDigest != null || unsavedBytes < CHECKPOINT_BYTES) {
+    if (checkpointDigest != null || !isNeeded) {
       return;
     }
     if (delivery.hasSpareCheckpoint()) {

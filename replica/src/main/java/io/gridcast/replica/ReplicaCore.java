@@ -152,7 +152,14 @@ public final class ReplicaCore implements ReplicaHandler {
       welcomeNanos = nowNanos;
       authenticator.setHistoryId(welcome.historyId());
       installView(welcome.view(), nowNanos);
-      delivery = new DeliveryQueue(context, scheduler, fetcher, ordering, welcome);
+      delivery =
+          new DeliveryQueue(
+              context,
+              scheduler,
+              fetcher,
+              ordering,
+              welcome,
+              index -> groups.values().forEach(group -> group.handleCheckpoint(index)));
     }
   }
 

@@ -26,6 +26,8 @@ public interface ShardStore {
 
   StateStore getGroupStore(int group);
 
+  TransferStore getTransferStore(int group);
+
   /** Sets whom state is served to and fetched from: the members and joiners of {@code view}. */
   void updateView(View view);
 

@@ -25,7 +25,7 @@ import java.util.concurrent.TimeoutException;
 
 /** Adds and revokes clients, both in the administrator's directory and in the running groups. */
 public final class Provisioner {
-  private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
+  public static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
 
   /** Short, since adding a client also works on a machine that is offline. */
   private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(5);

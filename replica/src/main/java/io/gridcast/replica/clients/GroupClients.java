@@ -105,6 +105,13 @@ public final class GroupClients {
     revokedAccounts.values().removeIf(account -> account.isIdle(nowNanos));
   }
 
+  /** Makes all clients dial again, and so learn the group's new origin. */
+  public void closeLinks() {
+    for (ClientAccount account : accounts.values()) {
+      List.copyOf(account.links).forEach(clients::closeLink);
+    }
+  }
+
   GroupOrigin getOrigin() {
     return executor.getGroupOrigin();
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 
 /** Tracks this replica's checkpoints against the committed ones: which to vote for and to keep. */
 public final class Checkpoints {
@@ -22,6 +23,7 @@ public final class Checkpoints {
 
   private final ReplicaContext context;
   private final ShardStore store;
+  private final LongConsumer verificationListener;
 
   /** The checkpoints that the store holds. */
   private final TreeMap<Long, Digest> syncedRoots = new TreeMap<>();
@@ -40,7 +42,12 @@ public final class Checkpoints {
   /** Committed roots that this replica has not yet computed. */
   private final TreeMap<Long, Digest> expectedRoots = new TreeMap<>();
 
-  public Checkpoints(ReplicaContext context, Checkpoint restored) {
+  /**
+   * {@code verificationListener} gets each committed index whose root this replica has computed.
+   */
+  public Checkpoints(
+      ReplicaContext context, Checkpoint restored, LongConsumer verificationListener) {
+    this.verificationListener = verificationListener;
     this.context = context;
     this.store = context.getPorts().shardStore();
     startFrom(restored);
@@ -119,6 +126,7 @@ public final class Checkpoints {
             context.getSettings().shard(), location, root, expected.getValue());
       }
       verifiedIndex = expected.getKey();
+      verificationListener.accept(verifiedIndex);
     }
 
     if (context.isMember() && getSyncedIndex() > Math.max(votedIndex, committedIndex)) {

@@ -10,6 +10,8 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ public final class DeliveryQueue {
   private static final int MAX_ENTRIES = 1 << 18;
 
   private static final int MAX_STALLED_FETCH_TICKS = 2;
+
+  /** An adoption that gets no file for this long is treated like a batch that nobody supplies. */
+  private static final long ADOPTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** A checkpoint is reported as missing after this many ticks without progress. */
   private static final int MISSING_CHECKPOINT_TICKS = 3;
@@ -61,7 +66,8 @@ public final class DeliveryQueue {
       ApplyScheduler scheduler,
       BatchFetcher fetcher,
       Ordering ordering,
-      WormholeNotice.Welcome welcome) {
+      WormholeNotice.Welcome welcome,
+      LongConsumer checkpointListener) {
     this.context = context;
     this.scheduler = scheduler;
     this.fetcher = fetcher;
@@ -69,7 +75,7 @@ public final class DeliveryQueue {
     unreportedViewIndex = welcome.viewIndex();
     restoreIndex = welcome.checkpoint().index();
     movePolicy = new RestoreMovePolicy(context.getPorts().shardStore());
-    checkpoints = new Checkpoints(context, welcome.checkpoint());
+    checkpoints = new Checkpoints(context, welcome.checkpoint(), checkpointListener);
     syncReporter = new SyncReporter(context, checkpoints);
     dispatcher =
         new EntryDispatcher(context, fetcher, ordering, scheduler, checkpoints, syncReporter);
@@ -193,7 +199,9 @@ public final class DeliveryQueue {
    */
   public void checkProgress(boolean hearsQuorum, long nowNanos) {
     Digest awaited = dispatcher.findAwaitedDigest();
-    boolean isStalled = awaited != null && fetcher.isUnobtainable(awaited, nowNanos);
+    boolean isStalled =
+        (awaited != null && fetcher.isUnobtainable(awaited, nowNanos))
+            || isAdoptionStalled(nowNanos);
     context.getCounters().set(ReplicaCounter.MISSING_BATCH, isStalled ? 1 : 0);
     if (isRestored) {
       checkFetchProgress(isStalled && hearsQuorum);
@@ -213,7 +221,9 @@ public final class DeliveryQueue {
     }
     Digest awaited = dispatcher.findAwaitedDigest();
     boolean isBatchMissing = awaited != null && fetcher.isExhausted(awaited, nowNanos);
-    return isBatchMissing || gapNanos != Long.MAX_VALUE ? getAppliedIndex() + 1 : 0;
+    return isBatchMissing || isAdoptionStalled(nowNanos) || gapNanos != Long.MAX_VALUE
+        ? getAppliedIndex() + 1
+        : 0;
   }
 
   /** The last incarnation's report holds until this one has one, or makes progress in a restore. */
@@ -244,6 +254,11 @@ public final class DeliveryQueue {
     stalledRestoreTickCount =
         hearsQuorum && statistics.equals(restoreStatistics) ? stalledRestoreTickCount + 1 : 0;
     restoreStatistics = statistics;
+  }
+
+  private boolean isAdoptionStalled(long nowNanos) {
+    GroupQueue oldest = scheduler.findOldestQueue();
+    return oldest != null && oldest.getAdoptionStallNanos(nowNanos) > ADOPTION_TIMEOUT_NANOS;
   }
 
   private long countUnapplied() {

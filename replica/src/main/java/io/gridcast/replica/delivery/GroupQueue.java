@@ -8,6 +8,7 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.backup.GroupAdopter;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.RequestCosts;
@@ -58,6 +59,7 @@ public final class GroupQueue {
   private final BatchLoader batchLoader;
   private final BatchLoader chunkLoader;
   private final Prefetcher prefetcher;
+  private final GroupAdopter adopter;
 
   /** The oldest entries, with their batches. The others follow in {@code unloaded}. */
   private final ArrayDeque<Queued> loaded = new ArrayDeque<>();
@@ -78,7 +80,9 @@ public final class GroupQueue {
       Consumer<Digest> versionActivator,
       BatchFetcher fetcher,
       GroupOrdering ordering,
-      Executor.Listener listener) {
+      Executor.Listener listener,
+      GroupAdopter adopter) {
+    this.adopter = adopter;
     this.context = context;
     this.executor = executor;
     this.versionActivator = versionActivator;
@@ -156,6 +160,10 @@ public final class GroupQueue {
 
   boolean isEmpty() {
     return findOldest() == null && dueCheckpointIndexes.isEmpty();
+  }
+
+  long getAdoptionStallNanos(long nowNanos) {
+    return adopter.getStalledNanos(nowNanos);
   }
 
   boolean isCacheFull() {
@@ -274,6 +282,9 @@ public final class GroupQueue {
   }
 
   private boolean applyRecord(LogEntry.BatchCommitted entry, RecordHeader header, long nowNanos) {
+    if (header.kind() == RecordHeader.Kind.ADOPT) {
+      return adopter.applyRecord(entry, header, nowNanos);
+    }
     boolean isCompaction = header.kind() == RecordHeader.Kind.COMPACTION;
     // Its voters may have released the chunks of a record that comes too late to decide anything.
     // Only the store's own thread knows the open step, so it gets every compaction record.

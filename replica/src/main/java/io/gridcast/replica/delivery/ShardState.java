@@ -90,6 +90,7 @@ public final class ShardState {
     RecordHeader header = batch.header();
     isCheckpointDue |=
         replayBytes >= MAX_REPLAY_BYTES
+            || (header != null && header.kind() == RecordHeader.Kind.ADOPT)
             || (header != null
                 && header.kind() == RecordHeader.Kind.CHECKPOINT
                 && header.subject() == checkpointIndex);

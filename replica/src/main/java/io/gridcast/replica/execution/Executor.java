@@ -12,10 +12,13 @@ import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -55,6 +58,7 @@ public final class Executor {
   private final RequestRunner runner;
   private final Rounds rounds;
   private final RowServer rowServer;
+  private final AdoptionState adoption;
 
   private final HeldRequests heldRequests = new HeldRequests();
   private final WorkMeter meter = new WorkMeter();
@@ -86,7 +90,8 @@ public final class Executor {
     this.sessions = new Sessions(store);
     this.streams = new Streams(store, meter, () -> limits);
     this.quota = new StateQuota(store, () -> limits);
-    this.runner = new RequestRunner(store, sessions, streams, quota, meter, ledger);
+    this.adoption = new AdoptionState(store, group, quota, () -> limits);
+    this.runner = new RequestRunner(store, sessions, streams, quota, meter, ledger, adoption);
     this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
     this.rowServer = new RowServer(store, streams, quota);
   }
@@ -104,9 +109,7 @@ public final class Executor {
       ledger.restoreFrom(decoder);
       rounds.restoreState();
     }
-    byte[] originRow = store.get(StateKeys.ORIGIN);
-    groupOrigin =
-        originRow == null ? GroupOrigin.INITIAL : Decoder.decode(originRow, GroupOrigin::readFrom);
+    restoreOrigin();
     appliedIndex = index;
     epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
     limits = agreedLimits;
@@ -177,6 +180,49 @@ public final class Executor {
     return continueEntry(listener);
   }
 
+  /**
+   * Applies an {@code ADOPT} record to an empty group.
+   *
+   * @param rowReplacer makes the snapshot's rows those of the store
+   */
+  public void applyAdoption(
+      LogEntry shardEntry,
+      GroupSnapshot snapshot,
+      VerificationKey authorityKey,
+      Runnable rowReplacer) {
+    List<RosterEntry> ownRoster = AdoptedRows.listRoster(store);
+    long shardViewNumber = adoption.getViewNumber() - groupOrigin.viewOffset();
+    rowReplacer.run();
+    heldRequests.clear();
+    rounds.discardQueue();
+    sessions.clearCache();
+    streams.clearCache();
+    quota.clearCache();
+    restoreOrigin();
+    AdoptedRows.deleteQueue(store);
+    AdoptedRows.mergeRoster(
+        store, sessions, ownRoster, snapshot.authorityKey().equals(authorityKey));
+    groupOrigin =
+        AdoptedRows.createOrigin(
+            snapshot, groupOrigin, shardEntry, adoption.getViewNumber() - shardViewNumber);
+    store.put(StateKeys.ORIGIN, groupOrigin.encode());
+    epochMicros = groupOrigin.epochMicros();
+    adoption.recordAdoption(snapshot.root());
+    startEntry(shardEntry);
+    appliedIndex = shardEntry.index();
+  }
+
+  public AdoptionState getAdoptionState() {
+    return adoption;
+  }
+
+  private void restoreOrigin() {
+    byte[] originRow = store.get(StateKeys.ORIGIN);
+    groupOrigin =
+        originRow == null ? GroupOrigin.INITIAL : Decoder.decode(originRow, GroupOrigin::readFrom);
+    adoption.restoreState(groupOrigin);
+  }
+
   private LogEntry startEntry(LogEntry shardEntry) {
     if (shardEntry.index() <= appliedIndex) {
       throw new IllegalStateException(
@@ -189,6 +235,7 @@ public final class Executor {
   }
 
   private void applyView(LogEntry.ViewCommitted change) {
+    adoption.recordView(change.view().number());
     if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
     }
@@ -252,6 +299,7 @@ public final class Executor {
     sessions.flushChanges();
     streams.flushChanges();
     quota.flushChanges();
+    adoption.flushChanges();
     ledger.removeDebtsRepaidBy(appliedMicros);
     store.put(StateKeys.METADATA, encodeMetadata(ledger));
   }
@@ -327,6 +375,7 @@ public final class Executor {
       answerRequest(signed, batch, ReplicaFrame.Status.APPLIED, List.of(), listener);
       return;
     }
+    adoption.recordRequest(request);
     if (directApplication == null || !rounds.isQueueEmpty()) {
       sessions.consumeSequence(request, batch.index(), null);
       rounds.addRequest(signed, batch);

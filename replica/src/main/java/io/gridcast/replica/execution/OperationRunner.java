@@ -16,6 +16,7 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.storage.RowStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -34,8 +35,15 @@ final class OperationRunner {
   private final Sessions sessions;
   private final Streams streams;
   private final StateQuota quota;
+  private final AdoptionState adoption;
 
-  OperationRunner(RowStore store, Sessions sessions, Streams streams, StateQuota quota) {
+  OperationRunner(
+      RowStore store,
+      Sessions sessions,
+      Streams streams,
+      StateQuota quota,
+      AdoptionState adoption) {
+    this.adoption = adoption;
     this.store = store;
     this.sessions = sessions;
     this.streams = streams;
@@ -63,6 +71,13 @@ final class OperationRunner {
               decoder -> decoder.getEnum(StreamId.values()),
               id -> locateStream(sender, id));
       case REVOKE, PROVISION, UPDATE_ROSTER -> updateRoster(sender, operation);
+      case TRANSFER ->
+          sender.role() == Role.ADMINISTRATOR
+              ? runWithArgument(
+                  payload,
+                  TransferOrder::readFrom,
+                  order -> adoption.answerOrder(order, origin.timestampMicros()))
+              : createFailure(sender + " is not an administrator");
       case READ_ROSTER ->
           sender.role() == Role.ADMINISTRATOR
               ? runWithArgument(payload, ClientIds::read, this::readRosterEntry)

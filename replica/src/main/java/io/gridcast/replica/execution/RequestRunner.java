@@ -54,11 +54,12 @@ final class RequestRunner {
       Streams streams,
       StateQuota quota,
       WorkMeter meter,
-      WorkLedger ledger) {
+      WorkLedger ledger,
+      AdoptionState adoption) {
     this.store = store;
     this.meter = meter;
     this.ledger = ledger;
-    operationRunner = new OperationRunner(store, sessions, streams, quota);
+    operationRunner = new OperationRunner(store, sessions, streams, quota, adoption);
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
   }
 

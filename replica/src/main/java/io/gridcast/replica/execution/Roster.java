@@ -80,6 +80,10 @@ final class Roster {
     return row == null ? null : row.published;
   }
 
+  void clearCache() {
+    cache.clear();
+  }
+
   private void putRow(Row row) {
     changeCount++;
     cache.put(row.latest.client(), row);
@@ -112,7 +116,7 @@ final class Roster {
     return encoder.putLong(entry.generation()).putBoolean(entry.isProvisioned());
   }
 
-  private static RosterEntry readEntry(Decoder decoder, ClientId client) {
+  static RosterEntry readEntry(Decoder decoder, ClientId client) {
     return new RosterEntry(client, decoder.getLong(), decoder.getBoolean());
   }
 }

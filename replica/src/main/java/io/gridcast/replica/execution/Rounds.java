@@ -256,6 +256,15 @@ public final class Rounds {
             .toBytes());
   }
 
+  /** Drops the queued requests and views without an answer. */
+  void discardQueue() {
+    while (!queue.isEmpty()) {
+      queue.removeHead();
+    }
+    unregisteredRequests.clear();
+    invalidateRound();
+  }
+
   void restoreState() {
     byte[] row = store.get(StateKeys.ROUND);
     if (row != null) {
@@ -285,7 +294,7 @@ public final class Rounds {
         yield () -> startResult(round, encodedEffects, effects, entry);
       }
       case TIMEOUT -> () -> applyTimeout(round, entry);
-      case COMPACTION, CHECKPOINT ->
+      case COMPACTION, CHECKPOINT, ADOPT ->
           throw new IllegalArgumentException(
               "kind=" + record.header().kind() + " decides no round");
       case THROTTLE -> {

@@ -202,6 +202,14 @@ public final class Sessions {
     return new Encoder(16).putLong(record.getFloor(request)).putLong(record.evictedIndex).toBytes();
   }
 
+  /** Forgets all records, flushed or not, since the store's rows were replaced. */
+  void clearCache() {
+    cache.clear();
+    dirtyClients.clear();
+    unflushedBytes = 0;
+    roster.clearCache();
+  }
+
   Roster getRoster() {
     return roster;
   }

@@ -25,6 +25,8 @@ final class StateKeys {
   /** Absent in a group that began with its shard. */
   static final byte[] ORIGIN = {13};
 
+  static final byte[] ADOPTION = {14};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

@@ -179,6 +179,12 @@ final class StateQuota {
     }
   }
 
+  /** Forgets the unflushed usages, since the store's rows were replaced. */
+  void clearCache() {
+    changedUsages.clear();
+    changedTotal = null;
+  }
+
   private static boolean fitsQuota(
       long ownBytes, long peakBytes, long totalBytes, long capacityBytes) {
     long freeBytes = capacityBytes - totalBytes;

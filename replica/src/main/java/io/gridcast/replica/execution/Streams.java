@@ -139,6 +139,12 @@ public final class Streams {
     return stream;
   }
 
+  /** Forgets all streams, flushed or not, since the store's rows were replaced. */
+  void clearCache() {
+    changedStreams.clear();
+    sharedStreams.clear();
+  }
+
   private EventStream getStream(StreamKey key) {
     boolean isOutbox = key.id() == StreamId.OUTBOX;
     EventStream stream = (isOutbox ? changedStreams : sharedStreams).get(key);

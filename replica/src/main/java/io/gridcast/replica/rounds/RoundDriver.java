@@ -9,6 +9,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Applications;
@@ -100,6 +101,9 @@ public final class RoundDriver implements Rounds.DecisionListener {
     StateMachine directApplication = applications.findDirectApplication(group, version);
     executor.setDirectApplication(directApplication);
     isVerified = directApplication == null;
+    executor
+        .getAdoptionState()
+        .setApplication(isVerified ? version : StateSummary.GRID_APPLICATION);
     supervisor.setVersion(isVerified ? version : null);
     subscriptionChecks.clearAnswers();
     enterRound(0);

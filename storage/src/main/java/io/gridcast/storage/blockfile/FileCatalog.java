@@ -141,20 +141,23 @@ public final class FileCatalog implements AutoCloseable {
 
   /**
    * Deletes the group's other files, and the packs that no catalog uses. All catalogs must be
-   * restored, and nothing may be writing a file of this one.
+   * restored. With {@code deletesIncomplete}, nothing may be writing a file of this one.
    */
-  public void deleteUnknownFiles() {
+  public void deleteUnknownFiles(boolean deletesComplete, boolean deletesIncomplete) {
     Set<String> knownNames =
         files.values().stream()
             .filter(file -> file.getPackName() == null)
             .map(BlockFile::getName)
             .collect(Collectors.toSet());
     for (String name : disk.listFiles()) {
-      if (name.startsWith(namePrefix) && !knownNames.contains(name)) {
+      boolean isSelected = name.contains(".") ? deletesIncomplete : deletesComplete;
+      if (isSelected && name.startsWith(namePrefix) && !knownNames.contains(name)) {
         disk.deleteFile(name);
       }
     }
-    packs.listPacks().forEach(packs::deleteIfUnused);
+    if (deletesIncomplete) {
+      packs.listPacks().forEach(packs::deleteIfUnused);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.gridcast.storage.blockfile;
 
 import io.gridcast.base.Digest;
+import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import java.util.Arrays;
@@ -143,6 +144,19 @@ public final class FileImport {
   public void discardImport() {
     closePartialFile();
     catalog.getDisk().deleteFile(catalog.getPartialName(digest));
+  }
+
+  /**
+   * Verifies the file under its final name, and adds it to the catalog without any write or sync.
+   *
+   * @throws DamagedStateException if it is missing or does not match its digest
+   */
+  public void openStoredFile() {
+    String name = catalog.getFinalName(digest);
+    if (!tryUseInPlace(verifyInPlace(name, UntrustedFile.tryOpen(catalog.getDisk(), name)))) {
+      throw new DamagedStateException("file=" + name + " is missing or does not match its digest");
+    }
+    catalog.addFile(finishImport());
   }
 
   private boolean addWholeFile(byte[] buffer, int offset, int length) {

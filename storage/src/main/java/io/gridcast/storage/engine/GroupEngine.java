@@ -5,6 +5,7 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class GroupEngine implements ImportTarget {
   private final int group;
   private final IntConsumer onReport;
   private final ManagedCatalog files;
+  private final GroupTransfers transfers;
   private final Queue<Consumer<LsmStateStore>> reports = new ConcurrentLinkedQueue<>();
 
   /** What the restore has added. No vote depends on it, unlike on the directory's older files. */
@@ -46,6 +48,21 @@ public final class GroupEngine implements ImportTarget {
     this.context = context;
     this.group = group;
     files = new ManagedCatalog(context, new FileCatalog(context.packs(), group), this::postAction);
+    transfers = new GroupTransfers(files);
+  }
+
+  public GroupTransfers getTransfers() {
+    return transfers;
+  }
+
+  @Override
+  public boolean isStaged(Digest file) {
+    return transfers.isStaged(file);
+  }
+
+  @Override
+  public boolean hasGrant(VerificationKey key) {
+    return transfers.hasGrant(key);
   }
 
   public int getGroup() {
@@ -122,7 +139,8 @@ public final class GroupEngine implements ImportTarget {
       Checkpoint checkpoint, Manifest manifest, Consumer<CheckpointWrite> writeQueue) {
     ManifestHistory history = new ManifestHistory(files.getCatalog(), checkpoint, manifest);
     liveGroup =
-        new LiveGroup(context, files, this::postAction, this::addReport, writeQueue, history);
+        new LiveGroup(
+            context, files, this::postAction, this::addReport, writeQueue, history, transfers);
     hasChanged = true;
   }
 
@@ -178,7 +196,7 @@ public final class GroupEngine implements ImportTarget {
     }
   }
 
-  private void postAction(Runnable action) {
+  void postAction(Runnable action) {
     context
         .transferThread()
         .execute(

@@ -1,6 +1,7 @@
 package io.gridcast.storage.engine;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.util.Set;
 
 /** A catalog that lacks files: a group's, or that of the shard's manifests. */
@@ -11,6 +12,16 @@ public interface ImportTarget {
   boolean isRestoring();
 
   Set<Digest> getMissingFiles();
+
+  /** Returns whether the file belongs to a manifest that the group may adopt, or just has. */
+  default boolean isStaged(Digest file) {
+    return false;
+  }
+
+  /** Returns whether the administrator with {@code key} may read the files. */
+  default boolean hasGrant(VerificationKey key) {
+    return false;
+  }
 
   /** Records a file that the own directory did not hold. */
   default void onFileFetched(Digest digest) {}

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A restored group on the transfer thread. It applies checkpoints and compaction records in log
@@ -35,6 +36,7 @@ final class LiveGroup {
   private final Consumer<CheckpointWrite> writeQueue;
   private final ManifestHistory history;
   private final Compactor compactor;
+  private final GroupTransfers transfers;
   private final Queue<Runnable> waitingEdits = new ArrayDeque<>();
 
   /** The manifest that the ordering thread reads, and those that it has yet to switch to. */
@@ -43,6 +45,7 @@ final class LiveGroup {
   /** Later edits wait, since they apply to a manifest that names the new tables. */
   private boolean isWritingCheckpoint;
 
+  private @Nullable Consumer<ShardEngine.RestoredGroup> adoptionListener;
   private int writtenMemtableCount;
   private long reportedBudgetBytes = Long.MAX_VALUE;
   private long fetchDeadlineNanos = Long.MAX_VALUE;
@@ -53,7 +56,9 @@ final class LiveGroup {
       Executor groupActions,
       Consumer<Consumer<LsmStateStore>> reports,
       Consumer<CheckpointWrite> writeQueue,
-      ManifestHistory history) {
+      ManifestHistory history,
+      GroupTransfers transfers) {
+    this.transfers = transfers;
     this.writeQueue = writeQueue;
     this.context = context;
     this.files = files;
@@ -76,6 +81,11 @@ final class LiveGroup {
 
   void queueRecord(CompactionRecord record) {
     waitingEdits.add(() -> history.applyRecord(record));
+  }
+
+  /** The ordering thread calls {@code listener} once the staged manifest is the newest. */
+  void queueAdoption(Consumer<ShardEngine.RestoredGroup> listener) {
+    waitingEdits.add(() -> adoptionListener = listener);
   }
 
   ManifestHistory getHistory() {
@@ -105,19 +115,42 @@ final class LiveGroup {
       return Set.of();
     }
     while (!isWritingCheckpoint && !waitingEdits.isEmpty()) {
-      files.collectGarbage(listRetainedFiles()::contains); // The next publication would prevent it.
+      collectGarbage(); // The next publication would prevent it.
       waitingEdits.remove().run();
     }
     reportProgress();
+    Set<Digest> unstagedFiles = transfers.updateMissingFiles();
+    adoptStagedManifest();
     fetchDeadlineNanos =
         history.listIncompleteSteps().isEmpty()
             ? Long.MAX_VALUE
             : Math.min(fetchDeadlineNanos, nowNanos + FETCH_TIMEOUT_NANOS);
     compactor.scheduleStep(nowNanos >= fetchDeadlineNanos);
-    files.collectGarbage(listRetainedFiles()::contains);
+    collectGarbage();
     Set<Digest> missingFiles = history.listMissingFiles();
     compactor.listExpectedFiles().forEach(missingFiles::remove);
+    missingFiles.addAll(unstagedFiles);
     return missingFiles;
+  }
+
+  /**
+   * Earlier checkpoints are completed first, since their files follow from the replaced manifest.
+   */
+  private void adoptStagedManifest() {
+    Consumer<ShardEngine.RestoredGroup> listener = adoptionListener;
+    Manifest manifest = transfers.findCompleteManifest();
+    if (listener != null && manifest != null && history.tryReplaceManifest(manifest)) {
+      adoptionListener = null;
+      reportedManifests.add(manifest);
+      reportedBudgetBytes = MergePolicy.getWriteBudgetBytes(manifest, context.options());
+      Snapshot snapshot = new Snapshot(manifest.runs(), catalog, context.cache());
+      reports.accept(store -> listener.accept(new ShardEngine.RestoredGroup(manifest, snapshot)));
+    }
+  }
+
+  private void collectGarbage() {
+    Set<Digest> retainedFiles = listRetainedFiles();
+    files.collectGarbage(file -> retainedFiles.contains(file) || transfers.retainsFile(file));
   }
 
   private void reportProgress() {

@@ -2,6 +2,7 @@ package io.gridcast.storage.engine;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.TransferStore;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.CompactionRecord;
 import io.gridcast.storage.lsm.MergePolicy;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class LsmStateStore implements StateStore {
   private final GroupEngine engine;
   private final long hashSeed;
+  private final TransferStore transferStore;
   private final FileCatalog catalog;
   private final ReadScheduler.GroupQueue readQueue;
   private @Nullable LayeredRows rows;
@@ -30,6 +32,11 @@ public final class LsmStateStore implements StateStore {
     this.hashSeed = hashSeed;
     catalog = engine.getFiles().getCatalog();
     readQueue = engine.getContext().reads().addGroupQueue();
+    transferStore = new LsmTransferStore(engine, this);
+  }
+
+  public TransferStore getTransferStore() {
+    return transferStore;
   }
 
   /** Throws {@link IllegalStateException} unless a checkpoint may start at {@code index}. */
@@ -144,6 +151,11 @@ public final class LsmStateStore implements StateStore {
   void onSnapshot(Snapshot snapshot, int memtableCount, long newBudgetBytes) {
     getRows().replaceSnapshot(snapshot, memtableCount);
     writeBudgetBytes = newBudgetBytes;
+    engine.postToLiveGroup(LiveGroup::releaseOldestSnapshot);
+  }
+
+  void replaceRows(ShardEngine.RestoredGroup adopted) {
+    openRows(lastStartedIndex, adopted);
     engine.postToLiveGroup(LiveGroup::releaseOldestSnapshot);
   }
 

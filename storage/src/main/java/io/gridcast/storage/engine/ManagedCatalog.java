@@ -17,6 +17,8 @@ public final class ManagedCatalog {
   private final Executor ownerActions;
   private int openPublicationCount;
   private int openImportCount;
+  private boolean keepsUnknownFiles;
+  private boolean hasUnknownFiles;
   private Phase phase = Phase.RESTORING;
 
   private enum Phase {
@@ -51,6 +53,11 @@ public final class ManagedCatalog {
     return new FilePublisher.Job(catalog, work, () -> ownerActions.execute(completion));
   }
 
+  /** See {@link io.gridcast.storage.TransferStore#setUnknownFilesKept}. */
+  void setUnknownFilesKept(boolean isKept) {
+    keepsUnknownFiles = isKept;
+  }
+
   public void beginImport() {
     openImportCount++;
   }
@@ -66,11 +73,15 @@ public final class ManagedCatalog {
    * whether that has ended, so that new files may be written.
    */
   boolean tryFinishRestore() {
-    if (phase == Phase.RESTORING && openImportCount == 0) {
+    boolean deletesIncomplete = phase == Phase.RESTORING;
+    boolean deletesComplete = !keepsUnknownFiles;
+    if (openImportCount == 0
+        && (deletesIncomplete || (phase == Phase.READY && hasUnknownFiles && deletesComplete))) {
       phase = Phase.DELETING_UNKNOWN_FILES;
+      hasUnknownFiles = !deletesComplete;
       publishFiles(
           () -> {
-            catalog.deleteUnknownFiles();
+            catalog.deleteUnknownFiles(deletesComplete, deletesIncomplete);
             return List.of();
           },
           () -> phase = Phase.READY);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's manifests and checkpoints that still matter. The newest manifest follows the log at
@@ -73,6 +74,19 @@ final class ManifestHistory {
       steps.add(new CommittedStep(step, record));
       recordCount++;
     }
+  }
+
+  /** Continues from a foreign manifest, unless a step or a checkpoint is incomplete. */
+  boolean tryReplaceManifest(Manifest manifest) {
+    if (!steps.isEmpty() || !unsyncedCheckpoints.isEmpty()) {
+      return false;
+    }
+    manifests.set(0, manifest);
+    return true;
+  }
+
+  @Nullable RetainedCheckpoint findSyncedCheckpoint(long index) {
+    return syncedCheckpoints.get(index);
   }
 
   void setCommittedIndex(long index) {

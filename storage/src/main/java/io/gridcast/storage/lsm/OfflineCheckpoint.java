@@ -5,10 +5,14 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.blockfile.BlockCache;
+import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.FileImport;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's checkpoint in a directory that no replica uses, on the calling thread. A backup imports
@@ -43,6 +47,37 @@ public final class OfflineCheckpoint implements AutoCloseable {
       catalog.close();
       throw e;
     }
+  }
+
+  /**
+   * Verifies and opens the checkpoint of {@code root} without writing, so {@code disk} may be
+   * read-only.
+   *
+   * @throws DamagedStateException if a file is missing or does not match its digest
+   */
+  public static OfflineCheckpoint openCheckpoint(
+      Disk disk, int group, Digest root, LsmOptions options, Executor verifiers) {
+    FileCatalog catalog = new FileCatalog(disk, group, options);
+    try {
+      if (!root.equals(Digest.ZERO)) {
+        new FileImport(catalog, root).openStoredFile();
+      }
+      Manifest manifest = Objects.requireNonNull(Manifest.findManifest(catalog, root));
+      CompletableFuture.allOf(
+              manifest.listFiles().stream()
+                  .map(digest -> new FileImport(catalog, digest))
+                  .map(file -> CompletableFuture.runAsync(file::openStoredFile, verifiers))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+      return new OfflineCheckpoint(catalog, manifest);
+    } catch (RuntimeException e) {
+      catalog.close();
+      throw e.getCause() instanceof DamagedStateException damage ? damage : e;
+    }
+  }
+
+  public @Nullable BlockFile findFile(Digest digest) {
+    return catalog.findFile(digest);
   }
 
   public Manifest getManifest() {

@@ -4,13 +4,14 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.engine.ImportTarget;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves every verified piece of a shard's files, also of those that are being imported. */
 record FileExporter(List<ImportTarget> targets, FileImporter importer) {
   /** A decoded request. */
-  record Request(int requestId, @Nullable BlockFile file, int pieceIndex) {
+  record Request(int requestId, @Nullable BlockFile file, int pieceIndex, boolean isStaged) {
     /** Runs on a worker. */
     Response readResponse(FrameBuffers buffers) {
       int pieceBytes = file == null ? 0 : file.getStoredPieceBytes(pieceIndex);
@@ -20,16 +21,24 @@ record FileExporter(List<ImportTarget> targets, FileImporter importer) {
           file != null
               && pieceBytes > 0
               && file.tryExportPiece(pieceIndex, buffer, PieceResponse.HEADER_BYTES, pieceBytes);
-      return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0));
+      return new Response(buffer, PieceResponse.HEADER_BYTES + (isRead ? pieceBytes : 0), isStaged);
     }
   }
 
-  record Response(byte[] buffer, int frameBytes) {}
+  /** {@code isStaged} is true for a piece that correct members may lack too. */
+  record Response(byte[] buffer, int frameBytes, boolean isStaged) {}
+
+  /** Returns an exporter of the groups that the administrator with {@code key} may read. */
+  FileExporter restrictTo(VerificationKey key) {
+    return new FileExporter(
+        targets.stream().filter(target -> target.hasGrant(key)).toList(), importer);
+  }
 
   /** Runs on the transfer thread, and throws {@link MalformedDataException}. */
   Request decodeRequest(byte[] frame) {
     PieceRequest request = Decoder.decode(frame, PieceRequest::readFrom);
-    return new Request(request.requestId(), findFile(request), request.pieceIndex());
+    boolean isStaged = targets.stream().anyMatch(target -> target.isStaged(request.file()));
+    return new Request(request.requestId(), findFile(request), request.pieceIndex(), isStaged);
   }
 
   private @Nullable BlockFile findFile(PieceRequest request) {

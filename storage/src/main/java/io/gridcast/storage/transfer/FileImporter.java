@@ -43,6 +43,10 @@ final class FileImporter {
         new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS));
   }
 
+  PeerSource getAdministratorSource() {
+    return peers.getAdministratorSource();
+  }
+
   void updateView(View view, long nowNanos) {
     peers.updateView(view, nowNanos);
   }
@@ -129,7 +133,7 @@ final class FileImporter {
 
     void startImport() {
       target.getFiles().beginImport();
-      if (target.isRestoring()) {
+      if (mayBeOnHost()) {
         runTask(verifiers, file::recoverStoredPieces, this::startFetching);
       } else {
         startFetching();
@@ -178,12 +182,16 @@ final class FileImporter {
       }
     }
 
+    private boolean mayBeOnHost() {
+      return target.isRestoring() || target.isStaged(file.getDigest());
+    }
+
     private void startFetching() {
       stage = Stage.FETCHING;
       isStoredLocally = file.isComplete();
       updatePieces();
       discardIfUnneeded();
-      if (target.isRestoring()) {
+      if (mayBeOnHost()) {
         copier.addFile(file, this::updatePieces);
       }
     }

@@ -30,6 +30,7 @@ public final class LsmService implements TransferHandler {
   private final ShardEngine engine;
   private final FileImporter importer;
   private final TransferServer server;
+  private final LinkRouter router;
   private final ShardStore store;
   private final Queue<Scrubber> scrubbers = new ArrayDeque<>();
   private long nextScrubNanos = Long.MIN_VALUE;
@@ -58,6 +59,7 @@ public final class LsmService implements TransferHandler {
     this.engine = engine;
     importer = new FileImporter(context);
     server = new TransferServer(context, new FileExporter(engine.listImportTargets(), importer));
+    router = new LinkRouter(engine.listGroups(), server, importer.getAdministratorSource());
     store = new LsmShardStore(context, engine, server, importer);
     engine.streamCatalogs().map(Scrubber::new).forEach(scrubbers::add);
   }
@@ -83,24 +85,25 @@ public final class LsmService implements TransferHandler {
 
   @Override
   public void onOpen(Link link, long nowNanos) {
-    server.onOpen(link, nowNanos);
+    router.onOpen(link, nowNanos);
   }
 
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
-    server.onFrame(link, frame, nowNanos);
+    router.onFrame(link, frame, nowNanos);
   }
 
   @Override
   public void onClose(Link link, long nowNanos) {
-    server.onClose(link, nowNanos);
+    router.onClose(link, nowNanos);
   }
 
   @Override
   public long poll(long nowNanos) {
     try {
       context.mailbox().runActions(nowNanos);
-      return Math.min(server.poll(nowNanos), pollStorage(nowNanos));
+      long deadlineNanos = Math.min(router.poll(nowNanos), server.poll(nowNanos));
+      return Math.min(deadlineNanos, pollStorage(nowNanos));
     } catch (DamagedStateException e) {
       reportFailure(e);
       return Long.MAX_VALUE;

@@ -2,6 +2,7 @@ package io.gridcast.storage.transfer;
 
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.TransferStore;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.engine.GroupEngine;
@@ -51,6 +52,11 @@ final class LsmShardStore implements ShardStore {
   public StateStore getGroupStore(int group) {
     return Objects.requireNonNull(
         stores.get(group), () -> "group=" + group + " is not stored here");
+  }
+
+  @Override
+  public TransferStore getTransferStore(int group) {
+    return Objects.requireNonNull(stores.get(group)).getTransferStore();
   }
 
   @Override

@@ -32,13 +32,17 @@ final class PeerFetcher {
   PeerFetcher(TransferContext context, PieceQueue queue, Executor storingWorkers) {
     this.queue = queue;
     FrameBuffers buffers = new FrameBuffers(context.format());
-    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+    for (int slot = 0; slot <= PeerSource.ADMINISTRATOR_SLOT; slot++) {
       peers.add(new PeerSource(context, queue, storingWorkers, buffers, slot));
     }
   }
 
+  PeerSource getAdministratorSource() {
+    return peers.get(PeerSource.ADMINISTRATOR_SLOT);
+  }
+
   void updateView(View view, long nowNanos) {
-    peers.forEach(peer -> peer.updateView(view, nowNanos));
+    peers.subList(0, Thresholds.SLOT_COUNT).forEach(peer -> peer.updateView(view, nowNanos));
   }
 
   /** Returns whether {@link MissingPiece#isUnsupplied} has been updated in this call. */

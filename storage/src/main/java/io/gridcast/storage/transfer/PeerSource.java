@@ -4,6 +4,7 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.LinkedHashMap;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches state from one slot, and has workers verify and write them. */
 final class PeerSource implements LinkListener {
+  /** The source after the view's slots. It is never dialled: an administrator brings its link. */
+  static final int ADMINISTRATOR_SLOT = Thresholds.SLOT_COUNT;
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -120,6 +124,21 @@ final class PeerSource implements LinkListener {
     }
   }
 
+  /** Fetches over an accepted link, unless this source has a link. */
+  boolean tryAdoptLink(Link accepted) {
+    if (link != null) {
+      return false;
+    }
+    link = accepted;
+    faulty = false;
+    startRequests(accepted);
+    return true;
+  }
+
+  @Nullable Link findLink() {
+    return link;
+  }
+
   void disconnect(long nowNanos) {
     if (link != null) {
       link.close();
@@ -138,6 +157,10 @@ final class PeerSource implements LinkListener {
       disconnect(nowNanos);
       return;
     }
+    startRequests(openedLink);
+  }
+
+  private void startRequests(Link openedLink) {
     openedLink.setMaxFrameBytes(PieceResponse.getMaxFrameBytes(context.format()));
     open = true;
     window = new RequestWindow();
@@ -249,7 +272,8 @@ final class PeerSource implements LinkListener {
     faulty = true;
     disconnect(nowNanos);
     context.counters().rejectedCount.incrementAndGet();
-    if (slot != context.getOwnSlot()) { // A slot cannot accuse itself.
+    // A slot cannot accuse itself.
+    if (slot != context.getOwnSlot() && slot != ADMINISTRATOR_SLOT) {
       context.counters().reportFaultySlot(slot);
     }
     context.ports().wakeOrdering().run();

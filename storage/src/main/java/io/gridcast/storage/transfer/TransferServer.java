@@ -10,9 +10,11 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +46,18 @@ final class TransferServer implements LinkListener {
 
   private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private static final int ENDPOINT_COUNT = Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT;
+  private static final int MAX_ADMINISTRATOR_LINKS = 4;
+
+  /** For all administrators together. With 4 sources, 4 GB take 10 s. */
+  private static final int ADMINISTRATOR_BYTES_PER_SECOND = 96 << 20;
+
   private final TransferContext context;
   private final FileExporter exporter;
-  private final @Nullable Peer[] peers = new Peer[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
+
+  /** The endpoints by address index, and then the administrators. */
+  private final @Nullable Peer[] peers = new Peer[ENDPOINT_COUNT + MAX_ADMINISTRATOR_LINKS];
+
   private View view = View.INITIAL;
   private ViewLease lease = ViewLease.NONE;
 
@@ -109,7 +120,7 @@ final class TransferServer implements LinkListener {
 
   @Override
   public void onOpen(Link link, long nowNanos) {
-    for (int addressIndex = 0; addressIndex < peers.length; addressIndex++) {
+    for (int addressIndex = 0; addressIndex < ENDPOINT_COUNT; addressIndex++) {
       if (hasKey(addressIndex, link.getRemoteKey())) {
         Peer peer = getOrCreatePeer(addressIndex, nowNanos);
         if (peer.idleLinks.size() == MAX_IDLE_LINKS) {
@@ -121,6 +132,23 @@ final class TransferServer implements LinkListener {
       }
     }
     link.close();
+  }
+
+  /** Serves an administrator's link from its next frame on, if necessary in place of the oldest. */
+  void addAdministratorLink(Link link, long nowNanos) {
+    Peer peer =
+        IntStream.range(ENDPOINT_COUNT, peers.length)
+            .mapToObj(index -> getOrCreatePeer(index, nowNanos))
+            .min(
+                Comparator.comparingLong(
+                    other -> other.link == null ? Long.MIN_VALUE : other.openedNanos))
+            .orElseThrow();
+    peer.idleLinks.add(link);
+  }
+
+  /** Closes the links of keys that are no longer in the view, or whose grants have ended. */
+  void closeUnauthorizedLinks() {
+    updateView(view);
   }
 
   @Override
@@ -135,7 +163,9 @@ final class TransferServer implements LinkListener {
       peer.openedNanos = nowNanos;
     }
     try {
-      peer.requests.add(exporter.decodeRequest(frame));
+      FileExporter files =
+          peer.addressIndex < ENDPOINT_COUNT ? exporter : exporter.restrictTo(link.getRemoteKey());
+      peer.requests.add(files.decodeRequest(frame));
       if (peer.requests.size() > RequestWindow.MAX_SIZE) {
         peer.closeLink();
       }
@@ -212,7 +242,9 @@ final class TransferServer implements LinkListener {
 
   private void sendResponse(Peer peer, Link link, FileExporter.Response response, long nowNanos) {
     int costBytes = MIN_COST_BYTES + Math.max(response.frameBytes(), MIN_COST_BYTES);
-    int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
+    boolean hasFullRate =
+        peer.addressIndex >= ENDPOINT_COUNT || response.isStaged() || isJoiner(link.getRemoteKey());
+    int costFactor = hasFullRate ? 1 : MEMBER_COST_FACTOR;
     peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
     peer.readCount--;
     if (!link.equals(peer.link)) {
@@ -235,6 +267,9 @@ final class TransferServer implements LinkListener {
   }
 
   private boolean hasKey(int addressIndex, VerificationKey key) {
+    if (addressIndex >= ENDPOINT_COUNT) {
+      return !exporter.restrictTo(key).targets().isEmpty();
+    }
     int slot = addressIndex % Thresholds.SLOT_COUNT;
     return view.listIncarnations(slot).stream()
         .anyMatch(
@@ -248,13 +283,15 @@ final class TransferServer implements LinkListener {
     if (peer == null) {
       double burstBytes =
           (double) MAX_CONCURRENT_READS * PieceResponse.getMaxFrameBytes(context.format());
-      peer =
-          new Peer(
-              addressIndex,
-              new TokenBucket(
-                  (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos),
-              new FrameBuffers(context.format()),
-              nowNanos);
+      long bytesPerSecond =
+          addressIndex < ENDPOINT_COUNT
+              ? context.options().serveBytesPerSecond()
+              : ADMINISTRATOR_BYTES_PER_SECOND;
+      TokenBucket byteBudget =
+          addressIndex > ENDPOINT_COUNT
+              ? getOrCreatePeer(ENDPOINT_COUNT, nowNanos).byteBudget
+              : new TokenBucket((double) bytesPerSecond, burstBytes, nowNanos);
+      peer = new Peer(addressIndex, byteBudget, new FrameBuffers(context.format()), nowNanos);
       peers[addressIndex] = peer;
     }
     return peer;

@@ -1,0 +1,51 @@
+package io.gridcast.cli.operations;
+
+import io.gridcast.cli.DeploymentOption;
+import io.gridcast.provisioning.backup.Restore;
+import io.gridcast.provisioning.bundle.Provisioner;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Restores a backup. */
+@Command(
+    name = "restore",
+    description = {
+      "Load a backup into the empty groups of a running deployment, with the same keys or new ones.",
+      "It is safe to repeat. Needs an administrator's bundle."
+    })
+public final class RestoreCommand extends OperatorCommand {
+  @Mixin private DeploymentOption directory = new DeploymentOption();
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "PATH",
+      description = "The directory that `backup` wrote.")
+  private Path backupDirectory = Path.of("");
+
+  @Option(
+      names = "--digest",
+      paramLabel = "HEX",
+      description = "Refuse the backup unless it has this digest, which `backup` printed.")
+  private @Nullable String expectedDigest;
+
+  @Override
+  public Integer call() throws IOException {
+    Restore restore = new Restore(backupDirectory);
+    String digest = restore.getIndex().computeDigest().toString();
+    if (expectedDigest != null && !expectedDigest.strip().equalsIgnoreCase(digest)) {
+      throw new IOException("the backup has digest=" + digest + ", expected " + expectedDigest);
+    }
+    int restoredCount =
+        restore.restoreGroups(
+            directory.getClientBundle(Provisioner.ADMINISTRATOR), this::printNote);
+    printFormatted(
+        "restored groups=%d already_restored=%d digest=%s",
+        restoredCount, restore.getIndex().snapshots().size() - restoredCount, digest);
+    return 0;
+  }
+}

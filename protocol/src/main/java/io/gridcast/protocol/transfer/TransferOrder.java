@@ -1,0 +1,47 @@
+package io.gridcast.protocol.transfer;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of a {@code TRANSFER} operation. It changes no replicated state. Each member that
+ * applies it opens or renews a transfer for the sender's key, so the sender repeats it until it is
+ * done.
+ *
+ * @param transferId a random number, so that no answer to an earlier transfer matches
+ * @param snapshot the state to adopt; null for {@code EXPORT} and {@code END}
+ */
+public record TransferOrder(Step step, long transferId, @Nullable GroupSnapshot snapshot)
+    implements Encodable {
+  /** What the members do. */
+  public enum Step {
+    /** Retain and serve the first committed checkpoint that covers this operation. */
+    EXPORT,
+    /** Nothing. Like the next two, it is refused if the group cannot adopt the snapshot. */
+    CHECK,
+    /** Fetch, verify and sync the snapshot's files. */
+    STAGE,
+    /** The same, and then vote for the {@code ADOPT} record. */
+    ADOPT,
+    /** Close the transfer, if it is open. */
+    END
+  }
+
+  public static TransferOrder readFrom(Decoder decoder) {
+    Step step = decoder.getEnum(Step.values());
+    return new TransferOrder(
+        step,
+        decoder.getLong(),
+        step == Step.EXPORT || step == Step.END ? null : GroupSnapshot.readFrom(decoder));
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    encoder.putEnum(step).putLong(transferId);
+    if (snapshot != null) {
+      encoder.put(snapshot);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.gridcast.provisioning.backup;
+
+import io.gridcast.base.BootClock;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.backup.BackupIndex;
+import io.gridcast.storage.backup.ShardBackup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A finished backup.
+ *
+ * @param stateBytes the size of the groups that were backed up
+ * @param fetchedBytes what the directory did not hold already
+ */
+public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
+  /**
+   * Backs {@code groups} up into {@code path}, one shard after the other. An earlier backup there
+   * stays whole until all are complete, and keeps its other groups.
+   *
+   * @param log gets lines of progress, on any thread
+   */
+  public static Backup writeBackup(
+      ClientBundle administrator, Set<Integer> groups, Path path, Consumer<String> log)
+      throws IOException {
+    BackupDirectory directory = new BackupDirectory(path);
+    try (AdministratorSession session = new AdministratorSession(administrator, groups, log)) {
+      DirectoryLock lock = directory.lockForWriting(administrator.groupCount());
+      try (lock) {
+        BackupIndex earlier = directory.readIndex();
+        Map<Integer, TransferPort.Reply> replies =
+            session.callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null));
+        checkContinuity(earlier, administrator, replies, path);
+        Disk disk = FileSystemDisk.openWritable(path);
+        List<GroupSnapshot> snapshots = new ArrayList<>();
+        long stateBytes = 0;
+        long fetchedBytes = 0;
+        for (AdministratorSession.ShardGroups shard : AdministratorSession.listShards(replies)) {
+          List<GroupDescriptor> descriptors =
+              shard.groups().stream()
+                  .map(group -> administrator.getGroup(group).descriptor())
+                  .toList();
+          ShardBackup backup =
+              session.runTransfer(
+                  shard,
+                  disk,
+                  connection ->
+                      new ShardBackup(
+                          connection,
+                          session,
+                          descriptors,
+                          session::createTransferId,
+                          BootClock.getNanos()));
+          snapshots.addAll(backup.listSnapshots());
+          stateBytes += backup.getProgress().totalBytes();
+          fetchedBytes += backup.getFetchedBytes();
+        }
+        for (GroupSnapshot snapshot : snapshots) {
+          if (!snapshot
+              .historyId()
+              .equals(Objects.requireNonNull(replies.get(snapshot.group())).historyId())) {
+            throw new IOException(
+                "group=" + snapshot.group() + " began another history during the backup");
+          }
+        }
+        BackupIndex index = earlier.withSnapshots(snapshots);
+        directory.commitIndex(index, snapshots);
+        return new Backup(index, stateBytes, fetchedBytes);
+      }
+    }
+  }
+
+  /** After a disaster, a scheduled backup of the new, empty groups must not replace the data. */
+  private static void checkContinuity(
+      BackupIndex earlier,
+      ClientBundle administrator,
+      Map<Integer, TransferPort.Reply> replies,
+      Path path)
+      throws IOException {
+    if (earlier.groupCount() != administrator.groupCount()) {
+      throw new IOException(
+          "backup=%s is of a deployment with groupCount=%s; use another path"
+              .formatted(path, earlier.groupCount()));
+    }
+    for (GroupSnapshot snapshot : earlier.snapshots()) {
+      TransferPort.Reply reply = replies.get(snapshot.group());
+      if (reply != null
+          && !reply.historyId().equals(snapshot.historyId())
+          && reply.origin().earlierHistories().stream()
+              .noneMatch(
+                  history ->
+                      history.historyId().equals(snapshot.historyId())
+                          && history.end().lastIndex() >= snapshot.lastIndex())) {
+        throw new IOException(
+            "backup=%s holds data of history=%s that group=%s lacks; restore it, or use another path"
+                .formatted(path, snapshot.historyId(), snapshot.group()));
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.gridcast.provisioning.backup;
+
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.backup.BackupIndex;
+import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.FileImport;
+import io.gridcast.storage.lsm.Manifest;
+import io.gridcast.storage.lsm.OfflineCheckpoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A backup on disk: the groups' immutable files, and an index that names their roots. A file is
+ * deleted only after a new index has replaced the one that needs it.
+ */
+final class BackupDirectory {
+  private static final String INDEX_FILE = "backup.index";
+  private static final int MAX_INDEX_BYTES = 64 << 20;
+  private static final Pattern STATE_FILE =
+      Pattern.compile("state-(\\d{1,9})-([0-9a-f]{64})(\\.part)?");
+
+  /** What an interrupted creation or a new file system leaves. */
+  private static final Pattern IGNORED_FILE = Pattern.compile("lock|lost\\+found|\\.\\d+\\.tmp");
+
+  private final Path path;
+
+  BackupDirectory(Path path) {
+    this.path = path;
+  }
+
+  /** Locks the directory, and creates it with an empty index unless it holds a backup. */
+  DirectoryLock lockForWriting(int groupCount) throws IOException {
+    if (!hasIndex()
+        && (Files.isRegularFile(path)
+            || !FileTrees.listDirectory(path).stream()
+                .allMatch(
+                    file -> IGNORED_FILE.matcher(String.valueOf(file.getFileName())).matches()))) {
+      throw new IOException("path=" + path + " is neither a backup nor an empty directory");
+    }
+    FileTrees.createPrivateDirectory(path);
+    DirectoryLock lock = DirectoryLock.acquire(path);
+    try {
+      if (!hasIndex() || readIndex().snapshots().isEmpty()) {
+        FileTrees.writePrivateFile(
+            path.resolve(INDEX_FILE), new BackupIndex(groupCount, List.of()).encodeFile());
+        FileTrees.syncPath(path.resolve(".."));
+      }
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+    return lock;
+  }
+
+  BackupIndex readIndex() throws IOException {
+    Path file = path.resolve(INDEX_FILE);
+    if (!hasIndex()) {
+      throw new IOException("path=" + path + " is no backup: it has no " + INDEX_FILE);
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      return BackupIndex.decodeFile(input.readNBytes(MAX_INDEX_BYTES));
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "file=" + file + " is damaged or of another release: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Makes {@code index} the backup, and deletes the files that its {@code newSnapshots} replace.
+   */
+  void commitIndex(BackupIndex index, List<GroupSnapshot> newSnapshots) throws IOException {
+    Map<Integer, Set<Digest>> neededFiles = new HashMap<>();
+    newSnapshots.forEach(snapshot -> neededFiles.put(snapshot.group(), listFiles(snapshot)));
+    FileTrees.writePrivateFile(path.resolve(INDEX_FILE), index.encodeFile());
+    for (Path file : FileTrees.listDirectory(path)) {
+      Matcher name = STATE_FILE.matcher(String.valueOf(file.getFileName()));
+      Set<Digest> digests = name.matches() ? neededFiles.get(Integer.valueOf(name.group(1))) : null;
+      if (digests == null) {
+        continue;
+      }
+      if (name.group(3) == null && digests.contains(Digest.parseHex(name.group(2)))) {
+        // The directory protects it here, and the mode protects its copies.
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      } else {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Verifies every byte of the snapshot's files, and opens them. */
+  OfflineCheckpoint openFiles(GroupSnapshot snapshot) throws IOException {
+    try {
+      return OfflineCheckpoint.openCheckpoint(
+          FileSystemDisk.openReadOnly(path),
+          snapshot.group(),
+          snapshot.root(),
+          LsmOptions.DEFAULT,
+          ForkJoinPool.commonPool());
+    } catch (DamagedStateException | MalformedDataException e) {
+      throw new IOException("backup=" + path + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private Set<Digest> listFiles(GroupSnapshot snapshot) {
+    try (FileCatalog catalog =
+        new FileCatalog(FileSystemDisk.openReadOnly(path), snapshot.group(), LsmOptions.DEFAULT)) {
+      new FileImport(catalog, snapshot.root()).openStoredFile();
+      Set<Digest> digests =
+          new HashSet<>(
+              Objects.requireNonNull(Manifest.findManifest(catalog, snapshot.root())).listFiles());
+      digests.add(snapshot.root());
+      return digests;
+    }
+  }
+
+  private boolean hasIndex() {
+    return Files.exists(path.resolve(INDEX_FILE));
+  }
+}

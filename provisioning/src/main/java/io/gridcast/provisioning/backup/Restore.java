@@ -1,0 +1,98 @@
+package io.gridcast.provisioning.backup;
+
+import io.gridcast.base.BootClock;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.backup.BackupIndex;
+import io.gridcast.storage.backup.ShardRestore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Loads a backup into the empty groups of a running deployment. */
+public final class Restore {
+  private final Path path;
+  private final BackupDirectory directory;
+  private final BackupIndex index;
+  private final Map<Integer, GroupSnapshot> snapshots = new TreeMap<>();
+
+  /** Reads the index of the backup at {@code path}, which may be read-only. */
+  public Restore(Path path) throws IOException {
+    this.path = path;
+    directory = new BackupDirectory(path);
+    index = directory.readIndex();
+    index.snapshots().forEach(snapshot -> snapshots.put(snapshot.group(), snapshot));
+    if (snapshots.isEmpty()) {
+      throw new IOException("backup=" + path + " was never completed");
+    }
+  }
+
+  public BackupIndex getIndex() {
+    return index;
+  }
+
+  /**
+   * Restores the groups that have not adopted this backup yet, and returns their number. It sends
+   * no file before every group has accepted its snapshot, and every file has been verified.
+   *
+   * @param log gets lines of progress, on any thread
+   */
+  public int restoreGroups(ClientBundle administrator, Consumer<String> log) throws IOException {
+    if (index.groupCount() != administrator.groupCount()) {
+      throw new IOException(
+          "the backup has groupCount=%s and the deployment %s, so substations would be in other groups than their data"
+              .formatted(index.groupCount(), administrator.groupCount()));
+    }
+    try (AdministratorSession session =
+        new AdministratorSession(administrator, snapshots.keySet(), log)) {
+      Map<Integer, TransferPort.Reply> replies =
+          session.callGroups(
+              group -> new TransferOrder(TransferOrder.Step.CHECK, 0, getSnapshot(group)));
+      replies.values().removeIf(reply -> reply.result().isAdopted());
+      List<AdministratorSession.ShardGroups> shards = AdministratorSession.listShards(replies);
+      // Only one shard's files are open at a time. Opening the first one's verifies them.
+      for (AdministratorSession.ShardGroups shard : shards.stream().skip(1).toList()) {
+        log.accept("shard=" + shard.shard() + ": verifying the backup");
+        for (int group : shard.groups()) {
+          directory.openFiles(getSnapshot(group)).close();
+        }
+      }
+      for (AdministratorSession.ShardGroups shard : shards) {
+        log.accept("shard=" + shard.shard() + ": reading the backup");
+        restoreShard(session, shard);
+      }
+      return replies.size();
+    }
+  }
+
+  private void restoreShard(AdministratorSession session, AdministratorSession.ShardGroups shard)
+      throws IOException {
+    List<ShardRestore.Source> sources = new ArrayList<>();
+    try {
+      for (int group : shard.groups()) {
+        sources.add(
+            new ShardRestore.Source(getSnapshot(group), directory.openFiles(getSnapshot(group))));
+      }
+      session.runTransfer(
+          shard,
+          FileSystemDisk.openReadOnly(path),
+          connection ->
+              new ShardRestore(
+                  connection, session, sources, session.createTransferId(), BootClock.getNanos()));
+    } finally {
+      sources.forEach(source -> source.files().close());
+    }
+  }
+
+  private GroupSnapshot getSnapshot(int group) {
+    return Objects.requireNonNull(snapshots.get(group));
+  }
+}

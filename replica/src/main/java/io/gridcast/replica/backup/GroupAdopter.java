@@ -1,0 +1,168 @@
+package io.gridcast.replica.backup;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.protocol.MemberRecord;
+import io.gridcast.protocol.RecordHeader;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.replica.GroupContext;
+import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.ordering.RecordVoter;
+import io.gridcast.storage.TransferStore;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages an offered snapshot, votes for its {@code ADOPT} record, and applies the committed record.
+ * A vote promises that this host keeps all of the snapshot's files for as long as it may commit.
+ */
+public final class GroupAdopter {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** For this long, slower members can fetch the adopted files at a joiner's rate. */
+  private static final long SERVING_NANOS = TimeUnit.SECONDS.toNanos(120);
+
+  private enum Phase {
+    /** The store stages whichever snapshot is offered. */
+    STAGING,
+    VOTING,
+    /** The offer has ended, but the vote counts until a later checkpoint commits. */
+    WITHDRAWING,
+    /** The vote is void, but the record may be among the unapplied entries. */
+    VOIDED,
+    /** The record has committed, and the group waits for its files. */
+    FETCHING,
+    SERVING,
+    /** The group has data. */
+    CLOSED
+  }
+
+  private final GroupContext context;
+  private final Executor executor;
+  private final TransferStore store;
+  private final OpenTransfers transfers;
+  private final RecordVoter voter;
+  private final Runnable originListener;
+  private Phase phase = Phase.STAGING;
+  private boolean keepsUnknownFiles = true;
+  private @Nullable GroupSnapshot votedSnapshot;
+  private Digest voteDigest = Digest.ZERO;
+  private long withdrawalIndex;
+  private long unstagedBytes;
+  private long progressNanos;
+
+  /** {@code originListener} runs when an adoption has changed the group's origin. */
+  public GroupAdopter(
+      GroupContext context,
+      Executor executor,
+      TransferStore store,
+      OpenTransfers transfers,
+      RecordVoter voter,
+      Runnable originListener) {
+    this.originListener = originListener;
+    this.context = context;
+    this.executor = executor;
+    this.store = store;
+    this.transfers = transfers;
+    this.voter = voter;
+    store.setUnknownFilesKept(true);
+  }
+
+  /**
+   * Does what has become possible.
+   *
+   * @param isCurrent whether this is a member, and the group has applied all entries that arrived
+   */
+  public void poll(boolean isCurrent, long sealedIndex, long nowNanos) {
+    if (phase == Phase.CLOSED || phase == Phase.FETCHING) {
+      return;
+    }
+    boolean isEmpty = executor.getAdoptionState().isEmpty();
+    if (keepsUnknownFiles && (isCurrent || !isEmpty)) {
+      keepsUnknownFiles = false; // No earlier incarnation's vote can take effect any more.
+      store.setUnknownFilesKept(false);
+    }
+    if (!isEmpty) {
+      if (phase != Phase.SERVING || nowNanos - progressNanos > SERVING_NANOS) {
+        phase = Phase.CLOSED;
+        voter.closeRecord(voteDigest);
+        store.stageManifest(null);
+      }
+    } else if (isCurrent) {
+      followOffer(sealedIndex, nowNanos);
+    }
+  }
+
+  public boolean needsCheckpoint(long sealedIndex) {
+    return phase == Phase.WITHDRAWING && sealedIndex == withdrawalIndex;
+  }
+
+  /** Takes a committed checkpoint. */
+  public void handleCheckpoint(long index) {
+    if (phase == Phase.WITHDRAWING && index > withdrawalIndex) {
+      phase = Phase.VOIDED;
+      context.requestPoll();
+    }
+  }
+
+  /** Applies a record, which a group with data ignores. Returns false if it waits for files. */
+  public boolean applyRecord(LogEntry entry, RecordHeader header, long nowNanos) {
+    if (!executor.getAdoptionState().isEmpty()) {
+      return true;
+    }
+    // At least 2 correct members have encoded it.
+    GroupSnapshot snapshot = Decoder.decode(header.tail(), GroupSnapshot::readFrom);
+    store.stageManifest(snapshot.root());
+    if (phase != Phase.FETCHING || store.getUnstagedBytes() != unstagedBytes) {
+      phase = Phase.FETCHING;
+      voter.closeRecord(voteDigest);
+      unstagedBytes = store.getUnstagedBytes();
+      progressNanos = nowNanos;
+    }
+    if (!store.prepareAdoption()) {
+      return false;
+    }
+    executor.applyAdoption(
+        entry, snapshot, context.getShard().getSettings().authorityKey(), store::finishAdoption);
+    phase = Phase.SERVING;
+    originListener.run();
+    return true;
+  }
+
+  /** Returns for how long a committed record has waited without getting a file, or 0. */
+  public long getStalledNanos(long nowNanos) {
+    return phase == Phase.FETCHING && unstagedBytes > 0 ? nowNanos - progressNanos : 0;
+  }
+
+  private void followOffer(long sealedIndex, long nowNanos) {
+    TransferOrder offer = transfers.findOffer();
+    GroupSnapshot snapshot = offer == null ? null : offer.snapshot();
+    if (phase == Phase.VOTING && !Objects.equals(snapshot, votedSnapshot)) {
+      phase = Phase.WITHDRAWING;
+      withdrawalIndex = sealedIndex;
+      voter.closeRecord(voteDigest);
+    } else if (phase == Phase.STAGING || phase == Phase.VOIDED) {
+      phase = Phase.STAGING;
+      store.stageManifest(snapshot == null ? null : snapshot.root());
+      if (offer != null && snapshot != null && offer.step() == TransferOrder.Step.ADOPT) {
+        voteIfStaged(snapshot, nowNanos);
+      }
+    }
+  }
+
+  private void voteIfStaged(GroupSnapshot snapshot, long nowNanos) {
+    if (store.getUnstagedBytes() > 0) {
+      context.pollBy(nowNanos + POLL_NANOS);
+      return;
+    }
+    phase = Phase.VOTING;
+    votedSnapshot = snapshot;
+    voteDigest =
+        voter.addRecord(
+            MemberRecord.create(context.getGroup(), RecordHeader.Kind.ADOPT, 0, snapshot.encode()),
+            nowNanos);
+  }
+}

@@ -1,0 +1,136 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.transfer.TransferResult;
+import io.gridcast.storage.RowStore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, as replicated state, whether a group may adopt a snapshot. */
+public final class AdoptionState {
+  private final RowStore store;
+  private final int group;
+  private final StateQuota quota;
+  private final Supplier<GroupLimits> limits;
+  private Digest application = StateSummary.GRID_APPLICATION;
+
+  /** Whether the group was ever sent an update or a multicast, or has brought a state with it. */
+  private boolean hasData;
+
+  private long viewNumber;
+  private Digest adoptedRoot = Digest.ZERO;
+  private boolean isDirty;
+
+  AdoptionState(RowStore store, int group, StateQuota quota, Supplier<GroupLimits> limits) {
+    this.store = store;
+    this.group = group;
+    this.quota = quota;
+    this.limits = limits;
+  }
+
+  /** Once this is false, it stays so. */
+  public boolean isEmpty() {
+    return !hasData;
+  }
+
+  /** See {@link StateSummary#application}. */
+  public void setApplication(Digest version) {
+    application = version;
+  }
+
+  void restoreState(GroupOrigin origin) {
+    byte[] row = store.get(StateKeys.ADOPTION);
+    if (row != null) {
+      Decoder decoder = new Decoder(row);
+      hasData = decoder.getBoolean();
+      viewNumber = decoder.getLong();
+      adoptedRoot = Digest.readFrom(decoder);
+    }
+    hasData |= !origin.equals(GroupOrigin.INITIAL);
+  }
+
+  void flushChanges() {
+    if (isDirty) {
+      isDirty = false;
+      store.put(
+          StateKeys.ADOPTION,
+          new Encoder(48).putBoolean(hasData).putLong(viewNumber).put(adoptedRoot).toBytes());
+    }
+  }
+
+  /** Returns the group's number of its last view. */
+  long getViewNumber() {
+    return viewNumber;
+  }
+
+  void recordView(long number) {
+    viewNumber = number;
+    isDirty = true;
+  }
+
+  void recordRequest(Request request) {
+    for (int index = 0; !hasData && index < request.operations().size(); index++) {
+      Operation.Kind kind = request.operations().get(index).kind();
+      hasData =
+          (kind == Operation.Kind.UPDATE || kind == Operation.Kind.MULTICAST)
+              && request.credential().permitsOperation(kind);
+      isDirty |= hasData;
+    }
+  }
+
+  void recordAdoption(Digest root) {
+    hasData = true;
+    adoptedRoot = root;
+    isDirty = true;
+  }
+
+  Outcome answerOrder(TransferOrder order, long nowMicros) {
+    StateSummary summary =
+        new StateSummary(
+            Limits.STATE_VERSION,
+            application,
+            Math.min(quota.getUsedBytes(), limits.get().getApplicationBytes()));
+    GroupSnapshot snapshot = order.snapshot();
+    boolean isAdopted =
+        snapshot != null && !adoptedRoot.equals(Digest.ZERO) && adoptedRoot.equals(snapshot.root());
+    String refusal =
+        snapshot == null || isAdopted ? null : findRefusal(snapshot, summary, nowMicros);
+    return refusal == null
+        ? new Outcome(true, new TransferResult(summary, isAdopted).encode())
+        : OperationRunner.createFailure(refusal);
+  }
+
+  private @Nullable String findRefusal(GroupSnapshot snapshot, StateSummary own, long nowMicros) {
+    StateSummary offered = snapshot.summary();
+    if (snapshot.group() != group) {
+      return "the backup is of group=" + snapshot.group();
+    } else if (hasData) {
+      return "the group has data, and only an empty group can be restored";
+    } else if (offered.stateVersion() != own.stateVersion()) {
+      return "the backup has stateVersion=%s, expected %s"
+          .formatted(offered.stateVersion(), own.stateVersion());
+    } else if (!offered.application().equals(application)) {
+      return "the backup is of application=%s, but the group runs %s"
+          .formatted(offered.formatApplication(), own.formatApplication());
+    } else if (offered.applicationBytes() > limits.get().getApplicationBytes()) {
+      return "the backup has usedBytes=%s, which needs more than state_mib=%s"
+          .formatted(offered.applicationBytes(), limits.get().stateMib());
+    } else if (snapshot.timestampMicros() >= nowMicros) {
+      // The new epoch would not expire the backup's commands.
+      return "the backup has timestampMicros=%s, ahead of the cell's %s: check the hosts' clocks"
+          .formatted(snapshot.timestampMicros(), nowMicros);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,106 @@
+package io.gridcast.storage.backup;
+
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.storage.transfer.ShardConnection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Copies the states of one shard's groups. It repeats each group's order, since members forget a
+ * transfer when they restart or hear nothing of it.
+ */
+public abstract class ShardTransfer {
+  private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long PROGRESS_TIMEOUT_SECONDS = 120;
+
+  final ShardConnection connection;
+  private final TransferPort port;
+  private final Map<Integer, SentOrder> sentOrders = new TreeMap<>();
+  private long pollNanos;
+  private long progressNanos;
+  private String lastFailure = "";
+
+  /** The bytes that are complete, of a total that is 0 while it is unknown. */
+  public record Progress(long completeBytes, long totalBytes) {}
+
+  private static final class SentOrder {
+    final TransferOrder order;
+    final long sentNanos;
+    boolean isAnswered;
+
+    SentOrder(TransferOrder order, long sentNanos) {
+      this.order = order;
+      this.sentNanos = sentNanos;
+    }
+  }
+
+  ShardTransfer(ShardConnection connection, TransferPort port, long nowNanos) {
+    this.connection = connection;
+    this.port = port;
+    progressNanos = nowNanos;
+  }
+
+  public abstract boolean isComplete();
+
+  public abstract Progress getProgress();
+
+  /** Returns when to poll again, or throws {@link TransferException}. */
+  public final long poll(long nowNanos) {
+    pollNanos = nowNanos;
+    long deadlineNanos = connection.poll(nowNanos);
+    advanceGroups(nowNanos);
+    if (getIdleNanos() > TimeUnit.SECONDS.toNanos(PROGRESS_TIMEOUT_SECONDS)) {
+      throw new TransferException(
+          "groups=%s made no progress in %s s; check `gridcast status` and that the transfer ports are reachable, and repeat the command%s"
+              .formatted(sentOrders.keySet(), PROGRESS_TIMEOUT_SECONDS, lastFailure));
+    }
+    return deadlineNanos;
+  }
+
+  abstract void advanceGroups(long nowNanos);
+
+  final void recordProgress() {
+    progressNanos = pollNanos;
+  }
+
+  final long getIdleNanos() {
+    return pollNanos - progressNanos;
+  }
+
+  /** Sends {@code order} if it is new or due again, and the group has answered the previous one. */
+  final void repeatOrder(int group, TransferOrder order, Consumer<TransferPort.Reply> listener) {
+    SentOrder last = sentOrders.get(group);
+    if (last != null
+        && (!last.isAnswered
+            || (last.order.equals(order) && pollNanos - last.sentNanos < REPEAT_NANOS))) {
+      return;
+    }
+    SentOrder sent = new SentOrder(order, pollNanos);
+    sentOrders.put(group, sent);
+    port.submitOrder(
+        group,
+        order,
+        answer ->
+            connection.postAction(
+                () -> {
+                  sent.isAnswered = true;
+                  handleAnswer(group, answer, listener);
+                }));
+  }
+
+  private void handleAnswer(
+      int group, TransferPort.Answer answer, Consumer<TransferPort.Reply> listener) {
+    if (answer instanceof TransferPort.Reply reply) {
+      connection.updateView(reply.view(), pollNanos);
+      listener.accept(reply);
+    } else if (answer instanceof TransferPort.Failure failure) {
+      if (failure.isRefusal()) {
+        throw new TransferException("group=" + group + ": " + failure.message());
+      }
+      lastFailure = ": " + failure.message();
+    }
+  }
+}
