@@ -28,6 +28,7 @@ final class FuzzTargets {
             FramingTargets.listTargets(),
             StorageTargets.listTargets(),
             LsmTargets.listTargets(),
+            BackupTargets.listTargets(),
             GridTargets.listTargets(),
             JsonLinesTargets.listTargets())
         .flatMap(List::stream)

@@ -8,6 +8,8 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.transfer.TransferResult;
+import io.gridcast.protocol.transfer.TransferStatus;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.WormholeStatus;
@@ -34,6 +36,8 @@ final class WireTargets {
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),
         FuzzTarget.createCodec("group-origin", GroupOrigin.class, GroupOrigin::readFrom),
         FuzzTarget.createCodec("placement", Placement.class, Placement::readFrom),
+        FuzzTarget.createCodec("transfer-result", TransferResult.class, TransferResult::readFrom),
+        FuzzTarget.createCodec("transfer-status", TransferStatus.class, TransferStatus::readFrom),
         FuzzTarget.createCodec("request", Request.class, Request::readFrom),
         FuzzTarget.createCodec("batch", Batch.class, Batch::readProposal),
         FuzzTarget.createCodec("record-header", RecordHeader.class, RecordHeader::readFrom),

@@ -88,7 +88,10 @@ final class CursorFile {
                 + "="
                 + actual
                 + ", expected "
-                + expected.getValue());
+                + expected.getValue()
+                + (expected.getKey().equals("deployment")
+                    ? ": it is of another deployment, or from before a restore under new keys"
+                    : ""));
       }
     }
     long sequence = json.get(SEQUENCE_KEY).longValue();

@@ -151,6 +151,19 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
     workers.shutdown();
   }
 
+  private CompletableFuture<TransferPort.Answer> callGroup(
+      int group, TransferOrder order, int attemptCount) {
+    CompletableFuture<TransferPort.Answer> first = new CompletableFuture<>();
+    submitOrder(group, order, first::complete);
+    return first.thenCompose(
+        answer ->
+            answer instanceof TransferPort.Failure failure
+                    && !failure.isRefusal()
+                    && attemptCount > 1
+                ? callGroup(group, order, attemptCount - 1)
+                : first);
+  }
+
   /** Ends the loop once the transfer is complete. An exception of the transfer ends it too. */
   private final class TransferPoller implements Pollable {
     private final int shard;

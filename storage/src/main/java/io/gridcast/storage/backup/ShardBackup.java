@@ -7,7 +7,6 @@ import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.protocol.transfer.TransferStatus;
 import io.gridcast.storage.engine.StagedManifest;
 import io.gridcast.storage.transfer.ShardConnection;
-import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;

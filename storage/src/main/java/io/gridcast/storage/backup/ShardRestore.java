@@ -7,7 +7,6 @@ import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.lsm.OfflineCheckpoint;
 import io.gridcast.storage.transfer.ShardConnection;
-import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,0 +1,105 @@
+package io.gridcast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.Installation.Outcome;
+import io.gridcast.cli.Installation.Run;
+import io.gridcast.host.Ports;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs 2 groups of one shard up, and restores them into 2 shards with new keys. */
+class BackupIT {
+  @TempDir Path scratch;
+  private Installation gridcast;
+  private Path backup;
+
+  @BeforeEach
+  void install() throws Exception {
+    gridcast = Installation.unpack(scratch);
+    backup = scratch.resolve("backup");
+  }
+
+  @Test
+  void restoresConfirmedValuesUnderNewKeysAndAnotherPlacement() throws Exception {
+    Path oldCell = scratch.resolve("old");
+    try (Run dev = startCell(oldCell, 1)) {
+      dev.waitUntilReady();
+      writeBackup(oldCell);
+    }
+    Path cell = scratch.resolve("new");
+    try (Run dev = startCell(cell, 2)) {
+      dev.waitUntilReady();
+      assertRefused("use another path", "backup", "--dir", cell, "--out", backup);
+      assertRefused("expected 00", "restore", "--dir", cell, "--from", backup, "--digest", "00");
+      flipFirstBitOfGroup1();
+      assertRefused("is damaged: file=state-1-", "restore", "--dir", cell, "--from", backup);
+      flipFirstBitOfGroup1();
+
+      assertThat(gridcast.getOutput("restore", "--dir", cell, "--from", backup))
+          .startsWith("restored groups=2 already_restored=0");
+
+      assertThat(readPoint(cell, 0)).isEqualTo(10);
+      assertThat(readPoint(cell, 1)).isEqualTo(12);
+      gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 20);
+      assertThat(gridcast.getOutput("restore", "--dir", cell, "--from", backup))
+          .startsWith("restored groups=0 already_restored=2");
+      assertThat(readPoint(cell, 0)).isEqualTo(20);
+      gridcast.getOutput("backup", "--dir", cell, "--out", backup);
+    }
+  }
+
+  private void writeBackup(Path cell) throws Exception {
+    gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 10);
+    gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", 11);
+    gridcast.getOutput("client", "revoke", "--dir", cell, "--substation", 0);
+    assertRefused("neither a backup nor an empty", "backup", "--dir", cell, "--out", cell);
+    gridcast.getOutput("backup", "--dir", cell, "--out", backup);
+    gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", 12);
+    Path bundle = cell.resolve("clients/administrator-0.bundle");
+    gridcast.getOutput("backup", "--dir", bundle, "--out", backup, "--groups", 1);
+
+    for (Path file : FileTrees.listTree(backup)) {
+      if (!file.endsWith("lock")) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .endsWith("------");
+      }
+    }
+    assertRefused("the group has data", "restore", "--dir", cell, "--from", backup);
+  }
+
+  private Run startCell(Path cell, int shardCount) throws IOException {
+    int basePort = Ports.findFreeRange(Inventory.getLocalPortCount(2));
+    return gridcast.startCommand(
+        "dev", "--dir", cell, "--groups", 2, "--shards", shardCount, "--base-port", basePort);
+  }
+
+  private double readPoint(Path cell, int substation) throws Exception {
+    return Double.parseDouble(
+        gridcast.getOutput("read", "--dir", cell, "--substation", substation, "point"));
+  }
+
+  private void flipFirstBitOfGroup1() throws IOException {
+    Path file =
+        FileTrees.listDirectory(backup).stream()
+            .filter(path -> path.toString().contains("/state-1-"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(file);
+    content[0] ^= 1;
+    Files.write(file, content);
+  }
+
+  private void assertRefused(String reason, Object... arguments) throws Exception {
+    Outcome outcome = gridcast.runCommand(arguments);
+    assertThat(outcome.exitCode()).as(outcome.toString()).isEqualTo(2);
+    assertThat(outcome.errors()).contains(reason);
+  }
+}
