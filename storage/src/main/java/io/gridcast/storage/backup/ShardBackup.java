@@ -100,10 +100,7 @@ public final class ShardBackup extends ShardTransfer {
         return;
       }
       if (isEnding || hasAllFiles()) {
-        repeatOrder(
-            group,
-            new TransferOrder(TransferOrder.Step.END, transferId, null),
-            reply -> finishExport());
+        endTransfer(group, transferId, this::finishExport);
         return;
       }
       TransferStatus candidate = download == null ? findAgreedStatus() : null;

@@ -72,6 +72,18 @@ public abstract class ShardTransfer {
 
   /** Sends {@code order} if it is new or due again, and the group has answered the previous one. */
   final void repeatOrder(int group, TransferOrder order, Consumer<TransferPort.Reply> listener) {
+    sendOrder(group, order, answer -> handleAnswer(group, answer, listener));
+  }
+
+  /** Runs {@code listener} on any answer, since members also end a transfer that is not renewed. */
+  final void endTransfer(int group, long transferId, Runnable listener) {
+    sendOrder(
+        group,
+        new TransferOrder(TransferOrder.Step.END, transferId, null),
+        answer -> listener.run());
+  }
+
+  private void sendOrder(int group, TransferOrder order, Consumer<TransferPort.Answer> listener) {
     SentOrder last = sentOrders.get(group);
     if (last != null
         && (!last.isAnswered
@@ -87,7 +99,7 @@ public abstract class ShardTransfer {
             connection.postAction(
                 () -> {
                   sent.isAnswered = true;
-                  handleAnswer(group, answer, listener);
+                  listener.accept(answer);
                 }));
   }
 
