@@ -1,16 +1,15 @@
 package io.gridcast.host;
 
 import io.gridcast.provisioning.config.ConfigurationException;
-import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Runs a command in the replica sandbox: as an unprivileged user that sees only the system's
@@ -72,7 +71,7 @@ public final class Sandbox implements AutoCloseable {
         new Sandbox(Files.createTempDirectory("gridcast-probe"), IsolationSpec.DEFAULT, true)) {
       List<String> command = List.of(JAVA_PROGRAM, "-Xmx16m", "-version");
       Optional<String> failure =
-          ChildProcesses.findFailure(sandbox.createCommand(List.of(), NO_UNIX_SOCKETS, command));
+          ChildProcesses.findFailure(sandbox.createCommand(0, List.of(), NO_UNIX_SOCKETS, command));
       probeSucceeded = failure.isEmpty();
       return failure;
     }
@@ -115,19 +114,30 @@ public final class Sandbox implements AutoCloseable {
     FileTrees.deleteTree(directory);
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A reservation also ends with this JVM.
   private Process startCommand(
       List<String> prefix, List<Path> readOnlyPaths, String unixSockets, List<String> command)
       throws IOException {
-    List<String> words = new ArrayList<>(prefix);
-    words.addAll(enforced ? createCommand(readOnlyPaths, unixSockets, command) : command);
-    return ChildProcesses.startProcess(new ProcessBuilder(words));
+    if (!enforced) {
+      return ChildProcesses.startProcess(new ProcessBuilder(command));
+    }
+    FileLock user = UserReservations.reserveOffset();
+    try {
+      List<String> words = new ArrayList<>(prefix);
+      words.addAll(createCommand((int) user.position(), readOnlyPaths, unixSockets, command));
+      Process process = ChildProcesses.startProcess(new ProcessBuilder(words));
+      process.onExit().thenRun(() -> UserReservations.releaseOffset(user));
+      return process;
+    } catch (IOException | RuntimeException e) {
+      user.release();
+      throw e;
+    }
   }
 
   private List<String> createCommand(
-      List<Path> readOnlyPaths, String unixSockets, List<String> innerCommand) throws IOException {
-    // A replica's user is firstUserId plus a port, so the IDs below the lowest port are free.
-    // Concurrent commands get different ones, since the limit on threads is per user.
-    int userId = spec.firstUserId() + ThreadLocalRandom.current().nextInt(Inventory.MIN_PORT);
+      int userOffset, List<Path> readOnlyPaths, String unixSockets, List<String> innerCommand)
+      throws IOException {
+    int userId = spec.firstUserId() + userOffset;
     String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
     List<String> command =
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
