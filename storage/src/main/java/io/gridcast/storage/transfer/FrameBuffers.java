@@ -2,7 +2,7 @@ package io.gridcast.storage.transfer;
 
 import io.gridcast.storage.LsmOptions;
 import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 
 /**
  * Reuses the arrays of large responses. Allocating them would cause a young collection every few
@@ -12,7 +12,10 @@ final class FrameBuffers {
   /** A frame below this fraction of a full response gets an array of its own. */
   private static final int MIN_FILL_DIVISOR = 16;
 
-  private final Deque<byte[]> idleBuffers = new ConcurrentLinkedDeque<>();
+  /** Arrays that were allocated elsewhere are released too, and would accumulate. */
+  static final int MAX_IDLE_BUFFERS = 64;
+
+  private final Deque<byte[]> idleBuffers = new LinkedBlockingDeque<>(MAX_IDLE_BUFFERS);
   private final int bufferBytes;
 
   FrameBuffers(LsmOptions options) {
@@ -30,7 +33,7 @@ final class FrameBuffers {
 
   void releaseBuffer(byte[] buffer) {
     if (buffer.length == bufferBytes) {
-      idleBuffers.push(buffer);
+      idleBuffers.offerFirst(buffer);
     }
   }
 

@@ -7,6 +7,7 @@ import io.gridcast.storage.engine.GroupEngine;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -60,6 +61,23 @@ final class LinkRouter implements LinkListener {
     idleLinks.add(link);
     connectedKeys.add(link.getRemoteKey());
     link.setMaxFrameBytes(PieceRequest.FRAME_BYTES);
+  }
+
+  /** Only an upload has frames that are longer than a request. */
+  @Override
+  public byte[] allocateBuffer(int frameBytes) {
+    return frameBytes > PieceRequest.FRAME_BYTES && source.findLink() != null
+        ? source.allocateBuffer(frameBytes)
+        : new byte[frameBytes];
+  }
+
+  @Override
+  public void onBuffer(Link link, byte[] buffer, int frameBytes, long nowNanos) {
+    if (link.equals(source.findLink())) {
+      source.onBuffer(link, buffer, frameBytes, nowNanos);
+    } else {
+      onFrame(link, Arrays.copyOf(buffer, frameBytes), nowNanos);
+    }
   }
 
   @Override

@@ -94,6 +94,16 @@ public final class LsmService implements TransferHandler {
   }
 
   @Override
+  public byte[] allocateBuffer(int frameBytes) {
+    return router.allocateBuffer(frameBytes);
+  }
+
+  @Override
+  public void onBuffer(Link link, byte[] buffer, int frameBytes, long nowNanos) {
+    router.onBuffer(link, buffer, frameBytes, nowNanos);
+  }
+
+  @Override
   public void onClose(Link link, long nowNanos) {
     router.onClose(link, nowNanos);
   }
