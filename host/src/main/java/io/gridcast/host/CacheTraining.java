@@ -23,6 +23,9 @@ import java.util.concurrent.TimeUnit;
  * returns the class archive on its standard output: it chooses no file's name, type or mode.
  */
 final class CacheTraining {
+  /** The run has 5 replicas in one sandbox, each with workers for two application versions. */
+  private static final int MAX_THREAD_COUNT = 5 * ResourceLimits.MIN_THREAD_COUNT;
+
   static final String LOG_NAME = "training.log";
 
   private static final int MAX_LOG_BYTES = 1 << 20;
@@ -54,7 +57,7 @@ final class CacheTraining {
           StartupCache.getTrainingArguments(
               cache, JavaCommands.getClassPath(image.toString()), image, scratch, createUpdates()));
       collectOutput(
-          sandbox.startProcess(List.of(image, cache), command),
+          sandbox.startProcess(List.of(image, cache), MAX_THREAD_COUNT, command),
           partialArchive,
           cache.resolve(LOG_NAME),
           TIMEOUT);

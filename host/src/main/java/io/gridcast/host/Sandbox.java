@@ -71,7 +71,9 @@ public final class Sandbox implements AutoCloseable {
         new Sandbox(Files.createTempDirectory("gridcast-probe"), IsolationSpec.DEFAULT, true)) {
       List<String> command = List.of(JAVA_PROGRAM, "-Xmx16m", "-version");
       Optional<String> failure =
-          ChildProcesses.findFailure(sandbox.createCommand(0, List.of(), NO_UNIX_SOCKETS, command));
+          ChildProcesses.findFailure(
+              sandbox.createCommand(
+                  0, List.of(), NO_UNIX_SOCKETS, ResourceLimits.MIN_THREAD_COUNT, command));
       probeSucceeded = failure.isEmpty();
       return failure;
     }
@@ -90,16 +92,26 @@ public final class Sandbox implements AutoCloseable {
    *     user read them, but those of their parents need not
    */
   public Process startProcess(List<Path> readOnlyPaths, List<String> command) throws IOException {
+    return startProcess(readOnlyPaths, ResourceLimits.MIN_THREAD_COUNT, command);
+  }
+
+  Process startProcess(List<Path> readOnlyPaths, int maxThreadCount, List<String> command)
+      throws IOException {
     List<String> prefix = List.of("unshare", "--net", "sh", "-c", LOOPBACK_SCRIPT, "loopback");
     boolean hasOwnNetwork = enforced && ChildProcesses.findFailure(prefix).isEmpty();
     return startCommand(
-        hasOwnNetwork ? prefix : List.of(), readOnlyPaths, ANY_UNIX_SOCKETS, command);
+        hasOwnNetwork ? prefix : List.of(),
+        readOnlyPaths,
+        ANY_UNIX_SOCKETS,
+        maxThreadCount,
+        command);
   }
 
   /** Like {@link #startProcess}, on the host's network, and therefore without Unix sockets. */
   public Process startServerProcess(List<Path> readOnlyPaths, List<String> command)
       throws IOException {
-    return startCommand(List.of(), readOnlyPaths, NO_UNIX_SOCKETS, command);
+    return startCommand(
+        List.of(), readOnlyPaths, NO_UNIX_SOCKETS, ResourceLimits.MIN_THREAD_COUNT, command);
   }
 
   /** Kills a started process and its descendants, and waits until they have exited. */
@@ -116,7 +128,11 @@ public final class Sandbox implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A reservation also ends with this JVM.
   private Process startCommand(
-      List<String> prefix, List<Path> readOnlyPaths, String unixSockets, List<String> command)
+      List<String> prefix,
+      List<Path> readOnlyPaths,
+      String unixSockets,
+      int maxThreadCount,
+      List<String> command)
       throws IOException {
     if (!enforced) {
       return ChildProcesses.startProcess(new ProcessBuilder(command));
@@ -124,7 +140,9 @@ public final class Sandbox implements AutoCloseable {
     FileLock user = UserReservations.reserveOffset();
     try {
       List<String> words = new ArrayList<>(prefix);
-      words.addAll(createCommand((int) user.position(), readOnlyPaths, unixSockets, command));
+      words.addAll(
+          createCommand(
+              (int) user.position(), readOnlyPaths, unixSockets, maxThreadCount, command));
       Process process = ChildProcesses.startProcess(new ProcessBuilder(words));
       process.onExit().thenRun(() -> UserReservations.releaseOffset(user));
       return process;
@@ -135,7 +153,11 @@ public final class Sandbox implements AutoCloseable {
   }
 
   private List<String> createCommand(
-      int userOffset, List<Path> readOnlyPaths, String unixSockets, List<String> innerCommand)
+      int userOffset,
+      List<Path> readOnlyPaths,
+      String unixSockets,
+      int maxThreadCount,
+      List<String> innerCommand)
       throws IOException {
     int userId = spec.firstUserId() + userOffset;
     String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
@@ -145,7 +167,7 @@ public final class Sandbox implements AutoCloseable {
         List.of(
             Integer.toString(userId),
             memoryBytes,
-            Integer.toString(ResourceLimits.MIN_THREAD_COUNT),
+            Integer.toString(maxThreadCount),
             "",
             unixSockets));
     command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
