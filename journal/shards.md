@@ -53,6 +53,20 @@ slowest of 649 messages took 50 ms.
 
 Two costs stay shared. A missing batch delays every group, since the log has only its digest. Sending events is limited for each client, not for each group.
 
+## A bulk load stopped the shard
+
+On real processes, a console sent multicasts of 60 KB to one of 12 groups, and small messages of another group took up to 4 s. The first guesses were the
+disk, and a wait for the loading group's checkpoints. But tmpfs gave the same, no queue had a backlog, and the sampled replica was idle. The collector's log
+showed the cause at the other replicas. With 120 MB of live data, G1 grew the heap to 3 or 4 GB within one young pause, and `AlwaysPreTouch` touched all of it
+on one thread. The simulator has no heap, and cannot find this. Each run had 15 s on tmpfs, on the busy machine:
+
+| replica's options | longest pause, ms | other group's slowest message, ms | loaded, MB |
+| --- | --- | --- | --- |
+| `AlwaysPreTouch` | 5,656 | 2,893 | 63 |
+| `AlwaysPreTouch`, `GCTimeRatio=1` | 745 | 289 | 463 |
+| neither, in two runs; the heap still grows to 4 GB and more | 236 and 122 | 87 and 55 | 293 and 486 |
+| `GCTimeRatio=1` | 109 | 65 | 321 |
+
 ## Checkpoints
 
 A checkpoint used to follow 12 MiB of changed state. Groups now apply at their own pace, so nobody knows that sum when a faster group passes the index.
@@ -79,4 +93,4 @@ spare: 13 JVMs for 12 groups, where separate replicas had 24. A preloaded second
 
 Random seeds now have 1 to 3 groups in a shard, and half have offsets. The first 100 direct and 200 verified seeds passed. Of 200 with `--restore`, 2 did not converge.
 In seed 48 the recovery answered `IMPOSSIBLE`, apparently because rollouts had pinned an image without the backups' application version. In seed 166 one
-joiner never reported the missing checkpoint, so the recovery waited.
+joiner never reported the missing checkpoint, so the recovery waited. The transfer's retry timer had assumed a positive clock, which is fixed.
