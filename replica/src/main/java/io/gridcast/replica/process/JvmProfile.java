@@ -143,8 +143,9 @@ public final class JvmProfile {
     arguments.addAll(List.of("-Xms64m", "-Xmx" + BASE_HEAP_MIB + "m", "-XX:G1HeapRegionSize=2m"));
     // On a busy host each collection also waits for a core, so eden lasts about 10 s.
     arguments.addAll(List.of("-XX:NewSize=20m", "-XX:MaxNewSize=32m"));
-    // Touching new pages, and copying long-lived data again, more than doubled the first pauses.
-    arguments.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1"));
+    // Copying long-lived data again lengthens pauses. So would AlwaysPreTouch, by seconds, since G1
+    // grows the heap within a pause. The ratio keeps that growth near the live data.
+    arguments.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:GCTimeRatio=1"));
     arguments.addAll(HANDSHAKE_FLAGS);
     arguments.addAll(PRIORITY_FLAGS);
     arguments.add(LAUNCH_MECHANISM_FLAG);
