@@ -68,6 +68,28 @@ scenario in which every CPU becomes 50 times slower.
 
 The failed host's own extension is irrelevant, and 4 suspicions suffice, so one host's fault never lengthens a failover. A pause of a machine that carries all 7 hosts still does, for up to 0.8 s.
 
+## A cell of shards at twice its rate
+
+**`cell-host-failures.toml` still has late messages.** We shortened it to 60 s, with the same 5 faults, 60 groups in 5 shards, and 10,000 messages/s. All hosts and the generator shared 32 cores
+that ran nothing else. A third run exceeded our time limit before its report.
+
+| late, of 588,794 | p50, ms | maximum, ms | terms for 5 faults | swaps without a voter, ms |
+| --- | --- | --- | --- | --- |
+| 9,586 | 23 | 659 | 5 | 149, 157 |
+| 8,387 | 26 | 488 | 5 | 37, 65 |
+
+Most seconds had messages over 100 ms, with or without a fault. Late messages spent 162 to 187 ms before a voter read them, 86 to 95 ms after the commit was applied, and 27 ms in the wormholes.
+In a run on a shared machine, nearly all slow messages were in the busiest shard, which carries 4,000 a second. So the next step is that shard's latency without faults.
+
+That run found one more fault. After a partition of 1 s, three members never caught up, and restarted 25 s later. The simulator shows a cause, with 2,000 batches a second that a member must
+fetch over links with up to 30 ms of delay. We did not repeat the run on real processes.
+
+| outstanding fetches | outcome |
+| --- | --- |
+| 64, as before | 1,270 fetches a second, and the lag grows without end |
+| 512 | worse: it stops fetching after about 1,900 batches. Each fetch is repeated to all peers after 23 ms, which presumably exhausts their budgets. |
+| 512, and a long backlog waits for twice the measured time | catches up in about 2 s, also with 60 ms of delay. We kept this with 256. |
+
 ## One owner
 
 `Consensus` alone writes the term, the role and the commit index, and returns effects. Eleven scripts in `wormhole/src/test/resources/traces` show its rules.

@@ -2,13 +2,18 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +82,32 @@ class HostFailurePatternTest {
     runFor(1000);
     holdFault(scenario.faults.cutPower(getCoordinatorHost(), 0.5), 1000);
     assertMaxLatency(Scenario.DEADLINE_NANOS);
+  }
+
+  /** No client reaches the member after its partition, so it must fetch 2,000 batches a second. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void memberWithSlowLinksCatchesUpWithBusyShard(long seed) {
+    scenario = new Scenario(CellSettings.DEFAULT, seed);
+    SimulatedReplica member = scenario.getReplica(2);
+    List<RawClient> clients =
+        IntStream.range(100, 200)
+            .mapToObj(id -> scenario.createHostileClient(ClientId.ofSubstation(id)))
+            .toList();
+    Faults.delayTraffic(scenario.environment.getLinks().getConditions(), 2, 40 * Nanos.MILLISECOND);
+    Fault partition = partitionHost(2);
+    int requestCount = 6000;
+    for (int index = 0; index < requestCount; index++) {
+      if (index == 400) {
+        partition.end();
+      }
+      RawClient client = clients.get(index % clients.size());
+      client.sendRequest(
+          List.of(0, 1, 3, 4, 5, 6), client.signRequest(1, 1 + index / clients.size()));
+      scenario.cell.runFor(Nanos.MILLISECOND / 2);
+    }
+
+    assertThat(member.getCounter(ReplicaCounter.FETCHED_BATCHES)).isGreaterThan(requestCount - 400);
   }
 
   private void startScenario(CellSettings settings, long seed) {

@@ -18,7 +18,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
 public final class BatchFetcher {
-  private static final int MAX_OUTSTANDING = 64;
+  /** Keeps up with a shard's 4,000 batches a second while a fetch takes 60 ms. */
+  private static final int MAX_OUTSTANDING = 256;
+
+  /** Copies of this many small batches from every peer stay within the peers' budgets. */
+  private static final int MAX_EARLY_RETRY_COUNT = 64;
 
   /** More would only queue behind each other, time out, and then arrive from every peer. */
   private static final int MAX_OUTSTANDING_BYTES = 2 << 20;
@@ -207,9 +211,10 @@ public final class BatchFetcher {
         && (context.isSuccessor() || (!isScanning && search.initialScanCount != scanCount));
   }
 
-  /** Copies of small batches cost little, so only large ones wait for the measured latency. */
+  /** Copies of a few small batches cost little. All others wait for the measured latency. */
   private long getBacklogWaitNanos() {
-    return meanBatchBytes > MAX_OUTSTANDING_BYTES / MAX_OUTSTANDING
+    return searches.size() > MAX_EARLY_RETRY_COUNT
+            || meanBatchBytes > MAX_OUTSTANDING_BYTES / MAX_EARLY_RETRY_COUNT
         ? Math.max(BACKLOG_WAIT_NANOS, 2 * meanFetchNanos)
         : BACKLOG_WAIT_NANOS;
   }
