@@ -5,7 +5,14 @@ That was with the [LSM switch](lsm-switch-postponed.md). None of 14 runs without
 
 **Cause.** Unknown at first, since the host's retry had deleted the log. A failed run's log is now kept beside the cache. A collision of ports was the first guess, but each run has its own network namespace.
 
-It recurred once in `ProductionCellIT`, and not in 48 further runs. A run with a verified jar has 173 threads, the sandbox allows 256 for each user, and each run drew one of 1,024 users at random.
-Among 7 runs, two draw the same one in 2% of the cases, and both then lack threads. Forcing one user on three runs gave the same message. Neither original log survived to confirm it.
+It recurred in `ProductionCellIT`. The sandbox allowed 256 threads for each user, as for one replica, but a training run holds 5 replicas and their workers.
 
-**Fix.** Each sandboxed command reserves its user with a file lock. `SandboxTest` checks that concurrent commands have distinct users.
+| case | threads | evidence |
+| --- | --- | --- |
+| one version of a verified jar | 173 | 48 runs passed |
+| two runs that drew the same of 1,024 random users, in 2% of the cases among 7 | over 256 | Forcing one user failed three of three runs. It fits the first report, whose log is lost. |
+| two versions of the jar | over 256 | the log of `ProductionCellIT`, which failed three times in a row |
+
+The shared user was the first guess for that test too, and fixing it alone did not help.
+
+**Fix.** A training run gets the threads of 5 replicas, and each sandboxed command reserves its user with a file lock. `ProductionCellIT` and `SandboxTest` check them.
