@@ -27,6 +27,12 @@ public interface StateMachine {
   /** Observes a view at its position in the order. */
   default void applyView(Membership membership, Transaction transaction) {}
 
+  /**
+   * Handles a timer of {@link Transaction#setTimer}. The timer is removed even if this call is
+   * rejected. To repeat it, set it again.
+   */
+  default void applyTimer(DueTimer timer, Transaction transaction) {}
+
   /** Returns whether {@code client} may subscribe to all of the group's messages and views. */
   default boolean mayFollowGroup(ClientId client) {
     return client.role() != Role.SUBSTATION;

@@ -21,6 +21,23 @@ public interface Transaction extends StateReader {
   void delete(byte[] key);
 
   /**
+   * Has {@link StateMachine#applyTimer} called once, when the agreed time has reached {@code
+   * dueMicros}. It replaces a pending timer with the same {@code key}, which has at most {@link
+   * DueTimer#MAX_KEY_BYTES} and is unrelated to the keys of rows.
+   *
+   * @throws IllegalArgumentException if {@code dueMicros} is negative
+   */
+  default void setTimer(byte[] key, long dueMicros) {
+    throw new UnsupportedOperationException(getClass().getName() + " does not implement setTimer");
+  }
+
+  /** Removes the pending timer with {@code key}, if any. It does not fire, even if it is due. */
+  default void cancelTimer(byte[] key) {
+    throw new UnsupportedOperationException(
+        getClass().getName() + " does not implement cancelTimer");
+  }
+
+  /**
    * Lets this call grow the state beyond its sender's quota, within a bounded reserve. It is for
    * the messages that must work in a full group, such as commands and alarms.
    */

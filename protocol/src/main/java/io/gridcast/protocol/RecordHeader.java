@@ -37,7 +37,9 @@ public record RecordHeader(
     /** Empty. It makes a checkpoint due, if the subject is the index of the shard's last one. */
     CHECKPOINT,
     /** A snapshot that becomes the state of an empty group. The subject is 0. */
-    ADOPT
+    ADOPT,
+    /** Empty. It fires the timers that are due at its entry, if the subject is the group's. */
+    TIMER
   }
 
   public static boolean isRecord(byte[] batch) {

@@ -34,6 +34,7 @@ final class GroupReplica implements GroupStatus {
   private final GroupQueue queue;
   private final GroupClients clients;
   private final MaintenanceVoter maintenanceVoter;
+  private final TimerVoter timerVoter;
   private final LatencyWindow latencies;
   private final OpenTransfers transfers;
   private final GroupAdopter adopter;
@@ -71,6 +72,7 @@ final class GroupReplica implements GroupStatus {
     shard.scheduler().addGroup(queue);
 
     maintenanceVoter = new MaintenanceVoter(context, ordering.getRecordVoter());
+    timerVoter = new TimerVoter(context, executor, ordering.getRecordVoter());
     latencies = new LatencyWindow(shard.context().getPorts().clock().getAsLong());
   }
 
@@ -131,6 +133,7 @@ final class GroupReplica implements GroupStatus {
           sealedIndex,
           nowNanos);
       if (shard.context().isMember()) {
+        timerVoter.updateVote(nowNanos);
         maintenanceVoter.voteForCompaction(nowNanos);
         maintenanceVoter.voteForCheckpoint(
             sealedIndex, needsCheckpoint(sealedIndex), delivery, nowNanos);

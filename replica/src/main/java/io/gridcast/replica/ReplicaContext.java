@@ -9,6 +9,7 @@ public final class ReplicaContext {
   private final ReplicaPorts ports;
 
   private final Counters counters;
+  private final AgreedTimeEstimator agreedTime = new AgreedTimeEstimator();
   private View view = View.INITIAL;
   private boolean isMember;
   private ViewLease lease = ViewLease.NONE;
@@ -74,6 +75,10 @@ public final class ReplicaContext {
   /** Has the core polled again by {@code deadlineNanos}. Each poll starts without a deadline. */
   public void pollBy(long deadlineNanos) {
     nextPollNanos = Math.min(nextPollNanos, deadlineNanos);
+  }
+
+  AgreedTimeEstimator getAgreedTime() {
+    return agreedTime;
   }
 
   /** Returns when the current poll began. */

@@ -141,11 +141,13 @@ public final class ReplicaCore implements ReplicaHandler {
   @Override
   public void onNotice(WormholeNotice notice, long nowNanos) {
     if (notice instanceof LogEntry entry) {
+      context.getAgreedTime().addSample(entry.timestampMicros(), nowNanos);
       handleEntry(
           Objects.requireNonNull(delivery, "an entry came before the welcome"), entry, nowNanos);
     } else if (notice instanceof WormholeNotice.Flushed flushed) {
       ports.batchLog().onFlushed(flushed.writeNumber());
     } else if (notice instanceof WormholeNotice.Certificate signed) {
+      context.getAgreedTime().addSample(signed.certificate().timestampMicros(), nowNanos);
       clients.onCertificate(signed.certificate());
       acceptedLinks.adoptWaitingPeers(nowNanos);
     } else if (notice instanceof WormholeNotice.Welcome welcome) {

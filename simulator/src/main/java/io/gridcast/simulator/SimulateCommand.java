@@ -62,6 +62,9 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
           "The application runs in workers, and some of its calls hang, crash or are nondeterministic.")
   boolean usesVerifiedVersions;
 
+  @Option(names = "--timers", description = "The application sets and cancels timers.")
+  boolean usesTimers;
+
   @Override
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
@@ -99,6 +102,9 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
     }
     if (usesVerifiedVersions) {
       features.add(Simulation.Feature.VERIFIED);
+    }
+    if (usesTimers) {
+      features.add(Simulation.Feature.TIMERS);
     }
     return features;
   }

@@ -1,5 +1,6 @@
 package io.gridcast.simulator;
 
+import io.gridcast.api.DueTimer;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.simulator.attack.AttackSchedule;
@@ -10,6 +11,7 @@ import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.cluster.Workload;
@@ -18,6 +20,7 @@ import io.gridcast.simulator.fault.BoundedFaultSchedule;
 import io.gridcast.simulator.fault.FaultSchedule;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.fault.RestoreSchedule;
+import io.gridcast.simulator.fault.TimerSchedule;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One random run. The seed determines the configuration, the traffic, the faults and the attacks.
@@ -42,6 +46,7 @@ public final class Simulation {
   private static final double BYZANTINE_PROBABILITY = 0.75;
   private static final long CONVERGENCE_TIMEOUT_NANOS = 150 * Nanos.SECOND;
   private static final long DEADLINE_NANOS = 200 * Nanos.MILLISECOND;
+  private static final long MAX_TIMER_DELAY_MICROS = 100_000;
   private static final int MAX_GROUPS_PER_SHARD = 3;
   private static final int CHECKPOINT_RATE = 20;
   private static final int FINAL_RATE = 200;
@@ -51,13 +56,16 @@ public final class Simulation {
     /** A {@link RestoreSchedule}. */
     RESTORE,
     /** Verified application versions, and an {@link ApplicationFaultSchedule}. */
-    VERIFIED
+    VERIFIED,
+    /** A {@link TimerSchedule}. */
+    TIMERS
   }
 
   private final SeededRandom random;
   private final Cell cell;
   private final Workload workload;
   private final List<AttackSchedule> attacks = new ArrayList<>();
+  private @Nullable TimerSchedule timers;
 
   private Simulation(Environment environment) {
     random = environment.getRandom().split();
@@ -96,6 +104,11 @@ public final class Simulation {
           LsmOptions.TINY); // Its backlog is so small that writes are throttled.
     }
     Simulation simulation = new Simulation(environment);
+    if (features.contains(Feature.TIMERS)) {
+      simulation.timers =
+          new TimerSchedule(
+              simulation.cell, simulation.workload, simulation.random.split(), !isTimely);
+    }
     Throwable failure = null;
     try (environment) {
       if (isTimely) {
@@ -138,6 +151,7 @@ public final class Simulation {
 
   private void runFaultPhase(boolean restoresBackups) {
     workload.setRate((int) random.nextLogUniform(5, 30));
+    startTimers();
     FaultSchedule schedule = new FaultSchedule(cell, workload, random.split());
     for (int shard = 0; shard < attacks.size(); shard++) {
       attacks.get(shard).startAttack(Faults.ALL_HOSTS, workload.getClients(shard));
@@ -155,6 +169,7 @@ public final class Simulation {
     cell.runFor(random.nextLogUniform(4 * Nanos.SECOND, 30 * Nanos.SECOND));
     cell.checkResources();
     schedule.stopFaults();
+    stopTimers();
     if (applicationFaults != null) {
       applicationFaults.stopFaults();
     }
@@ -167,6 +182,7 @@ public final class Simulation {
             isConverged()
                 && workload.getClients().stream().allMatch(client -> client.getStatus().leased()));
     workload.setRate(15);
+    startTimers();
     BoundedFaultSchedule schedule = new BoundedFaultSchedule(cell, workload, random.split());
     attacks.forEach(attack -> attack.startAttack(schedule.getBadSlots(), List.of()));
     long durationNanos =
@@ -181,12 +197,32 @@ public final class Simulation {
         durationNanos);
     workload.setRate(0);
     schedule.stopFaults();
+    stopTimers();
     cell.runFor(DEADLINE_NANOS + Nanos.MILLISECOND);
     if (workload.getMaxLatencyNanos() > DEADLINE_NANOS
         || workload.getClients().stream().anyMatch(SimulatedClient::hasPendingMessages)) {
       throw Invariant.TIMELINESS.createViolation(
           "maxLatency=%s clients=%s",
           Nanos.formatSeconds(workload.getMaxLatencyNanos()), workload.getClients());
+    }
+    for (SimulatedGroup group : cell.getGroups()) {
+      for (DueTimer timer : group.getHistory().listFiredTimers()) {
+        if (timer.timestampMicros() - timer.dueMicros() > MAX_TIMER_DELAY_MICROS) {
+          throw Invariant.TIMELINESS.createViolation("%s fired late in %s", timer, group);
+        }
+      }
+    }
+  }
+
+  private void startTimers() {
+    if (timers != null) {
+      timers.startUpdates();
+    }
+  }
+
+  private void stopTimers() {
+    if (timers != null) {
+      timers.stopUpdates();
     }
   }
 
@@ -211,6 +247,12 @@ public final class Simulation {
       long startIndex = shard.getLog().getEntries().size();
       awaitCondition(
           "a checkpoint of " + shard, () -> shard.getLog().getCheckpoint().index() > startIndex);
+    }
+    for (SimulatedGroup group : cell.getGroups()) {
+      if (group.getHistory().hasPendingTimer()) {
+        awaitCondition("the timers of " + group, () -> !group.getHistory().hasPendingTimer());
+      }
+      cell.getEnvironment().addCoverage("TIMER_FIRED", group.getHistory().listFiredTimers().size());
     }
     attacks.forEach(AttackSchedule::stopAttack);
     workload.setRate(FINAL_RATE);

@@ -63,6 +63,19 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithTimersPassInDirectAndVerifiedApplications() {
+    for (Set<Simulation.Feature> features :
+        List.of(
+            Set.of(Simulation.Feature.TIMERS),
+            Set.of(Simulation.Feature.TIMERS, Simulation.Feature.VERIFIED))) {
+      SimulationSuite suite = SimulationSuite.runSeeds(1, 12, features, 4, result -> {});
+
+      assertThat(suite.getFailedSeeds()).as("failed seeds with features=" + features).isEmpty();
+      assertThat(suite.getSeedCounts()).containsKey("TIMER_FIRED");
+    }
+  }
+
+  @Test
   void seedReplaysIdenticallyWithAndWithoutTrace() {
     for (long seed = 1; seed <= 4; seed++) {
       List<String> firstTrace = new ArrayList<>();

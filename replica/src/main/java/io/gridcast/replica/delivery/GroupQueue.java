@@ -285,6 +285,10 @@ public final class GroupQueue {
     if (header.kind() == RecordHeader.Kind.ADOPT) {
       return adopter.applyRecord(entry, header, nowNanos);
     }
+    if (header.kind() == RecordHeader.Kind.TIMER) {
+      executor.applyTimerRecord(entry, header.subject(), listener);
+      return true;
+    }
     boolean isCompaction = header.kind() == RecordHeader.Kind.COMPACTION;
     // Its voters may have released the chunks of a record that comes too late to decide anything.
     // Only the store's own thread knows the open step, so it gets every compaction record.

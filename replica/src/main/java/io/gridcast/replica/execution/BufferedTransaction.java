@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Enrollment;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -44,6 +45,7 @@ final class BufferedTransaction implements Transaction {
   private final Origin origin;
   private final Effects effects;
   private long effectBytes;
+  private @Nullable TimerAccount timerAccount;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
   private byte @Nullable [] lastReadKey;
@@ -131,6 +133,19 @@ final class BufferedTransaction implements Transaction {
   @Override
   public void delete(byte[] key) {
     writeValue(key, Effects.DELETED);
+  }
+
+  @Override
+  public void setTimer(byte[] key, long dueMicros) {
+    if (dueMicros < 0) {
+      throw new IllegalArgumentException("dueMicros=" + dueMicros + " is negative");
+    }
+    changeTimer(key, dueMicros);
+  }
+
+  @Override
+  public void cancelTimer(byte[] key) {
+    changeTimer(key, TimerChanges.CANCELLED);
   }
 
   @Override
@@ -269,6 +284,24 @@ final class BufferedTransaction implements Transaction {
     effects.writes.put(storeKey, value);
     if (deletedRanges != null && value != Effects.DELETED) {
       deletedRanges.excludeKey(storeKey);
+    }
+  }
+
+  private void changeTimer(byte[] key, long dueMicros) {
+    checkLength("timerKeyLength", key.length, DueTimer.MAX_KEY_BYTES);
+    chargeSeek(TimerRows.getTimerKey(key));
+    countEffect(key.length);
+    String refusal;
+    try {
+      if (timerAccount == null) {
+        timerAccount = new TimerAccount(store, origin.sender(), effects);
+      }
+      refusal = timerAccount.changeTimer(key.clone(), dueMicros);
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
+    if (refusal != null) {
+      throw rejectCall(refusal);
     }
   }
 

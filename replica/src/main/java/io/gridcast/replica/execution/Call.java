@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One call of the application.
  *
  * @param number identifies a queued call, and increases along the queue
- * @param payload a message's bytes, or an encoded view
+ * @param payload a message's bytes, or an encoded view or timer
  * @param acknowledgers the clients that acknowledge events between the round's previous call and
  *     this one
  */
@@ -39,7 +40,8 @@ public record Call(
     UPDATE,
     QUERY,
     VIEW,
-    FOLLOW;
+    FOLLOW,
+    TIMER;
 
     /** Returns the call that {@code operation} needs, or null if it is built in. */
     static @Nullable Kind findFor(Operation operation) {
@@ -53,7 +55,7 @@ public record Call(
     }
 
     boolean canWrite() {
-      return this == UPDATE || this == VIEW;
+      return this == UPDATE || this == VIEW || this == TIMER;
     }
   }
 
@@ -75,6 +77,10 @@ public record Call(
         origin.timestampMicros(),
         origin.epochMicros(),
         payload.clone());
+  }
+
+  public DueTimer toTimer() {
+    return PendingTimer.decode(payload).toTimer(origin);
   }
 
   public Membership toMembership() {

@@ -1,15 +1,20 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.storage.RowStore;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** Calls the application on a state, confines its failures, and returns its effects unapplied. */
 final class CallRunner {
   private static final byte[] NO_VALUE = new byte[0];
+
+  /** The outcome of a queued timer that an earlier call has cancelled or replaced. */
+  private static final Outcome TIMER_WITHDRAWN = new Outcome(true, new byte[1]);
 
   private final RowStore store;
   private final BufferedTransaction.OutboxSpace outboxSpace;
@@ -32,6 +37,9 @@ final class CallRunner {
 
   /** Throws what the store has thrown, even if the application has caught it. */
   Effects runCall(StateMachine application, Call call) {
+    if (call.kind() == Call.Kind.TIMER && !isTimerPending(call)) {
+      return Effects.createReadOnly(TIMER_WITHDRAWN);
+    }
     Effects effects = new Effects();
     BufferedTransaction transaction =
         new BufferedTransaction(store, outboxSpace, roster, meter, quota, call.origin(), effects);
@@ -59,12 +67,32 @@ final class CallRunner {
     return call.kind().canWrite() ? effects : Effects.createReadOnly(effects.outcome);
   }
 
+  /** Returns the effects that follow a rejected call of a timer, so that it does not fire again. */
+  Effects createTimerRemoval(Call call) {
+    Effects effects = new Effects();
+    if (isTimerPending(call)) {
+      new TimerAccount(store, call.origin().sender(), effects)
+          .changeTimer(call.toTimer().key(), TimerChanges.CANCELLED);
+    }
+    return effects;
+  }
+
+  private boolean isTimerPending(Call call) {
+    return Arrays.equals(store.get(TimerRows.getTimerKey(call.toTimer().key())), call.payload());
+  }
+
   static byte[] invokeMethod(StateMachine application, Call call, Transaction transaction) {
     return switch (call.kind()) {
       case UPDATE -> application.applyUpdate(call.toMessage(), transaction);
       case QUERY -> application.answerQuery(call.toMessage(), transaction);
       case VIEW -> {
         application.applyView(call.toMembership(), transaction);
+        yield NO_VALUE;
+      }
+      case TIMER -> {
+        DueTimer timer = call.toTimer();
+        transaction.cancelTimer(timer.key());
+        application.applyTimer(timer, transaction);
         yield NO_VALUE;
       }
       case FOLLOW -> {

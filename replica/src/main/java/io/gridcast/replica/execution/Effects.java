@@ -88,6 +88,7 @@ public final class Effects implements Encodable {
   boolean isEssential;
   @Nullable Map<ClientId, Long> creditedBytes;
   byte @Nullable [] streamPayload;
+  @Nullable TimerChanges timerChanges;
 
   /** Returns the effects of a call that changes nothing. */
   static Effects createReadOnly(Outcome outcome) {
@@ -167,13 +168,18 @@ public final class Effects implements Encodable {
     effects.isEssential = decoder.getBoolean();
     effects.streamPayload =
         decoder.getBoolean() ? decoder.getBytes(StateMachine.MAX_PAYLOAD_BYTES) : null;
+    effects.timerChanges = decoder.getRemaining() > 0 ? TimerChanges.readFrom(decoder) : null;
     return effects;
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     encoder.put(outcome);
-    if (writes.isEmpty() && emissions.isEmpty() && creditedBytes == null && streamPayload == null) {
+    if (writes.isEmpty()
+        && emissions.isEmpty()
+        && creditedBytes == null
+        && streamPayload == null
+        && timerChanges == null) {
       return;
     }
     encoder.putInt(writes.size());
@@ -193,6 +199,9 @@ public final class Effects implements Encodable {
     encoder.putBoolean(streamPayload != null);
     if (streamPayload != null) {
       encoder.putBytes(streamPayload);
+    }
+    if (timerChanges != null) {
+      encoder.put(timerChanges);
     }
   }
 

@@ -55,6 +55,7 @@ public final class Executor {
   private final Sessions sessions;
   private final Streams streams;
   private final StateQuota quota;
+  private final Timers timers;
   private final RequestRunner runner;
   private final Rounds rounds;
   private final RowServer rowServer;
@@ -90,8 +91,9 @@ public final class Executor {
     this.sessions = new Sessions(store);
     this.streams = new Streams(store, meter, () -> limits);
     this.quota = new StateQuota(store, () -> limits);
+    this.timers = new Timers(store);
     this.adoption = new AdoptionState(store, group, quota, () -> limits);
-    this.runner = new RequestRunner(store, sessions, streams, quota, meter, ledger, adoption);
+    this.runner = new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
     this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
     this.rowServer = new RowServer(store, streams, quota);
   }
@@ -108,6 +110,7 @@ public final class Executor {
       decoder.expectVersion("replicated state", STATE_VERSION);
       ledger.restoreFrom(decoder);
       rounds.restoreState();
+      timers.restoreState();
     }
     restoreOrigin();
     appliedIndex = index;
@@ -198,6 +201,7 @@ public final class Executor {
     sessions.clearCache();
     streams.clearCache();
     quota.clearCache();
+    timers.restoreState();
     restoreOrigin();
     AdoptedRows.deleteQueue(store);
     AdoptedRows.mergeRoster(
@@ -221,6 +225,28 @@ public final class Executor {
     groupOrigin =
         originRow == null ? GroupOrigin.INITIAL : Decoder.decode(originRow, GroupOrigin::readFrom);
     adoption.restoreState(groupOrigin);
+  }
+
+  /** Like {@link #applyEntry}, for a {@code TIMER} record. It queues the calls of due timers. */
+  public boolean applyTimerRecord(LogEntry shardEntry, long subject, Listener listener) {
+    if (subject != getTimerSubject()) {
+      return true;
+    }
+    LogEntry started = startEntry(shardEntry);
+    List<PendingTimer> dueTimers = timers.applyRecord(subject, started.timestampMicros());
+    if (!rounds.hasQueuedTimer()) {
+      dueTimers.forEach(timer -> rounds.addTimer(timer, started));
+    }
+    return continueEntry(listener);
+  }
+
+  public long getTimerSubject() {
+    return timers.getSubject(epochMicros);
+  }
+
+  /** Returns when a {@code TIMER} record is needed. None is while the last one's calls wait. */
+  public long getTimerDueMicros() {
+    return rounds.hasQueuedTimer() ? Timers.NONE_DUE : timers.getNextDueMicros();
   }
 
   private LogEntry startEntry(LogEntry shardEntry) {

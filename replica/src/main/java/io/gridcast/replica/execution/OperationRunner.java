@@ -35,6 +35,7 @@ final class OperationRunner {
   private final Sessions sessions;
   private final Streams streams;
   private final StateQuota quota;
+  private final Timers timers;
   private final AdoptionState adoption;
 
   OperationRunner(
@@ -42,12 +43,14 @@ final class OperationRunner {
       Sessions sessions,
       Streams streams,
       StateQuota quota,
+      Timers timers,
       AdoptionState adoption) {
     this.adoption = adoption;
     this.store = store;
     this.sessions = sessions;
     this.streams = streams;
     this.quota = quota;
+    this.timers = timers;
   }
 
   Outcome runBuiltIn(Operation operation, ClientId sender, Origin origin) {
@@ -90,7 +93,7 @@ final class OperationRunner {
    */
   Outcome applyEffects(Call call, Effects effects, Origin origin) {
     return switch (call.kind()) {
-      case UPDATE -> applyChanges(call, effects, origin);
+      case UPDATE, TIMER -> applyChanges(call, effects, origin);
       case QUERY -> effects.outcome;
       case VIEW -> {
         streams.append(
@@ -115,6 +118,9 @@ final class OperationRunner {
       return outcome;
     }
     effects.applyWrites(store);
+    if (effects.timerChanges != null) {
+      effects.timerChanges.applyChanges(origin.sender(), timers::replaceTimer);
+    }
     // The events of a replayed call that precedes an outage must not be live after it.
     long maxExpiryMicros =
         call.origin().epochMicros() < origin.epochMicros()

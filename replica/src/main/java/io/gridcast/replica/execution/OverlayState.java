@@ -65,6 +65,14 @@ final class OverlayState {
     Effects effects = runner.runCall(application, call).chargeQuota(quota, call.origin().sender());
     meter.chargeReply(effects.outcome.value().length);
     effects.applyWrites(rows);
+    ClientId sender = call.origin().sender();
+    TimerChanges timerChanges =
+        call.kind() == Call.Kind.TIMER && !effects.outcome.succeeded()
+            ? runner.createTimerRemoval(call).chargeQuota(quota, sender).timerChanges
+            : effects.timerChanges;
+    if (timerChanges != null) {
+      timerChanges.applyChanges(sender, new TimerRows(rows)::replaceTimer);
+    }
     for (int index = 0; index < effects.emissions.size(); index++) {
       Effects.Emission emission = effects.emissions.get(index);
       if (emission.stream().id() == StreamId.OUTBOX) {

@@ -115,10 +115,7 @@ final class QueueApplier {
       SignedRequest signed = item.signed();
       Origin origin =
           new Origin(
-              entry.index(),
-              entry.timestampMicros(),
-              epochMicros.getAsLong(),
-              signed == null ? null : signed.request().getClient());
+              entry.index(), entry.timestampMicros(), epochMicros.getAsLong(), item.findSender());
       if (signed == null) {
         Call call = Objects.requireNonNull(findCall(item, 0, List.of()));
         Effects effects = source.takeEffects(call);
@@ -126,6 +123,10 @@ final class QueueApplier {
           return true;
         }
         runner.applyEffects(call, effects, origin);
+        if (item.isTimer() && listener.shouldYield()) {
+          queue.removeHead();
+          return false;
+        }
       } else if (RosterUpdate.isSessionless(signed.request())) {
         RosterUpdate.decodeEntries(signed.request()).forEach(sessions::applyRosterEntry);
       } else if (!applyRequest(item, signed, origin, source, listener)) {
@@ -210,9 +211,9 @@ final class QueueApplier {
   private @Nullable Call findCall(
       RequestQueue.Item item, int index, Collection<ClientId> acknowledgers) {
     SignedRequest signed = item.signed();
-    Call.Kind kind = Call.Kind.VIEW;
+    Call.Kind kind = item.isTimer() ? Call.Kind.TIMER : Call.Kind.VIEW;
     byte[] payload = item.body();
-    ClientId sender = null;
+    ClientId sender = item.findSender();
     if (signed != null) {
       Operation operation = signed.request().operations().get(index);
       kind = Call.Kind.findFor(operation);
@@ -220,7 +221,6 @@ final class QueueApplier {
         return null;
       }
       payload = operation.payload();
-      sender = signed.request().getClient();
     }
     // A call that has waited through an outage runs as if it had committed at the outage's end.
     long epoch =

@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
@@ -19,8 +20,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed requests and views that are not yet decided, as replicated state. Changes reach the
- * store only at a checkpoint, so most items never do.
+ * The committed requests, views and due timers that are not yet decided, as replicated state.
+ * Changes reach the store only at a checkpoint, so most items never do.
  */
 final class RequestQueue {
   /** Above this size, members vote for no request. */
@@ -30,12 +31,17 @@ final class RequestQueue {
   private static final int ITEM_OVERHEAD_BYTES = 256;
   private static final int OPERATION_OVERHEAD_BYTES = 32;
 
+  // The last byte of a stored item.
+  private static final int VIEW_TYPE = 0;
+  private static final int REQUEST_TYPE = 1;
+  private static final int TIMER_TYPE = 2;
+
   /**
-   * A request or a view.
+   * A request, a view or a due timer.
    *
    * @param firstNumber the number of its first operation; the others have the following ones
-   * @param signed null for a view
-   * @param body the encoded request or view
+   * @param signed null for a view or a timer
+   * @param body the encoded request, view or timer
    */
   record Item(
       long firstNumber,
@@ -43,8 +49,16 @@ final class RequestQueue {
       long timestampMicros,
       long epochMicros,
       @Nullable SignedRequest signed,
-      byte[] body)
+      byte[] body,
+      boolean isTimer)
       implements Encodable {
+    @Nullable ClientId findSender() {
+      if (signed != null) {
+        return signed.request().getClient();
+      }
+      return isTimer ? PendingTimer.decode(body).owner() : null;
+    }
+
     int getOperationCount() {
       return signed == null ? 1 : signed.request().operations().size();
     }
@@ -59,16 +73,20 @@ final class RequestQueue {
       long timestampMicros = decoder.getLong();
       long epochMicros = decoder.getLong();
       byte[] body = decoder.getBytes(Limits.MAX_REQUEST_BYTES);
+      int type = decoder.getByte();
       SignedRequest signed =
-          decoder.getBoolean() ? Batch.decode(body, Digest.compute(body)).requests().get(0) : null;
-      return new Item(firstNumber, logIndex, timestampMicros, epochMicros, signed, body);
+          type == REQUEST_TYPE ? Batch.decode(body, Digest.compute(body)).requests().get(0) : null;
+      return new Item(
+          firstNumber, logIndex, timestampMicros, epochMicros, signed, body, type == TIMER_TYPE);
     }
 
     /** Omits the signature, which a member that has fetched a direct batch lacks. */
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putLong(firstNumber).putLong(logIndex).putLong(timestampMicros).putLong(epochMicros);
-      encoder.putBytes(body).putBoolean(signed != null);
+      encoder
+          .putBytes(body)
+          .putByte(signed != null ? REQUEST_TYPE : isTimer ? TIMER_TYPE : VIEW_TYPE);
     }
   }
 
@@ -79,6 +97,7 @@ final class RequestQueue {
   private final List<ReplyPart> headParts = new ArrayList<>();
   private boolean hasStoredOutcomes;
   private long byteCount;
+  private int timerCount;
   private long nextNumber;
 
   /** The items below this number have a row. */
@@ -89,8 +108,29 @@ final class RequestQueue {
   }
 
   void addItem(LogEntry entry, long epochMicros, @Nullable SignedRequest signed, byte[] body) {
-    Item item =
-        new Item(nextNumber, entry.index(), entry.timestampMicros(), epochMicros, signed, body);
+    appendItem(
+        new Item(
+            nextNumber, entry.index(), entry.timestampMicros(), epochMicros, signed, body, false));
+  }
+
+  void addTimer(LogEntry entry, long epochMicros, PendingTimer timer) {
+    appendItem(
+        new Item(
+            nextNumber,
+            entry.index(),
+            entry.timestampMicros(),
+            epochMicros,
+            null,
+            timer.encode(),
+            true));
+    timerCount++;
+  }
+
+  boolean hasTimer() {
+    return timerCount > 0;
+  }
+
+  private void appendItem(Item item) {
     items.add(item);
     byteCount += item.getByteCount();
     nextNumber += Math.max(1, item.getOperationCount());
@@ -122,6 +162,7 @@ final class RequestQueue {
   void removeHead() {
     Item item = items.remove();
     byteCount -= item.getByteCount();
+    timerCount -= item.isTimer ? 1 : 0;
     headOutcomes.clear();
     headParts.clear();
     if (item.firstNumber < storedEndNumber) {
@@ -172,6 +213,7 @@ final class RequestQueue {
         store.scan(StateKeys.getQueueKey(0), StateKeys.getQueueKey(endNumber), Integer.MAX_VALUE)) {
       items.add(Decoder.decode(row.getValue(), Item::readFrom));
       byteCount += items.getLast().getByteCount();
+      timerCount += items.getLast().isTimer ? 1 : 0;
     }
     byte[] outcomes = store.get(StateKeys.HEAD_OUTCOMES);
     if (outcomes != null) {

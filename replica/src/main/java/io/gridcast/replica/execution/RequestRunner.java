@@ -53,13 +53,14 @@ final class RequestRunner {
       Sessions sessions,
       Streams streams,
       StateQuota quota,
+      Timers timers,
       WorkMeter meter,
       WorkLedger ledger,
       AdoptionState adoption) {
     this.store = store;
     this.meter = meter;
     this.ledger = ledger;
-    operationRunner = new OperationRunner(store, sessions, streams, quota, adoption);
+    operationRunner = new OperationRunner(store, sessions, streams, quota, timers, adoption);
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
   }
 
@@ -100,7 +101,11 @@ final class RequestRunner {
 
   /** See {@link OperationRunner#applyEffects}. */
   Outcome applyEffects(Call call, Effects effects, Origin origin) {
-    return operationRunner.applyEffects(call, effects, origin);
+    Outcome outcome = operationRunner.applyEffects(call, effects, origin);
+    if (call.kind() == Call.Kind.TIMER && !outcome.succeeded()) {
+      operationRunner.applyEffects(call, callRunner.createTimerRemoval(call), origin);
+    }
+    return outcome;
   }
 
   private Outcome runOperation(

@@ -170,6 +170,14 @@ public final class Rounds {
     queue.addItem(entry, entry.epochMicros(), null, entry.view().encode());
   }
 
+  void addTimer(PendingTimer timer, LogEntry entry) {
+    queue.addTimer(entry, epochMicros.getAsLong(), timer);
+  }
+
+  boolean hasQueuedTimer() {
+    return queue.hasTimer();
+  }
+
   /** Follows each entry that a direct version has applied. */
   void finishDirectEntry() {
     expiry.handleDirectEntry();
@@ -294,7 +302,7 @@ public final class Rounds {
         yield () -> startResult(round, encodedEffects, effects, entry);
       }
       case TIMEOUT -> () -> applyTimeout(round, entry);
-      case COMPACTION, CHECKPOINT, ADOPT ->
+      case COMPACTION, CHECKPOINT, ADOPT, TIMER ->
           throw new IllegalArgumentException(
               "kind=" + record.header().kind() + " decides no round");
       case THROTTLE -> {

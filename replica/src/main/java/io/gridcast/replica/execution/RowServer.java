@@ -63,7 +63,8 @@ public final class RowServer {
     Decoder decoder = new Decoder(key);
     int section = decoder.getByte();
     return switch (section) {
-      case StateKeys.APPLICATION, StateKeys.ROSTER, StateKeys.EVENT -> store.get(key);
+      case StateKeys.APPLICATION, StateKeys.ROSTER, StateKeys.EVENT, StateKeys.TIMER ->
+          store.get(key);
       case StateKeys.STREAM -> streams.encodeHeader(StreamKey.readFrom(decoder));
       case StateKeys.GROUP_USAGE -> quota.getTotalUsage().encode();
       case StateKeys.USAGE ->

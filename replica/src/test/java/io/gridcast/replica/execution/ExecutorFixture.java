@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
@@ -35,6 +36,7 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   final Map<ClientId, Long> chargedNanos = new HashMap<>();
   public Executor executor = new Executor(store, this, 0);
   BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
+  BiConsumer<DueTimer, Transaction> timerHandler = (timer, transaction) -> {};
   long nowMicros = 1000;
   boolean yieldsAlways;
   int yieldCount;
@@ -53,6 +55,11 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   @Override
   public byte[] answerQuery(Message message, StateReader state) {
     return new byte[65_536];
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    timerHandler.accept(timer, transaction);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
@@ -53,6 +54,7 @@ public final class CheckingStateMachine implements StateMachine {
                 .putLong(update.id())
                 .putBytes(readValue(transaction, key)));
     ClientId recipient = ClientId.ofSubstation(update.key() % RECIPIENT_COUNT);
+    TestTimer.applyPadding(update.padding(), message.timestampMicros(), transaction);
     switch (update.action()) {
       case PUT -> transaction.put(key, message.payload());
       case DELETE -> transaction.delete(key);
@@ -111,6 +113,13 @@ public final class CheckingStateMachine implements StateMachine {
         new Encoder(128).putLong(membership.viewNumber()).putLong(membership.logIndex());
     membership.incarnations().forEach(encoder::putLong);
     extendChain(transaction, encoder);
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    Encoder link = new Encoder(128).putBytes(timer.key()).putLong(timer.timestampMicros());
+    TestTimer.decodeKey(timer.key())
+        .applyBehavior(timer, extendChain(transaction, link), transaction);
   }
 
   private byte[] extendChain(Transaction transaction, Encoder link) {

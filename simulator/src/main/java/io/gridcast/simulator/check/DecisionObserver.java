@@ -45,6 +45,10 @@ final class DecisionObserver implements Rounds.DecisionListener {
       byte[] result = outcome.succeeded() ? outcome.value() : null;
       if (call.kind() == Call.Kind.VIEW) {
         reportView(result, state -> applyView(call, state));
+      } else if (call.kind() == Call.Kind.TIMER) {
+        if (result == null || result.length == 0) { // Otherwise an earlier call has cancelled it.
+          replica.reportTimer(call.toTimer(), result, false);
+        }
       } else if (call.kind() != Call.Kind.FOLLOW) {
         reportMessage(call, result, hasEvent(effects));
       }
@@ -56,6 +60,8 @@ final class DecisionObserver implements Rounds.DecisionListener {
     coverage.accept("CALL_TIMED_OUT", 1);
     if (call.kind() == Call.Kind.VIEW) {
       reportView(null, DecisionObserver::rejectCall); // The group stream has the view regardless.
+    } else if (call.kind() == Call.Kind.TIMER) {
+      replica.reportTimer(call.toTimer(), null, true);
     } else if (replica.isCorrect()) {
       coverage.accept("CORRECT_CALL_TIMED_OUT", CallFault.findIn(call.payload()) == null ? 1 : 0);
       checker.checkTimeout(call.toMessage());
@@ -105,7 +111,7 @@ final class DecisionObserver implements Rounds.DecisionListener {
     return effects.getInt() > 0;
   }
 
-  private static byte[] rejectCall(Transaction unusedState) {
+  static byte[] rejectCall(Transaction unusedState) {
     throw new RejectedMessageException("rejected without a result");
   }
 }

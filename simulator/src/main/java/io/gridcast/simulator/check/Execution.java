@@ -1,5 +1,6 @@
 package io.gridcast.simulator.check;
 
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Message;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -10,13 +11,22 @@ import org.jspecify.annotations.Nullable;
  * One call of the state machine.
  *
  * @param logIndex the entry at which it applied: for a verified version, the decision
- * @param message null for a view
+ * @param message null for a view or a timer
  * @param result null if the call threw
  */
 record Execution(
-    long logIndex, @Nullable Message message, boolean isQuery, byte @Nullable [] result) {
+    long logIndex,
+    @Nullable Message message,
+    boolean isQuery,
+    byte @Nullable [] result,
+    @Nullable DueTimer timer) {
+  Execution(long logIndex, @Nullable Message message, boolean isQuery, byte @Nullable [] result) {
+    this(logIndex, message, isQuery, result, null);
+  }
+
   boolean isSameAs(Execution other) {
     return logIndex == other.logIndex
+        && describeSource().equals(other.describeSource())
         && isQuery == other.isQuery
         && Arrays.equals(result, other.result)
         && (message == null
@@ -33,7 +43,15 @@ record Execution(
         Locale.ROOT,
         "[logIndex=%d %s result=%s]",
         logIndex,
-        message == null ? "view" : (isQuery ? "query of " : "update of ") + message.sender(),
+        message == null
+            ? describeSource()
+            : (isQuery ? "query of " : "update of ") + message.sender(),
         result == null ? "error" : HexFormat.of().formatHex(result));
+  }
+
+  private String describeSource() {
+    return timer == null
+        ? "view"
+        : TestTimer.decodeKey(timer.key()) + " dueMicros=" + timer.dueMicros();
   }
 }

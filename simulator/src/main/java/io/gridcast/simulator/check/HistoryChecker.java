@@ -1,6 +1,7 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Message;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Digest;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -90,6 +92,15 @@ public final class HistoryChecker {
   /** Returns the number of messages whose result a client has accepted. */
   public int getAcknowledgedCount() {
     return acknowledgedCount;
+  }
+
+  public boolean hasPendingTimer() {
+    return reference.hasPendingTimer();
+  }
+
+  /** Returns the timers whose calls were applied or rejected, in their order. */
+  public List<DueTimer> listFiredTimers() {
+    return history.stream().map(Execution::timer).filter(Objects::nonNull).toList();
   }
 
   public Submission createSubmission(
@@ -236,6 +247,12 @@ public final class HistoryChecker {
       }
       return;
     }
+    DueTimer timer = execution.timer();
+    if (timer != null
+        && (!reference.isTimerPending(timer) || timer.timestampMicros() < timer.dueMicros())) {
+      throw Invariant.INTEGRITY.createViolation(
+          "%s fired %s early, twice or after its cancellation", replicaName, execution);
+    }
     if (!Arrays.equals(reference.runCall(call, sendResults), execution.result())) {
       throw Invariant.DURABILITY.createViolation(
           "%s ran %s on a state that differs from the history before it", replicaName, execution);
@@ -245,7 +262,11 @@ public final class HistoryChecker {
     if (message != null && !hostileClients.contains(message.sender())) {
       checkIntegrity(message, execution);
     }
-    if (message == null || (!execution.isQuery() && execution.result() != null)) {
+    if (timer != null) {
+      if (execution.result() == null) {
+        reference.cancelTimer(timer.key());
+      }
+    } else if (message == null || (!execution.isQuery() && execution.result() != null)) {
       reference.appendEvent(
           StreamId.GROUP,
           new ReferenceState.EmittedEvent(

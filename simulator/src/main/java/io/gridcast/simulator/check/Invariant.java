@@ -11,7 +11,10 @@ public enum Invariant {
   QUORUM,
   /** A vote follows the sync of its batch, and an acknowledged message is never lost. */
   DURABILITY,
-  /** A message is applied at most once, in its client's order, and only if its client sent it. */
+  /**
+   * A message is applied at most once, in its client's order, and only if its client sent it. A
+   * timer fires at most once, and only if it is pending and due.
+   */
   INTEGRITY,
   /** A client accepts only results and events that a correct member computed. */
   RIGHT_ANSWERS,

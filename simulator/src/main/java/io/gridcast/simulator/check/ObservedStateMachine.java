@@ -1,6 +1,7 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Enrollment;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
@@ -62,6 +63,16 @@ public final class ObservedStateMachine implements StateMachine {
     @Override
     public void delete(byte[] key) {
       delegate.delete(key);
+    }
+
+    @Override
+    public void setTimer(byte[] key, long dueMicros) {
+      delegate.setTimer(key, dueMicros);
+    }
+
+    @Override
+    public void cancelTimer(byte[] key) {
+      delegate.cancelTimer(key);
     }
 
     @Override
@@ -162,6 +173,26 @@ public final class ObservedStateMachine implements StateMachine {
             call.apply(transaction)),
         call,
         List.of());
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    observeCall(() -> callTimer(timer, transaction), result -> reportTimer(timer, result, false));
+  }
+
+  void reportTimer(DueTimer timer, byte @Nullable [] result, boolean hasTimedOut) {
+    reportExecution(
+        new Execution(appliedIndexOf.applyAsLong(timer.logIndex()), null, false, result, timer),
+        reference -> {
+          reference.cancelTimer(timer.key());
+          return hasTimedOut ? DecisionObserver.rejectCall(reference) : callTimer(timer, reference);
+        },
+        List.of());
+  }
+
+  private byte[] callTimer(DueTimer timer, Transaction transaction) {
+    application.applyTimer(timer, transaction);
+    return new byte[0];
   }
 
   private static byte[] observeCall(Supplier<byte[]> call, Consumer<byte @Nullable []> reporter) {

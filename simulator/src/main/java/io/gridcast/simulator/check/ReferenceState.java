@@ -1,6 +1,7 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Enrollment;
 import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The application's state in a sorted map: what every replica's store must behave like. */
 final class ReferenceState implements Transaction {
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], Long> dueMicrosByKey = new TreeMap<>(Arrays::compareUnsigned);
   private final Map<Object, List<EmittedEvent>> streams = new LinkedHashMap<>();
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
   private final Deque<Boolean> outboxResults = new ArrayDeque<>();
@@ -84,6 +86,24 @@ final class ReferenceState implements Transaction {
   }
 
   @Override
+  public void setTimer(byte[] key, long dueMicros) {
+    recordTimerUndo(key, dueMicrosByKey.put(key, dueMicros));
+  }
+
+  @Override
+  public void cancelTimer(byte[] key) {
+    recordTimerUndo(key, dueMicrosByKey.remove(key));
+  }
+
+  boolean isTimerPending(DueTimer timer) {
+    return Objects.equals(dueMicrosByKey.get(timer.key()), timer.dueMicros());
+  }
+
+  boolean hasPendingTimer() {
+    return !dueMicrosByKey.isEmpty();
+  }
+
+  @Override
   public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     boolean isAccepted = Objects.requireNonNullElse(outboxResults.poll(), true);
     if (isAccepted) {
@@ -105,5 +125,9 @@ final class ReferenceState implements Transaction {
 
   private void recordUndo(byte[] key, byte @Nullable [] previous) {
     undoActions.push(() -> entries.compute(key, (unused, current) -> previous));
+  }
+
+  private void recordTimerUndo(byte[] key, @Nullable Long previousMicros) {
+    undoActions.push(() -> dueMicrosByKey.compute(key, (unused, current) -> previousMicros));
   }
 }

@@ -207,6 +207,10 @@ public final class SimulatedReplica {
             .anyMatch(StateStore::isWriteThrottled);
   }
 
+  public long getTimerSubject(int group) {
+    return Objects.requireNonNull(core).getExecutor(group).getTimerSubject();
+  }
+
   public boolean isQueueFull() {
     return core != null
         && core.getExecutor(shard.getFirstGroup().getId()).getRounds().isQueueFull();

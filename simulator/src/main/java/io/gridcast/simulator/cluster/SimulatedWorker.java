@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
@@ -12,6 +13,7 @@ import io.gridcast.replica.execution.WorkerSession;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.check.CheckingStateMachine;
 import io.gridcast.simulator.check.HistoryChecker;
+import io.gridcast.simulator.check.TestTimer;
 import io.gridcast.simulator.runtime.Coroutine;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
@@ -109,6 +111,14 @@ final class SimulatedWorker implements Worker, WorkerSession.Channel, StateMachi
   @Override
   public void applyView(Membership membership, Transaction transaction) {
     application.applyView(membership, transaction);
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    if (TestTimer.decodeKey(timer.key()).behavior() == TestTimer.Behavior.HANG) {
+      computeFor(HANG_NANOS);
+    }
+    application.applyTimer(timer, transaction);
   }
 
   /** Returns the call's nondeterministic choice, or 0. A prediction has the same faults. */

@@ -1,6 +1,7 @@
 package io.gridcast.worker.budget;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
@@ -60,6 +61,19 @@ public final class BudgetedApplication implements StateMachine {
         transaction,
         membership.logIndex(),
         null);
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    runCall(
+        (target, dueTimer, state) -> {
+          target.applyTimer(dueTimer, state);
+          return true;
+        },
+        timer,
+        transaction,
+        timer.logIndex(),
+        timer.owner());
   }
 
   @Override

@@ -1,0 +1,50 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.protocol.ClientIds;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A timer that is set, and has not fired. {@code owner} is null for that of a view. */
+record PendingTimer(byte[] key, long dueMicros, @Nullable ClientId owner) implements Encodable {
+  static PendingTimer decode(byte[] bytes) {
+    return Decoder.decode(
+        bytes,
+        decoder ->
+            new PendingTimer(
+                decoder.getBytes(DueTimer.MAX_KEY_BYTES),
+                decoder.getLong(),
+                decoder.getBoolean() ? ClientIds.read(decoder) : null));
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    encoder.putBytes(key).putLong(dueMicros).putBoolean(owner != null);
+    if (owner != null) {
+      ClientIds.write(encoder, owner);
+    }
+  }
+
+  boolean hasOwner(@Nullable ClientId client) {
+    return Objects.equals(owner, client);
+  }
+
+  /** Returns what the timer adds to its owner's usage. */
+  int getRowBytes() {
+    return StateQuota.getRowBytes(TimerRows.getTimerKey(key), encode());
+  }
+
+  DueTimer toTimer(Origin origin) {
+    return new DueTimer(
+        key.clone(),
+        dueMicros,
+        owner,
+        origin.logIndex(),
+        origin.timestampMicros(),
+        origin.epochMicros());
+  }
+}
