@@ -1,7 +1,7 @@
 # After a kill, the group stream never shows `not_topical`
 
-**Status.** Reads show the flag after 4 s instead of 20, and the stream states that timeout. It is open that the stream has no update with the
-flag while no gateway runs.
+**Status.** Fixed. Reads show the flag after 4 s, and the stream states that timeout. A [timer](timers.md) publishes the flag and the alarm when the lease
+expires, after 20 s.
 
 **Found by.** A review of the code (by a model); an independent tester (a model) then reproduced it.
 
@@ -41,5 +41,5 @@ of time alone causes. The prototype would help in a busy group, but was dropped:
 stream that their named sender never sent.
 
 **Test.** `GatewayLeaseTest.onlyTheGatewaysPointsAreNotTopicalAfterExpiry`, `GridJsonTest`,
-`GatewayTakeoverTest.idleGatewayRenewsBeforeItsPointsBecomeNotTopical` and `successorPublishesPointsOfKilledGatewayAsNotTopical`. Expected to fail:
+`GatewayTakeoverTest.idleGatewayRenewsBeforeItsPointsBecomeNotTopical` and `successorPublishesPointsOfKilledGatewayAsNotTopical`, and
 `groupStreamShowsPointsOfOnlyGatewayAsNotTopicalAfterKill`.

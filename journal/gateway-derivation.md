@@ -84,7 +84,7 @@ An expired lease could be renewed in 0.3.0. It now ends, so that a connection ha
 
 At first that alarm had the sender of the call that fired the timer. A review showed that it then counted toward that client's share of the stream:
 200 large alarms of another substation evicted it (`GridLimitsTest`). Firing timers only in views would avoid that, but delay the alarm until the next
-rebuild. `Transaction.broadcastEventAs` gives it the lost substation as its sender instead.
+rebuild. `Transaction.broadcastEventAs` gave it the lost substation as its sender instead, until [timers](timers.md) replaced both.
 
 ## Beside other clients
 

@@ -15,8 +15,10 @@ The argument is short: when a tag is set, every grantable command of its point g
 If the claim's result does not fit the quota, the claim is rejected, which is no grant either.
 
 Such a claim is answered `completed`. A new status would have reached programs that know four, and one that ends in `else execute` would
-have operated. One case is not covered: after a rollback that the cell cannot notice, a command whose claim was lost looks waiting, and a tag
-gives it `failed` where the gateway's spool would have given `unknown`. It is still not repeated.
+have operated. The first version missed one case: after a rollback that the cell cannot notice, a command whose claim was lost looks waiting, and a tag
+gave it `failed` where the gateway's spool says `unknown`. A gateway's claim now only returns the refusal, and the gateway reports the result after
+looking at its spool. That claim is fenced by the lease, so a standby cannot report first. Reading the command before the claim was rejected, since a tag can come between the two.
+`command --wait` made the same guess from the refusal alone, and now waits for the result.
 
 An equal `tag set` could have been idempotent, which suits a retry. Two crews that both write "maintenance" would then share one tag, so each adds its own.
 
@@ -30,6 +32,7 @@ eviction changed: the entry that falls 1,024 behind is deleted only if it is an 
 and cursor. One count for all actions would let the acknowledgements of an alarm flood evict the commands. Commands stored by 0.3.0 are kept without a migration.
 
 `CommandsTest.boundsRetainedCommandsAndFitsLargestHistoryPage` now writes 9,000 entries instead of 7,000, to pass the new bound, and still expects the exact number of rows.
+A second reader (a model) found it weaker all the same: its first page had consisted of results, the largest entries, and now had commands. It reads a page of results again.
 
 ## Read-only consoles
 

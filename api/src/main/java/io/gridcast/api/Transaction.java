@@ -28,13 +28,12 @@ public interface Transaction extends StateReader {
    * @throws IllegalArgumentException if {@code dueMicros} is negative
    */
   default void setTimer(byte[] key, long dueMicros) {
-    throw new UnsupportedOperationException(getClass().getName() + " does not implement setTimer");
+    throw new UnsupportedOperationException("this Transaction does not implement setTimer");
   }
 
   /** Removes the pending timer with {@code key}, if any. It does not fire, even if it is due. */
   default void cancelTimer(byte[] key) {
-    throw new UnsupportedOperationException(
-        getClass().getName() + " does not implement cancelTimer");
+    throw new UnsupportedOperationException("this Transaction does not implement cancelTimer");
   }
 
   /**
@@ -88,15 +87,5 @@ public interface Transaction extends StateReader {
   /** Broadcasts an event of {@link #DEFAULT_TOPIC}. */
   default void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
     broadcastEvent(role, DEFAULT_TOPIC, payload, expiryMicros);
-  }
-
-  /**
-   * Broadcasts an event that has {@code sender} in place of this call's, and counts toward that
-   * client's share of the stream. It is for work that a call does for another client, such as
-   * ending its expired lease.
-   */
-  default void broadcastEventAs(
-      ClientId sender, Role role, String topic, byte[] payload, long expiryMicros) {
-    broadcastEvent(role, topic, payload, expiryMicros);
   }
 }

@@ -169,7 +169,10 @@ final class CommandTask {
       }
       case COMMITTED ->
           switch (claiming.call().getValue().status()) {
-            case COMPLETED -> finishCompleted(claiming.call().getValue().refusal());
+            case COMPLETED ->
+                claiming.call().getValue().refusal().isEmpty()
+                    ? new Finished(false)
+                    : handleFirstClaim(claiming);
             case ALREADY_CLAIMED -> new Interrupted(nowNanos + TAKEOVER_TIMEOUT_NANOS);
             case GRANTED, EXPIRED -> handleFirstClaim(claiming);
           };
@@ -191,6 +194,10 @@ final class CommandTask {
                 "the group has lost an earlier claim of this command, which is not repeated"));
       }
       statusAtFailure = Status.FAILED;
+      String refusal = claiming.call().getValue().refusal();
+      if (!refusal.isEmpty()) {
+        return reportResult(new CommandResult(issued, Status.FAILED, refusal));
+      }
       if (claiming.call().getValue().status() == CommandClaim.Status.EXPIRED) {
         return reportResult(new CommandResult(issued, Status.EXPIRED, ""));
       }
@@ -215,14 +222,6 @@ final class CommandTask {
           new CommandResult(
               issued, statusAtFailure, "not sent in this attempt: the spool is unusable"));
     }
-  }
-
-  /** The claim of a refused command has given it its result. */
-  private State finishCompleted(String refusal) {
-    if (!refusal.isEmpty()) {
-      logOutcome("not sent: " + refusal);
-    }
-    return new Finished(!refusal.isEmpty());
   }
 
   private State reportResult(CommandResult result) {

@@ -40,7 +40,6 @@ final class ConnectionManager {
   private final GatewayContext context;
   private final OutstationPort outstation;
   private final RandomGenerator leaseIdGenerator;
-  private final StalePointPublisher stalePoints;
   private final EndedLogs endedLogs;
   private State state = new Waiting(Long.MIN_VALUE);
   private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
@@ -59,8 +58,7 @@ final class ConnectionManager {
     this.context = context;
     this.outstation = outstation;
     this.leaseIdGenerator = leaseIdGenerator;
-    stalePoints = new StalePointPublisher(context.group());
-    endedLogs = new EndedLogs(context, stalePoints);
+    endedLogs = new EndedLogs(context);
     generateLeaseId();
   }
 
@@ -112,7 +110,7 @@ final class ConnectionManager {
 
   /** Returns whether nothing is left to tell the group. */
   boolean isDrained() {
-    return state instanceof Waiting && endedLogs.isEmpty() && !stalePoints.hasStalePoints();
+    return state instanceof Waiting && endedLogs.isEmpty();
   }
 
   /** Spools and reports what remains at the end of a stop. */
@@ -147,7 +145,6 @@ final class ConnectionManager {
     } else if (!(state instanceof Watching) && endedLogs.isEmpty()) {
       disconnectedSinceNanos = Math.min(disconnectedSinceNanos, context.getNanos());
     }
-    stalePoints.publishPages(disconnectedSinceNanos != NEVER);
     return !state.equals(previous);
   }
 
@@ -156,8 +153,7 @@ final class ConnectionManager {
       boolean isDue =
           !isStopping && context.getNanos() >= waiting.endNanos() && endedLogs.isEmpty();
       return isDue
-          ? checkSpool()
-              .orElseGet(() -> new Watching(new LeaseWatcher(context, stalePoints, nextLeaseId)))
+          ? checkSpool().orElseGet(() -> new Watching(new LeaseWatcher(context, nextLeaseId)))
           : state;
     } else if (state instanceof Watching watching) {
       return watching.watcher().pollVacancy() ? openConnection(watching.watcher()) : state;
@@ -239,12 +235,11 @@ final class ConnectionManager {
 
   private State startConnection(GroupCall<GatewayLeaseState> acquisition) {
     GatewayLeaseState lease = acquisition.getValue();
-    stalePoints.recordAnswer(lease.hasStalePoints());
     ConnectionLog records = new ConnectionLog(lease.leaseId(), lease.connectionId());
     records.recordExtension(acquisition.getSubmittedAtNanos());
     return new Connected(
         new OutstationConnection(context, outstation, records, lease.missingHeartbeatCount()),
-        new LogUploader(context, records, stalePoints));
+        new LogUploader(context, records));
   }
 
   private State handleEnd(Connected connected) {

@@ -19,16 +19,14 @@ final class EndedLogs {
   private static final long WRITE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final GatewayContext context;
-  private final StalePointPublisher stalePoints;
   private final Deque<LogUploader> uploaders = new ArrayDeque<>();
   private final Deque<Long> undeletedLeaseIds = new ArrayDeque<>();
   private @Nullable ConnectionLog unwrittenLog;
   private long writeAtNanos;
   private boolean hasSentRelease;
 
-  EndedLogs(GatewayContext context, StalePointPublisher stalePoints) {
+  EndedLogs(GatewayContext context) {
     this.context = context;
-    this.stalePoints = stalePoints;
   }
 
   boolean isEmpty() {
@@ -49,7 +47,7 @@ final class EndedLogs {
                   + " of connectionId="
                   + log.connectionId()
                   + " from the spool");
-      uploaders.add(new LogUploader(context, new ConnectionLog(log), stalePoints));
+      uploaders.add(new LogUploader(context, new ConnectionLog(log)));
     }
   }
 

@@ -29,6 +29,7 @@ final class Heartbeats {
   private final LinkLayer link;
   private final OutstationWindow window;
   private final ConnectionLog records;
+  private final TransferVerifier transfer;
   private final long settlingCount;
   private @Nullable TestFrame test;
   private long fullAtNanos;
@@ -50,6 +51,7 @@ final class Heartbeats {
     this.link = link;
     this.records = records;
     this.settlingCount = settlingCount;
+    transfer = new TransferVerifier(context, link, settlingCount > CLEAN_SETTLING_COUNT);
   }
 
   /** Records the confirmation of STARTDT, which opens the window. */
@@ -118,11 +120,13 @@ final class Heartbeats {
     lastSendNanos = confirmed.sendNanos();
     lastIndex = records.getNextIndex();
     dueNanos = lastSendNanos + INTERVAL_NANOS;
-    records.appendRecord(new ConnectionRecord.Heartbeat(confirmed.agreedMicros()));
+    long verifiedMicros = transfer.recordHeartbeat(confirmed.agreedMicros(), isSettled());
+    records.appendRecord(new ConnectionRecord.Heartbeat(verifiedMicros));
     return true;
   }
 
   void sendTestFrame() throws IOException {
+    transfer.sendTestCommand();
     long nowNanos = context.getNanos();
     if (link.isTestPending() || nowNanos < dueNanos) {
       return;

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaseWatcher {
   private final GatewayContext context;
-  private final StalePointPublisher stalePoints;
   private final long ownLeaseId;
   private @Nullable GroupCall<GatewayLeaseState> call;
   private boolean isProbing;
@@ -24,10 +23,9 @@ final class LeaseWatcher {
   private boolean hasSeenOtherLease;
 
   /** The lease {@code ownLeaseId}, from an acquisition whose answer was lost, counts as vacant. */
-  LeaseWatcher(GatewayContext context, StalePointPublisher stalePoints, long ownLeaseId) {
+  LeaseWatcher(GatewayContext context, long ownLeaseId) {
     this.ownLeaseId = ownLeaseId;
     this.context = context;
-    this.stalePoints = stalePoints;
   }
 
   void requestRead() {
@@ -79,7 +77,6 @@ final class LeaseWatcher {
   }
 
   private boolean handleState(GatewayLeaseState state) {
-    stalePoints.recordAnswer(state.hasStalePoints());
     if (state.leaseId() == ownLeaseId) {
       return true;
     }

@@ -23,7 +23,6 @@ final class LogUploader {
 
   private final GatewayContext context;
   private final ConnectionLog records;
-  private final StalePointPublisher stalePoints;
   private final UploadWindow window = new UploadWindow();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private long submittedCount;
@@ -33,10 +32,9 @@ final class LogUploader {
   /** The end of the last batch that exceeded the state's quota. */
   private long overQuotaEndIndex;
 
-  LogUploader(GatewayContext context, ConnectionLog records, StalePointPublisher stalePoints) {
+  LogUploader(GatewayContext context, ConnectionLog records) {
     this.context = context;
     this.records = records;
-    this.stalePoints = stalePoints;
   }
 
   ConnectionLog getRecords() {
@@ -115,7 +113,6 @@ final class LogUploader {
     } else {
       records.recordFailure("the lease has expired or has been replaced");
     }
-    stalePoints.recordAnswer(receipt.hasStalePoints());
     for (ConnectionAppend.Notice notice : receipt.notices()) {
       context.log().writeNotice(describeNotice(notice));
     }

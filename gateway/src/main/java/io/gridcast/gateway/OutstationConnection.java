@@ -269,7 +269,7 @@ final class OutstationConnection {
         telemetry.ignoreAsdu(asdu);
       } else if (asdu.isProcessCommand()) {
         commands.handleResponse(asdu);
-      } else {
+      } else if (asdu.typeId() != Asdu.TYPE_TEST_COMMAND) {
         if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
           commands.clearSelections();
         }

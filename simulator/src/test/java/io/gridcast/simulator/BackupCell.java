@@ -3,6 +3,7 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
@@ -44,6 +45,10 @@ final class BackupCell {
   static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
   static final ClientId SUBSTATION = ClientId.ofSubstation(50);
   static final int KEY_COUNT = 100;
+
+  /** An update of this key sets a timer of 30 s, whose call appends a byte to the value. */
+  static final byte TIMER_KEY = -1;
+
   private static final long COMMAND_LIFETIME_MICROS = TimeUnit.DAYS.toMicros(1);
 
   final Scenario scenario;
@@ -55,9 +60,18 @@ final class BackupCell {
     @Override
     public byte[] applyUpdate(Message message, Transaction transaction) {
       transaction.put(Arrays.copyOf(message.payload(), 1), message.payload());
+      if (Arrays.equals(message.payload(), new byte[] {TIMER_KEY})) {
+        transaction.setTimer(message.payload(), message.timestampMicros() + 30_000_000);
+      }
       transaction.sendEvent(
           SUBSTATION, new byte[1], message.timestampMicros() + COMMAND_LIFETIME_MICROS);
       return new byte[0];
+    }
+
+    @Override
+    public void applyTimer(DueTimer timer, Transaction transaction) {
+      byte[] value = transaction.get(timer.key());
+      transaction.put(timer.key(), Arrays.copyOf(value, value.length + 1));
     }
 
     @Override

@@ -110,6 +110,22 @@ class BackupScenarioTest {
   }
 
   @Test
+  void restoredTimerFiresOnce() {
+    byte[] key = {BackupCell.TIMER_KEY};
+    BackupCell source = new BackupCell(1);
+    source.startClient(BackupCell.SUBSTATION).callGroup(new Operation(Operation.Kind.UPDATE, key));
+    GroupSnapshot snapshot = runBackup(source).listSnapshots().get(0);
+    Operation query = new Operation(Operation.Kind.QUERY, key);
+    assertThat(source.startClient(BackupCell.SUBSTATION).callGroup(query).value()).hasSize(1);
+    BackupCell target = startLaterCell(source, 2);
+
+    assertThat(runRestore(target, snapshot)).isNull();
+    target.scenario.cell.runFor(31 * Nanos.SECOND);
+
+    assertThat(target.startClient(BackupCell.SUBSTATION).callGroup(query).value()).hasSize(2);
+  }
+
+  @Test
   void keepsTheOtherGroupTimely() {
     BackupCell source = startSource(1);
     source.startTraffic();

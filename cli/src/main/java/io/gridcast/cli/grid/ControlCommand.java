@@ -196,9 +196,6 @@ public final class ControlCommand extends GridSubcommand {
         return result.get();
       }
       String refusal = read.value().map(CommandState::refusal).orElse("");
-      if (!refusal.isEmpty()) { // Its substation may be away, but can no longer claim it.
-        return new CommandResult(receipt.commandNumber(), CommandResult.Status.FAILED, refusal);
-      }
       // A claimed command may still be in progress at its expiry.
       boolean claimed = read.value().map(CommandState::claimed).orElse(false);
       if (read.position().timestampMicros()
@@ -209,7 +206,8 @@ public final class ControlCommand extends GridSubcommand {
             "timed out: it has expired, and substation-"
                 + substation
                 + (claimed ? " claimed it but" : "")
-                + " reported no result");
+                + " reported no result"
+                + (refusal.isEmpty() ? "" : "; it was stopped: " + refusal));
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }

@@ -20,6 +20,7 @@ public record Asdu(
     int typeId, int structure, int causeOctet, int originator, int commonAddress, byte[] objects) {
   public static final int TYPE_END_OF_INITIALIZATION = 70;
   public static final int TYPE_INTERROGATION = 100;
+  public static final int TYPE_TEST_COMMAND = 107;
 
   public static final int CAUSE_SPONTANEOUS = 3;
   public static final int CAUSE_ACTIVATION = 6;

@@ -79,6 +79,16 @@ public record CommandEncoder(
         typeId, 1, cause, commonAddress, Arrays.copyOf(object.array(), object.position()));
   }
 
+  /** Encodes a test command, which operates nothing. Its address and its counter are 0. */
+  public Asdu encodeTestCommand(Instant timeTag) {
+    int timeOffset = Asdu.ADDRESS_BYTES + Short.BYTES;
+    ByteBuffer object =
+        ByteBuffer.allocate(timeOffset + TimeTag.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    TimeTag.writeTime(object.position(timeOffset), timeTag, zone);
+    return new Asdu(
+        Asdu.TYPE_TEST_COMMAND, 1, Asdu.CAUSE_ACTIVATION, commonAddress, object.array());
+  }
+
   /** Returns the value that the outstation receives for the set point {@code value}. */
   public float roundSetPoint(double value) {
     return (float)

@@ -229,6 +229,26 @@ class CommandScenarioTest extends ScenarioFixture {
     assertThat(substation.requests).hasSize(1);
   }
 
+  @Test
+  void tagAfterRollbackFailsOnlyTheCommandThatWasNeverSent() {
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    Command command =
+        createCommand(DIRECT_OPERATE)
+            .withLifetime(120_000)
+            .withDeadline(simulation.clock.getUnixMicros() + 60_000_000);
+    assertThat(runCommand(command)).isEqualTo(SUCCEEDED);
+    stopPrimary();
+    simulation.group.formatState();
+    long executedNumber = simulation.group.sendCommand(command);
+    long unsentNumber = simulation.group.sendCommand(command);
+    simulation.group.setTag(command.point(), "crew");
+    startPrimary();
+    assertThat(awaitResult(executedNumber).status()).isEqualTo(UNKNOWN);
+    assertThat(awaitResult(unsentNumber).status()).isEqualTo(FAILED);
+    assertThat(awaitResult(unsentNumber).detail()).isEqualTo("the point is tagged: crew");
+    assertThat(substation.requests).hasSize(1);
+  }
+
   /** Returns once the claim has committed, before its grant arrives. */
   private long claimCommand(Command command) {
     long commandNumber = simulation.group.sendCommand(command);

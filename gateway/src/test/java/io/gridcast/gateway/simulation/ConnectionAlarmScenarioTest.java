@@ -1,6 +1,5 @@
 package io.gridcast.gateway.simulation;
 
-import static io.gridcast.grid.message.Command.Action.SELECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.GridEvent;
@@ -38,12 +37,21 @@ class ConnectionAlarmScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void killOfOnlyGatewayRaisesAlarmAtFirstUpdateAfterItsLease() {
+  void killOfOnlyGatewayRaisesAlarmInIdleGroupWhenItsLeaseExpires() {
     startSettledGateway(BUFFERED);
     primary.killProcess();
     advanceTime(20_100);
-    sendCommand(SELECT);
     assertThat(listConnectionAlarms()).containsExactly("LEASE_EXPIRED");
+  }
+
+  @Test
+  void cutOfOnlyGatewayRaisesAlarmUntilItReturns() {
+    startSettledGateway(BUFFERED);
+    primary.uplink.setOutage(30_000);
+    advanceTime(20_100);
+    assertThat(listConnectionAlarms()).containsExactly("LEASE_EXPIRED");
+    advanceTime(30_000);
+    assertThat(listConnectionAlarms()).containsExactly("LEASE_EXPIRED", "restored");
   }
 
   private List<String> listConnectionAlarms() {

@@ -9,7 +9,6 @@ import io.gridcast.gateway.simulation.Findings.Oracle;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
-import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** When a point reads as good. */
@@ -40,7 +39,6 @@ class QualityScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedFailure("b19-good-quality-after-kill")
   void groupStreamShowsPointsOfOnlyGatewayAsNotTopicalAfterKill() {
     startSettledGateway(BUFFERED);
     primary.killProcess();

@@ -11,6 +11,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.TagSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -54,6 +55,17 @@ final class SimulatedGroup {
   <R> R answerGatewayQuery(GridQuery<R> query) {
     assignTimestamp();
     return group.answerQuery(SUBSTATION, query);
+  }
+
+  void fireDueTimers() {
+    if (group.hasTimerDueBy(simulation.clock.getUnixMicros())) {
+      assignTimestamp();
+      group.fireDueTimers();
+    }
+  }
+
+  void setTag(PointId point, String reason) {
+    applyUpdate(CONSOLE, new TagSet(SUBSTATION_INDEX, point, reason, ""));
   }
 
   long getTimestampMicros() {

@@ -141,7 +141,10 @@ final class SimulatedSocket implements OutstationPort {
       throw new ClosedChannelException();
     }
     ByteBuffer frame = ByteBuffer.allocate(source.remaining()).put(source).flip();
-    boolean isCommand = isInformationFrame(frame) && frame.get(6) != Asdu.TYPE_INTERROGATION;
+    boolean isCommand =
+        isInformationFrame(frame)
+            && frame.get(6) != Asdu.TYPE_INTERROGATION
+            && frame.get(6) != Asdu.TYPE_TEST_COMMAND;
     if (deadlineNanos != Long.MAX_VALUE && gateway.getNanos() - deadlineNanos >= 0) {
       return false;
     }

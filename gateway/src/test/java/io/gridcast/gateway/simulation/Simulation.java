@@ -103,6 +103,7 @@ final class Simulation {
 
   void advanceTick() {
     clock.advanceTick();
+    group.fireDueTimers();
     int firstIndex = random.nextInt(2);
     gateways.get(firstIndex).advanceTick();
     gateways.get(1 - firstIndex).advanceTick();

@@ -11,7 +11,6 @@ import io.gridcast.gateway.outstation.Equipment.Decision;
 import io.gridcast.gateway.outstation.Equipment.Response;
 import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
 import io.gridcast.gateway.outstation.OutstationVariant.EventBuffer;
-import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,7 +110,6 @@ class TakeoverScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedFailure("held-startdt-keeps-stale-values-good")
   void valueIsNotTopicalWithin4SecondsAfterHeldStartHasStoppedHolder() {
     acquireLeaseAtOutstationThatStopsOldConnection();
     primary.socket.stallConnection(6500);
@@ -124,6 +122,17 @@ class TakeoverScenarioTest extends ScenarioFixture {
     advanceTime(4100);
     assertThat(isGood(SimulatedSubstation.INTERROGATION_ONLY))
         .isEqualTo(simulation.matchesOutstation(SimulatedSubstation.INTERROGATION_ONLY));
+  }
+
+  @Test
+  void pointOfQuietOutstationStaysGoodWhileSuccessorSettles() {
+    startSettledGateway(BUFFERED);
+    primary.killProcess();
+    standby.startProcess();
+    waitUntil(standby::isConnected, 5000);
+    waitUntil(() -> isGood(SimulatedSubstation.BREAKER), 2000);
+    assertThat(simulation.advanceUntil(() -> !isGood(SimulatedSubstation.BREAKER), 120_000))
+        .isFalse();
   }
 
   @Test

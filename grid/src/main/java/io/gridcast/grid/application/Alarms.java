@@ -1,6 +1,5 @@
 package io.gridcast.grid.application;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
@@ -68,13 +67,8 @@ final class Alarms {
   }
 
   private void raiseAlarm(GridEvent.Alarm alarm) {
-    // A timer runs in any client's call, and that client could evict an event of its own.
-    transaction.broadcastEventAs(
-        ClientId.ofSubstation(substation),
-        Role.CONSOLE,
-        GridEvent.TOPIC,
-        alarm.encode(),
-        Transaction.NO_EXPIRY);
+    transaction.broadcastEvent(
+        Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);
     if (mayGrowState) {
       PointUpdate retained = alarm.update().withAttachment(NO_ATTACHMENT);
       getAccount().appendHistory(timestampMicros, alarm.withUpdate(retained));

@@ -69,7 +69,8 @@ final class Commands {
       int substation, Message message, CommandClaim claim, Transaction transaction) {
     CommandState state = readCommand(substation, claim, transaction);
     CommandClaim.Status status = decideClaim(state, message, transaction);
-    if (!state.refusal().isEmpty() && state.result() == null) {
+    // A gateway reports this result itself: after a rollback, only its spool knows of an execution.
+    if (!state.refusal().isEmpty() && state.result() == null && claim.leaseId() == 0) {
       CommandResult result =
           new CommandResult(state.issued(), CommandResult.Status.FAILED, state.refusal());
       applyResult(substation, message, result, transaction);
@@ -77,7 +78,7 @@ final class Commands {
       return new CommandClaim.Receipt(status, message.timestampMicros(), 0, state.refusal());
     }
     // A standby must not take the active gateway's claim for an interrupted attempt.
-    if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
+    if (claim.leaseId() != 0 && state.result() == null) {
       new GatewayLease(transaction, substation, message).admitClaim(claim.leaseId(), transaction);
     }
     if (status != CommandClaim.Status.GRANTED) {

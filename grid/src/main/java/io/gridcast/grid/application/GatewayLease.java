@@ -171,14 +171,23 @@ final class GatewayLease {
     }
   }
 
+  /** The alarm and each page have a call of their own, so that a rejected page loses no alarm. */
   void handleTimer(Transaction transaction, Alarms alarms) {
+    timerMicros = 0;
     endExpiredLease(transaction, alarms);
-    if (leaseId != 0) {
-      setTimer(expiryMicros, transaction);
+    if (timerMicros == 0) {
+      StalePoints stalePoints = new StalePoints(transaction, substation, this);
+      stalePoints.publishPage(transaction);
+      if (stalePoints.hasStalePoints()) {
+        setTimer(timestampMicros, transaction);
+      }
     }
   }
 
   void save(Transaction transaction) {
+    if (leaseId != 0 && needsTimerAtExpiry()) {
+      setTimer(expiryMicros, transaction);
+    }
     Encoder encoder = GridFormat.putVersion(new Encoder(63)).putLong(leaseId);
     encoder.putLong(renewalMicros).putLong(expiryMicros).putBoolean(hasStandby);
     encoder.putLong(connectionId).putLong(heartbeatMicros).putLong(timerMicros);
@@ -212,7 +221,7 @@ final class GatewayLease {
     heartbeatMicros = 0;
     minDataLossCount = 0;
     extendLease();
-    setTimer(expiryMicros, transaction);
+    LeaseTimers.reserveSpace(substation, transaction);
   }
 
   private void probeLease(Transaction transaction) {
@@ -222,32 +231,32 @@ final class GatewayLease {
       // A full outbox drops the notice, but a connected holder appends a heartbeat each second.
       notifyGateways(transaction);
       expiryMicros = deadlineMicros;
-      setTimer(expiryMicros, transaction);
     }
   }
 
   private void endLease(DisconnectCause cause, Transaction transaction, Alarms alarms) {
     leaseId = 0;
     expiryMicros = 0;
-    setTimer(0, transaction);
-    if (isLost) {
-      transaction.creditUsage(ClientId.ofSubstation(substation), LeaseTimers.getTimerRowBytes());
-    } else {
+    LeaseTimers.releaseSpace(substation, transaction);
+    setTimer(timestampMicros, transaction);
+    if (!isLost) {
       isLost = true;
       invalidationCount++; // Connections that end while isLost had no value.
       alarms.raiseConnectionAlarm(cause);
     }
   }
 
-  /** {@code dueMicros} is 0 for no timer. */
+  /** Renewals move the timer twice in a lease's duration, so a live gateway's never fires. */
+  private boolean needsTimerAtExpiry() {
+    return timerMicros == 0
+        || timerMicros > expiryMicros
+        || (timerMicros > timestampMicros
+            && expiryMicros - timerMicros > GatewayLeaseState.DURATION_MICROS / 2);
+  }
+
   private void setTimer(long dueMicros, Transaction transaction) {
-    if (timerMicros != 0) {
-      LeaseTimers.removeTimer(timerMicros, substation, transaction);
-    }
     timerMicros = dueMicros;
-    if (dueMicros != 0) {
-      LeaseTimers.addTimer(dueMicros, substation, transaction);
-    }
+    transaction.setTimer(LeaseTimers.createKey(substation), dueMicros);
   }
 
   private void checkNoOtherHolder(long candidateId) {

@@ -1,8 +1,8 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Enrollment;
-import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -29,25 +29,12 @@ import java.util.function.Function;
 /** The default application: telemetry, alarms, commands, tags, history and records. */
 public final class GridStateMachine implements StateMachine {
   @Override
-  public byte[] applyUpdate(Message message, Transaction transaction) {
-    byte[] result = dispatchUpdate(message, transaction);
-    LeaseTimers.fireDueTimers(message, transaction);
-    return result;
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    LeaseTimers.applyTimer(timer, transaction);
   }
 
   @Override
-  public void applyView(Membership membership, Transaction transaction) {
-    // The timers use only the message's time.
-    Message message =
-        new Message(
-            new ClientId(Role.ADMINISTRATOR, 0),
-            membership.logIndex(),
-            membership.timestampMicros(),
-            new byte[0]);
-    LeaseTimers.fireDueTimers(message, transaction);
-  }
-
-  private static byte[] dispatchUpdate(Message message, Transaction transaction) {
+  public byte[] applyUpdate(Message message, Transaction transaction) {
     GridUpdate<?> update = decodePayload(message, GridUpdate::decode);
     if (update instanceof DerivedUpdate) {
       throw new RejectedMessageException("only the group creates a derived update");

@@ -28,7 +28,10 @@ public record CommandClaim(
     ALREADY_CLAIMED,
     /** The command expired before any claim, or before the grant reached the caller. */
     EXPIRED,
-    /** The command has a result. After a tag or a cancellation, the claim gives it one. */
+    /**
+     * The command has a result, or a tag or a cancellation has stopped it. A claim without a {@code
+     * leaseId} then gives it the result {@code FAILED}. Any other claimant reports one.
+     */
     COMPLETED;
 
     /** Returns the reason with which the group rejects a claim that has this status. */

@@ -296,6 +296,10 @@ class CommandsTest {
         .isEqualTo(2 + Quotas.RETAINED_COMMANDS_PER_SUBSTATION + Quotas.RETAINED_ACTIONS_PER_KIND);
     assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadHistory(3, 0)))
         .hasSize(GridQuery.ReadHistory.PAGE_SIZE);
+    assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadHistory(3, 5001)))
+        .as("results are the largest entries")
+        .hasSize(GridQuery.ReadHistory.PAGE_SIZE)
+        .allMatch(entry -> entry.event() instanceof GridEvent.CommandCompleted);
   }
 
   @Test

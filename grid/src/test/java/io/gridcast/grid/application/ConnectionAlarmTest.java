@@ -9,16 +9,11 @@ import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
-import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointUpdate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionAlarmTest extends ConnectionFixture {
-  private static final ClientId OTHER_SUBSTATION = ClientId.ofSubstation(99);
-  private static final PointUpdate OTHER_UPDATE = new PointUpdate(PointId.ofNumber(1), 1);
-
   @Test
   void lossIsRaisedOnceUntilConnectionHasRecordAgain() {
     openSettledConnection().appendEnd(false);
@@ -48,50 +43,49 @@ class ConnectionAlarmTest extends ConnectionFixture {
   }
 
   @Test
-  void firstUpdateAfterExpiryRaisesLossAtNoCostToItsSendersQuota() {
+  void timerRaisesLossAtExpiryWithoutGrowingTheState() {
     TestConnection connection = openSettledConnection();
     for (int second = 0; second < 50; second++) {
-      applyOtherUpdateAfter(1_000_000);
+      assertThat(fireTimersAfter(1_000_000)).isZero();
       connection.appendHeartbeats(1);
     }
-    long usedBytes = group.usedBytes.get(OTHER_SUBSTATION);
-    applyOtherUpdateAfter(DURATION_MICROS - 1);
+    long usedBytes = group.usedBytes.get(SUBSTATION);
+
+    fireTimersAfter(DURATION_MICROS - 1);
     assertThat(listCauses()).isEmpty();
-    applyOtherUpdateAfter(1);
+    fireTimersAfter(1);
     assertThat(listCauses()).containsExactly(DisconnectCause.LEASE_EXPIRED);
     assertThat(listAlarms().get(0).substation()).isEqualTo(3);
 
+    assertThat(group.usedBytes.get(SUBSTATION)).isLessThan(usedBytes);
     openConnection(); // It has no record, so its expiry raises nothing.
-    applyOtherUpdateAfter(DURATION_MICROS);
+    fireTimersAfter(DURATION_MICROS);
     assertThat(listCauses()).hasSize(1);
-    assertThat(group.usedBytes.get(OTHER_SUBSTATION)).isEqualTo(usedBytes);
   }
 
   @Test
-  void viewAfterUnansweredProbeRaisesLoss() {
+  void timerAfterUnansweredProbeRaisesLoss() {
     openSettledConnection();
     group.applyUpdate(
         SUBSTATION,
         new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.PROBE, GatewayLeaseState.NO_LEASE_ID));
     group.advanceTime(GatewayLeaseState.PROBE_TIMEOUT_MICROS);
-    group.applyView();
+    group.fireDueTimers();
     assertThat(listCauses()).containsExactly(DisconnectCause.LEASE_EXPIRED);
   }
 
   @Test
-  void oneUpdateFiresBoundedNumberOfTimers() {
+  void eachSubstationHasItsOwnTimer() {
     IntStream.range(0, 20).forEach(index -> openConnection(ClientId.ofSubstation(index)));
-    applyOtherUpdateAfter(DURATION_MICROS);
-    assertThat(listAlarms()).hasSize(16);
-    applyOtherUpdateAfter(0);
+    fireTimersAfter(DURATION_MICROS);
     assertThat(listAlarms())
         .map(GridEvent.Alarm::substation)
         .isEqualTo(IntStream.range(0, 20).boxed().toList());
   }
 
-  private void applyOtherUpdateAfter(long delayMicros) {
+  private int fireTimersAfter(long delayMicros) {
     group.advanceTime(delayMicros);
-    group.applyUpdate(OTHER_SUBSTATION, OTHER_UPDATE);
+    return group.fireDueTimers();
   }
 
   private List<DisconnectCause> listCauses() {

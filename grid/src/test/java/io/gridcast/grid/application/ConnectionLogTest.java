@@ -167,6 +167,21 @@ class ConnectionLogTest extends ConnectionFixture {
   }
 
   @Test
+  void timersPublishEachPointOfKilledGatewayOnceAndThenStop() {
+    TestConnection connection = openConnection();
+    for (int address = 0; address < 1000; address++) {
+      connection.appendRecords(createFrame(INTERROGATION, createObject(address, 1)));
+    }
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+
+    assertThat(IntStream.range(0, 10).map(unused -> group.fireDueTimers()).sum())
+        .as("the alarm and 4 pages")
+        .isEqualTo(5);
+    assertThat(listStalePoints()).isEqualTo(IntStream.range(0, 1000).boxed().toList());
+    assertThat(group.hasTimerDueBy(Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
   void lossThatMayHideChangeMakesPointNotTopicalInReadsAndStream() {
     TestConnection connection = openSettledConnection();
     connection.appendRecords(new ConnectionRecord.DataLoss(false));

@@ -3,8 +3,8 @@ package io.gridcast.grid.application;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Enrollment;
-import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -29,6 +29,7 @@ import java.util.TreeMap;
 public final class InMemoryGroup implements Transaction {
   private final GridStateMachine application = new GridStateMachine();
   private final NavigableMap<byte[], byte[]> state = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], DueTimer> timers = new TreeMap<>(Arrays::compareUnsigned);
   private final Map<ClientId, List<GridEvent>> outboxes = new HashMap<>();
   private final List<GridEvent> alarms = new ArrayList<>();
   private final List<GridUpdate<?>> groupStream = new ArrayList<>();
@@ -121,10 +122,30 @@ public final class InMemoryGroup implements Transaction {
     return result;
   }
 
-  void applyView() {
-    currentSender = null;
-    application.applyView(new Membership(1, 1, timestampMicros, List.of()), this);
-    undoLog.clear();
+  public synchronized boolean hasTimerDueBy(long timeMicros) {
+    return timers.values().stream().anyMatch(timer -> timer.dueMicros() <= timeMicros);
+  }
+
+  /** Fires the timers that are due now, but not those that their calls set. Returns their count. */
+  public synchronized int fireDueTimers() {
+    List<DueTimer> dueTimers =
+        timers.values().stream().filter(timer -> timer.dueMicros() <= timestampMicros).toList();
+    for (DueTimer timer : dueTimers) {
+      timers.remove(timer.key());
+      currentSender = timer.owner();
+      application.applyTimer(
+          new DueTimer(
+              timer.key(), timer.dueMicros(), timer.owner(), 1, timestampMicros, epochMicros),
+          this);
+      undoLog.clear();
+    }
+    return dueTimers.size();
+  }
+
+  @Override
+  public void setTimer(byte[] key, long dueMicros) {
+    DueTimer previous = timers.put(key, new DueTimer(key, dueMicros, currentSender, 0, 0, 0));
+    undoLog.push(() -> timers.compute(key, (unusedKey, unusedTimer) -> previous));
   }
 
   int getKeyCount() {

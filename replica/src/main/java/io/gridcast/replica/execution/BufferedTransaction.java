@@ -175,7 +175,7 @@ final class BufferedTransaction implements Transaction {
   @Override
   public void appendStreamUpdate(byte[] payload) {
     checkLength("streamPayloadLength", payload.length, StateMachine.MAX_PAYLOAD_BYTES);
-    emitEvent(StreamKey.GROUP, DEFAULT_TOPIC, payload, NO_EXPIRY, null);
+    emitEvent(StreamKey.GROUP, DEFAULT_TOPIC, payload, NO_EXPIRY);
   }
 
   @Override
@@ -204,33 +204,19 @@ final class BufferedTransaction implements Transaction {
     } catch (RuntimeException e) {
       throw recordStoreFailure(e);
     }
-    emitEvent(outbox, topic, payload, expiryMicros, null);
+    emitEvent(outbox, topic, payload, expiryMicros);
     return true;
   }
 
   @Override
   public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
-    emitBroadcast(null, role, topic, payload, expiryMicros);
-  }
-
-  @Override
-  public void broadcastEventAs(
-      ClientId sender, Role role, String topic, byte[] payload, long expiryMicros) {
-    Objects.requireNonNull(sender.role()); // The application's fault, and not the store's.
-    emitBroadcast(
-        sender.equals(origin.sender()) ? null : sender, role, topic, payload, expiryMicros);
-  }
-
-  private void emitBroadcast(
-      @Nullable ClientId sender, Role role, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
     meter.chargeBroadcast(payload.length);
     emitEvent(
         StreamKey.resolve(StreamId.ROLE, new ClientId(Objects.requireNonNull(role), 0)),
         topic,
         payload,
-        expiryMicros,
-        sender);
+        expiryMicros);
   }
 
   @Nullable RejectedMessageException getRejection() {
@@ -370,12 +356,7 @@ final class BufferedTransaction implements Transaction {
     return merged.entrySet();
   }
 
-  private void emitEvent(
-      StreamKey stream,
-      String topic,
-      byte[] payload,
-      long expiryMicros,
-      @Nullable ClientId sender) {
+  private void emitEvent(StreamKey stream, String topic, byte[] payload, long expiryMicros) {
     checkLength("topicLength", topic.length(), MAX_TOPIC_LENGTH);
     for (int index = 0; index < topic.length(); index++) {
       if (topic.charAt(index) < ' ' || topic.charAt(index) > '~') {
@@ -383,8 +364,7 @@ final class BufferedTransaction implements Transaction {
       }
     }
     countEffect(payload.length);
-    effects.emissions.add(
-        new Effects.Emission(stream, topic, payload.clone(), expiryMicros, sender));
+    effects.emissions.add(new Effects.Emission(stream, topic, payload.clone(), expiryMicros));
   }
 
   private void countEffect(int byteCount) {

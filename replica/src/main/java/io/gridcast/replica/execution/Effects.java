@@ -35,43 +35,33 @@ public final class Effects implements Encodable {
   /** The limit of a transaction, its topics and the outcome. */
   static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
 
-  /** An event, before it has a position. {@code sender} is null for the call's own. */
-  record Emission(
-      StreamKey stream, String topic, byte[] payload, long expiryMicros, @Nullable ClientId sender)
+  /** An event, before it has a position. */
+  record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros)
       implements Encodable {
     static Emission readFrom(Decoder decoder) {
       return new Emission(
           StreamKey.readFrom(decoder),
           new String(decoder.getBytes(Transaction.MAX_TOPIC_LENGTH), StandardCharsets.US_ASCII),
           decoder.getBytes(Transaction.MAX_EVENT_BYTES),
-          decoder.getLong(),
-          decoder.getBoolean() ? ClientIds.read(decoder) : null);
+          decoder.getLong());
     }
 
     @Override
     public void writeTo(Encoder encoder) {
       encoder.put(stream).putBytes(topic.getBytes(StandardCharsets.US_ASCII));
-      encoder.putBytes(payload).putLong(expiryMicros).putBoolean(sender != null);
-      if (sender != null) {
-        ClientIds.write(encoder, sender);
-      }
+      encoder.putBytes(payload).putLong(expiryMicros);
     }
 
     /** Returns this event, with an expiry of at most {@code maxMicros} if it has one. */
     Emission limitExpiry(long maxMicros) {
       return expiryMicros == Transaction.NO_EXPIRY || expiryMicros <= maxMicros
           ? this
-          : new Emission(stream, topic, payload, maxMicros, sender);
+          : new Emission(stream, topic, payload, maxMicros);
     }
 
     void appendTo(Streams streams, Origin origin) {
       Event.Kind kind = stream.id() == StreamId.GROUP ? Event.Kind.UPDATE : Event.Kind.APPLICATION;
-      Origin eventOrigin =
-          sender == null
-              ? origin
-              : new Origin(
-                  origin.logIndex(), origin.timestampMicros(), origin.epochMicros(), sender);
-      streams.append(stream, eventOrigin, kind, topic, payload, expiryMicros);
+      streams.append(stream, origin, kind, topic, payload, expiryMicros);
     }
   }
 

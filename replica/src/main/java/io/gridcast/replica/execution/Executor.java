@@ -93,7 +93,8 @@ public final class Executor {
     this.quota = new StateQuota(store, () -> limits);
     this.timers = new Timers(store);
     this.adoption = new AdoptionState(store, group, quota, () -> limits);
-    this.runner = new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
+    this.runner =
+        new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
     this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
     this.rowServer = new RowServer(store, streams, quota);
   }

@@ -1,0 +1,49 @@
+# Timers
+
+An application ran only when the log grew. A group whose only gateway was killed therefore [kept its points good](bug-b19-good-quality-after-kill.md)
+in the stream, and raised no alarm. Unless a number is given, the options were compared on paper.
+
+## What makes a timer fire
+
+| option | verdict |
+| --- | --- |
+| A periodic entry from the wormhole | At 100 ms it is 10 commits a second for each idle shard, and the trusted code grows. |
+| A record that names the timers | Members whose clocks differ would name different sets, and 2 hostile votes could help 2 fast clocks to fire one early. |
+| Any entry fires the due timers | Saves records in a busy group, but adds a second path, and work to each entry. |
+| **An empty record, whose entry's timestamp decides** | Safety needs no member's clock. A wrong estimate costs an empty record or a delay. |
+
+The record's subject was first a log index. A second restore of one backup would repeat a digest that the shard had committed, and a member
+does not vote for that again. It is now the later of the last record's time and the epoch.
+
+A member's estimate is its highest sample, advanced 1,000 ppm too slowly. The lease gives a sample every 5 s, so an idle group is up to 5 ms late, at no extra traffic.
+
+## Once, also in a verified application
+
+Removing a timer when it enters the queue was simpler. A queued call before it could then no longer cancel it, and an application would
+behave differently in the two modes. So the row stays, the call checks it, and no record adds timers while any is queued. A rejected call has no effects, so the replica and the
+worker's overlay remove its timer afterwards. Removing it before the call would lose it when a worker is interrupted and makes the call again.
+
+Not bounded well: each hanging timer costs its group 2 s, and one record can queue 256. A throttle does not refuse them, since a timer must not be dropped.
+
+## Delay in the simulator
+
+From the due time to the entry's timestamp, in `TimerScenarioTest`, over both modes. A verified application's effects follow one commit later.
+
+| case | timers | highest |
+| --- | --- | --- |
+| idle for 90 s | 2 | 4.9 ms |
+| 2 members cast no vote, and the other 5 are rebuilt | 1,402 | 5.3 ms |
+| 600 set together, of which half cancel the others | 600 | 18.9 ms |
+
+## The gateway's lease
+
+The grid application had kept its own table of deadlines, which each update read. A plain update now makes 1 get instead of 2. The gateway's requests for pages of stale points and
+`broadcastEventAs` are deleted, since a timer's call runs as its owner.
+
+| the timer | cost for each live gateway |
+| --- | --- |
+| fires, finds the lease renewed, and is set again | a record every 20 s: 200 a second for 4,000 gateways |
+| is moved by every message | a timer's rows for each frame |
+| **is moved once it is 10 s behind the expiry** | those rows every 10 s, and no record |
+
+The stream gets the flag at the lease's end, and not after the 4 s of a read. A saturated link also misses heartbeats, and each such pause would publish all points twice.
