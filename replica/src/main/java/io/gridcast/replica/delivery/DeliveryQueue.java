@@ -48,7 +48,6 @@ public final class DeliveryQueue {
   private long fetchIndex;
   private int stalledFetchTickCount;
   private boolean isRestored;
-  private boolean followsActivation;
   private boolean isSuccessor;
   private boolean hasReceivedEntry;
   private long reportedMissingIndex = -1;
