@@ -39,7 +39,7 @@ public final class DiskQuotas {
     checkQuotas(directory, readQuotas(directory, userIds), ResourceLimits.compute(bundle));
   }
 
-  /** Returns the arguments of xfs_quota's {@code limit} for a quota a little above the limits. */
+  /** Returns the arguments of xfs_quota's "limit" for a quota a little above the limits. */
   public static String formatRequiredQuota(ResourceLimits limits) {
     return "bhard=%dg ihard=%d"
         .formatted((limits.getMaxDiskBytes() >> 30) + 1, limits.getMaxFileCount() + 1000);

@@ -138,7 +138,7 @@ public final class ReplicaProcess {
           // A pause would delay each of a worker's reads.
           orderingLoop.pauseUntil(
               workers.isExecuting() ? nowNanos : roundSchedule.getNextRoundNanos(nowNanos));
-          runPeriodicTasks(counters, shardStore, nowNanos);
+          runPeriodicTasks(counters, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           demultiplexer.serveLinks(nowNanos);
           return deadlineNanos; // The core's tick also serves the periodic tasks.
@@ -181,7 +181,7 @@ public final class ReplicaProcess {
     orderingHandle.wake();
   }
 
-  private void runPeriodicTasks(ProcessCounters counters, ShardStore shardStore, long nowNanos) {
+  private void runPeriodicTasks(ProcessCounters counters, long nowNanos) {
     if (nowNanos < nextReportNanos) {
       return;
     }
