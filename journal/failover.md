@@ -82,13 +82,17 @@ Most seconds had messages over 100 ms, with or without a fault. Late messages sp
 In a run on a shared machine, nearly all slow messages were in the busiest shard, which carries 4,000 a second. So the next step is that shard's latency without faults.
 
 That run found one more fault. After a partition of 1 s, three members never caught up, and restarted 25 s later. The simulator shows a cause, with 2,000 batches a second that a member must
-fetch over links with up to 30 ms of delay. We did not repeat the run on real processes.
+fetch over links with up to 30 ms of delay.
 
 | outstanding fetches | outcome |
 | --- | --- |
 | 64, as before | 1,270 fetches a second, and the lag grows without end |
 | 512 | worse: it stops fetching after about 1,900 batches. Each fetch is repeated to all peers after 23 ms, which presumably exhausts their budgets. |
 | 512, and a long backlog waits for twice the measured time | catches up in about 2 s, also with 60 ms of delay. We kept this with 256. |
+
+One more run on the shared machine, at a load average of 110, had no restart, 2,703 late of 289,532, and again one term for each fault.
+
+A swap's second view waited until the successor had proved again that its lag was steady, for up to twice that lag. It now proves that once. We did not measure the gain.
 
 ## One owner
 

@@ -59,6 +59,9 @@ public final class DeliveryQueue {
   /** The view through which a sync has yet to be reported, or {@code Long.MAX_VALUE}. */
   private long unreportedViewIndex;
 
+  /** A successor does not prove this again after its swap, while its slot has no voter. */
+  private boolean hasCaughtUp;
+
   /** Starts to restore the checkpoint of {@code welcome}. */
   public DeliveryQueue(
       ReplicaContext context,
@@ -158,8 +161,10 @@ public final class DeliveryQueue {
     }
     if (isReadyToJoin
         && getAppliedIndex() >= unreportedViewIndex
-        && catchUpMonitor.isCaughtUp(
-            countUnapplied(), getBacklogStartNanos(), context.isSuccessor(), nowNanos)) {
+        && (hasCaughtUp
+            || catchUpMonitor.isCaughtUp(
+                countUnapplied(), getBacklogStartNanos(), context.isSuccessor(), nowNanos))) {
+      hasCaughtUp = true;
       unreportedViewIndex = Long.MAX_VALUE;
       syncReporter.requestReport(getAppliedIndex());
     }
