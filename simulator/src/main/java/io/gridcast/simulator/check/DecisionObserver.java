@@ -111,6 +111,7 @@ final class DecisionObserver implements Rounds.DecisionListener {
     return effects.getInt() > 0;
   }
 
+  @SuppressWarnings("DoNotCallSuggester") // It stands for an application call that throws.
   static byte[] rejectCall(Transaction unusedState) {
     throw new RejectedMessageException("rejected without a result");
   }
