@@ -1,0 +1,140 @@
+package io.gridcast.replica.rounds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The adoption of a verified application's state, with calls that are still undecided. */
+class AdoptionTest {
+  private static final ClientId CLIENT = ClientId.ofSubstation(1);
+  private static final byte[] KEY = {1};
+
+  private final VerifiedMember source = new VerifiedMember(new AppendingApplication());
+  private final VerifiedMember target = new VerifiedMember(new AppendingApplication());
+
+  private static final class AppendingApplication implements StateMachine {
+    @Override
+    public byte[] applyUpdate(Message message, Transaction transaction) {
+      byte[] value =
+          new Encoder(8)
+              .putFixedBytes(answerQuery(message, transaction))
+              .putFixedBytes(message.payload())
+              .toBytes();
+      transaction.put(KEY, value);
+      return value;
+    }
+
+    @Override
+    public byte[] answerQuery(Message message, StateReader state) {
+      return Objects.requireNonNullElse(state.get(KEY), new byte[0]);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsTheUndecidedCallsOfBothGroups(boolean isRestarted) {
+    source.commitRequest(CLIENT, createUpdate('a'));
+    source.decideAllRounds();
+    source.commitRequest(CLIENT, createUpdate('b'));
+    for (int count = 0; count < 3; count++) {
+      target.commitRequest(ClientId.ofConsole(0), new Operation(Operation.Kind.QUERY, KEY));
+    }
+
+    adoptSource();
+    if (isRestarted) {
+      target.restoreFromCheckpoint();
+    }
+    target.commitRequest(ClientId.ofSubstation(2), createUpdate('c'));
+    target.decideAllRounds();
+
+    assertThat(target.listOutcomes()).containsExactly("ac");
+  }
+
+  @Test
+  void appliesNoRequestThatWasSignedBeforeTheAdoption() {
+    source.commitRequest(CLIENT, createUpdate('a'));
+    source.decideAllRounds();
+    adoptSource();
+    target.expiryMicros = target.nowMicros + 1_000_000;
+
+    target.commitRequest(CLIENT, createUpdate('a'));
+    target.commitRequest(CLIENT, createUpdate('b'));
+    target.epochMicros = target.nowMicros;
+    target.commitRequest(CLIENT, createUpdate('c'));
+    target.decideAllRounds();
+
+    assertThat(target.listOutcomes()).containsExactly("EXPIRED", "ac");
+  }
+
+  @Test
+  void continuesTheViewNumbersOfTheSnapshot() {
+    for (int slot = 0; slot < 5; slot++) {
+      source.commitView(slot, GroupLimits.DEFAULT);
+    }
+    target.commitView(0, GroupLimits.DEFAULT);
+
+    adoptSource();
+    target.commitView(1, GroupLimits.DEFAULT);
+
+    assertThat(target.getRound().calls())
+        .map(call -> Decoder.decode(call.payload(), View::readFrom).number())
+        .containsExactly(6L);
+  }
+
+  private void adoptSource() {
+    source.executor.sealCheckpoint();
+    target.executor.sealCheckpoint();
+    target.nowMicros = source.nowMicros + 1;
+    GroupSnapshot snapshot =
+        new GroupSnapshot(
+            0,
+            Digest.compute(KEY),
+            source.executor.getAppliedIndex(),
+            source.nowMicros,
+            new HistoryId(1),
+            List.of(),
+            VerificationKey.NONE,
+            new StateSummary(Limits.STATE_VERSION, Digest.ZERO, 0));
+    LogEntry entry =
+        new LogEntry.BatchCommitted(
+            target.executor.getAppliedIndex() + 1, target.nowMicros, Digest.ZERO);
+    target.executor.applyAdoption(
+        entry,
+        snapshot,
+        VerificationKey.NONE,
+        () -> {
+          listRows(target).forEach(row -> target.store.delete(row.getKey()));
+          listRows(source).forEach(row -> target.store.put(row.getKey(), row.getValue()));
+        });
+  }
+
+  private static List<Map.Entry<byte[], byte[]>> listRows(VerifiedMember member) {
+    return member.store.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE);
+  }
+
+  private static Operation createUpdate(char value) {
+    return new Operation(Operation.Kind.UPDATE, new byte[] {(byte) value});
+  }
+}
