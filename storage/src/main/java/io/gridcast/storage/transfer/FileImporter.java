@@ -26,6 +26,9 @@ final class FileImporter {
   /** The same for hashing and writing fetched pieces. */
   private static final int MAX_STORING_TASKS = 5;
 
+  /** All members stage a snapshot at once, so no quorum avoids the disks that it keeps busy. */
+  private static final int MAX_STAGING_TASKS = 1;
+
   private final TransferContext context;
   private final PieceQueue queue = new PieceQueue();
   private final PeerFetcher peers;
@@ -34,13 +37,17 @@ final class FileImporter {
 
   private final PredecessorCopier copier;
   private boolean isFetching;
+  private int stagedFileCount;
 
   FileImporter(TransferContext context) {
     this.context = context;
     copier = new PredecessorCopier(context);
     verifiers = new BoundedExecutor(context.tasks(), MAX_VERIFYING_TASKS);
+    Executor storing = new BoundedExecutor(context.tasks(), MAX_STORING_TASKS);
+    Executor staging = new BoundedExecutor(context.tasks(), MAX_STAGING_TASKS);
     peers =
-        new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS));
+        new PeerFetcher(
+            context, queue, task -> (stagedFileCount > 0 ? staging : storing).execute(task));
   }
 
   PeerSource getAdministratorSource() {
@@ -123,16 +130,19 @@ final class FileImporter {
     final FileImport file;
     private Stage stage = Stage.VERIFYING;
     private boolean isStoredLocally;
+    private final boolean isStaged;
     private final ImportTarget target;
     private final Map<Integer, MissingPiece> missingPieces = new HashMap<>();
 
     PendingFile(ImportTarget target, Digest digest) {
       this.target = target;
+      isStaged = target.isStaged(digest);
       file = new FileImport(target.getFiles().getCatalog(), digest);
     }
 
     void startImport() {
       target.getFiles().beginImport();
+      stagedFileCount += isStaged ? 1 : 0;
       if (mayBeOnHost()) {
         runTask(verifiers, file::recoverStoredPieces, this::startFetching);
       } else {
@@ -183,7 +193,7 @@ final class FileImporter {
     }
 
     private boolean mayBeOnHost() {
-      return target.isRestoring() || target.isStaged(file.getDigest());
+      return target.isRestoring() || isStaged;
     }
 
     private void startFetching() {
@@ -217,6 +227,7 @@ final class FileImporter {
     private void endImport() {
       getPendingFiles(target).remove(file.getDigest());
       target.getFiles().endImport();
+      stagedFileCount -= isStaged ? 1 : 0;
     }
   }
 }
