@@ -68,3 +68,24 @@ was wrong: in a profile, SHA-256 takes about 30% and the merging of runs 10%. Th
 
 A keyed checksum of 8 bytes in place of each block's digest would remove most of that hashing, and 24 MiB of heap for 4 GB. It was not built: a read would then be
 protected from a changed file by something weaker than the digest, and every restore would compute both.
+
+## Loading
+
+`live-4gb.toml` loads 15.7 million records as single messages, with at most 1,536 unanswered. These runs had C1 and a machine at a load average of 56 to 110, so only the shares mean anything.
+
+- The ordering thread was busy for 30% of the time, and no thread of the generator for more than 8%. So neither one's CPU was the limit.
+- Half of that thread's samples sought keys in the runs, mostly absent ones. Remembering an absent key for its second lookup left 37%.
+- With 6,144 unanswered messages, loading was no faster, and writes were throttled for 10 to 37% of the time.
+
+So the throttle is one limit. By the source, a merge pauses until half of the backlog is used, and the memtables then already take the other half.
+Ending the pauses earlier was not tried, since it needs a quiet machine to show its cost in latency. Loading remains slower than with the tree.
+
+## In a cell
+
+One run each, with one group, on a machine at a load average of 60 to 110:
+
+| case | result |
+| --- | --- |
+| 83 scattered messages/s on 1 million rows | 6,434 bytes written for a message |
+| 7 rebuilds of 1.1 GB | 2.3 to 2.7 s |
+| 5 s of 8,300 scattered messages/s after those | No command was late, and the slowest took 92 ms. 3,085 of 41,602 other messages were late, and the slowest took 314 ms. None was late on hot rows. |

@@ -185,8 +185,8 @@ class BrokenVariantTest {
   void scenarioCatchesRestoreWithoutPredecessorState() throws IOException {
     assertScenarioDoesNotConverge(
         "wipeDoesNotDestroyTheLastCopyOfACheckpoint",
-        "io.gridcast.storage.transfer.FileImporter",
-        "context.ports().predecessorDisk() != null",
+        "io.gridcast.storage.transfer.PredecessorCopier",
+        "source != null",
         "false");
   }
 

@@ -164,18 +164,23 @@ class CompactionScenarioTest {
 
   @Test
   void distantJoinerCatchesUpWhileTheGroupCompacts() {
+    admitDistantJoiner(200); // It can finish between two checkpoints.
+
+    assertThat(admitDistantJoiner(400).getCoverage("RESTORE_MOVED")).isPositive();
+  }
+
+  private static Scenario admitDistantJoiner(int delayMillis) {
     Scenario scenario = new Scenario();
     scenario.workload.setRate(50);
     scenario.cell.runFor(4 * Nanos.SECOND);
     Faults.delayTraffic(
-        scenario.environment.getLinks().getConditions(), 4, 200 * Nanos.MILLISECOND);
+        scenario.environment.getLinks().getConditions(), 4, delayMillis * Nanos.MILLISECOND);
     scenario.faults.loseReplicaDisk(0, 4, false);
     scenario.cell.runFor(Nanos.SECOND);
     SimulatedReplica joiner = scenario.getReplica(4);
 
     scenario.waitUntil("the same joiner's admission", () -> scenario.shard.isMember(joiner));
-
-    assertThat(scenario.getCoverage("RESTORE_MOVED")).isPositive();
+    return scenario;
   }
 
   /** A checkpoint commits each second. */
