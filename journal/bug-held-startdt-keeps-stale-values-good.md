@@ -20,6 +20,7 @@ followed. If none comes within 0.2 s, the gateway sends a test command (type 107
 "unknown type", which is an I frame too. The count of heartbeats, and so the time to settle, is unchanged.
 
 **Cost.** In those 40 s the times lag by one heartbeat: points become good 1 s later, and tolerate 1 s less delay. No physical device has been tried. One that ignores the
-command has `not_topical` points while it is quiet. One that closes the connection at an unknown type would never settle. The stopped connection is still replaced only after 55 heartbeats.
+command has `not_topical` points while it is quiet. One that closes the connection at an unknown type would never have settled, so a connection
+that ends with its first test command unanswered is followed by one that sends none. The stopped connection is still replaced only after 55 heartbeats.
 
 The simulated socket took every I frame but an interrogation for a process command, and demanded a grant for it. It now exempts type 107 too.

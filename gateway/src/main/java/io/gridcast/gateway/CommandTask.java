@@ -196,7 +196,8 @@ final class CommandTask {
       statusAtFailure = Status.FAILED;
       String refusal = claiming.call().getValue().refusal();
       if (!refusal.isEmpty()) {
-        return reportResult(new CommandResult(issued, Status.FAILED, refusal));
+        logOutcome("not sent: " + refusal);
+        return submitResult(new CommandResult(issued, Status.FAILED, refusal));
       }
       if (claiming.call().getValue().status() == CommandClaim.Status.EXPIRED) {
         return reportResult(new CommandResult(issued, Status.EXPIRED, ""));
@@ -226,14 +227,17 @@ final class CommandTask {
 
   private State reportResult(CommandResult result) {
     logOutcome(result.status() + " " + result.detail());
+    return submitResult(result);
+  }
+
+  private State submitResult(CommandResult result) {
     return new Reporting(context.group().submitUpdate(result), result);
   }
 
   private State advanceReport(Reporting reporting) {
     return switch (reporting.call().pollOutcome()) {
       case PENDING -> reporting;
-      case THROTTLED, UNANSWERED ->
-          new Reporting(context.group().submitUpdate(reporting.result()), reporting.result());
+      case THROTTLED, UNANSWERED -> submitResult(reporting.result());
       case FENCED, REJECTED -> handleRejection(reporting.call());
       case COMMITTED -> {
         if (reporting.call().getValue() == CommandResult.Receipt.DUPLICATE) {

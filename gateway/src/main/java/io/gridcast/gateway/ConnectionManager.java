@@ -42,6 +42,7 @@ final class ConnectionManager {
   private final RandomGenerator leaseIdGenerator;
   private final EndedLogs endedLogs;
   private State state = new Waiting(Long.MIN_VALUE);
+  private boolean sendsTestCommands = true;
   private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
   private long takeoverEndNanos = Long.MIN_VALUE;
 
@@ -238,11 +239,13 @@ final class ConnectionManager {
     ConnectionLog records = new ConnectionLog(lease.leaseId(), lease.connectionId());
     records.recordExtension(acquisition.getSubmittedAtNanos());
     return new Connected(
-        new OutstationConnection(context, outstation, records, lease.missingHeartbeatCount()),
+        new OutstationConnection(
+            context, outstation, records, lease.missingHeartbeatCount(), sendsTestCommands),
         new LogUploader(context, records));
   }
 
   private State handleEnd(Connected connected) {
+    sendsTestCommands = !connected.connection().mayHaveEndedAtTestCommand();
     if (connected.connection().getTransferNanos() > reconnectDelayNanos) {
       reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
     }

@@ -19,7 +19,7 @@ final class Heartbeats {
   private static final long SATURATION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** The settling count of a connection whose predecessor has closed cleanly. */
-  private static final int CLEAN_SETTLING_COUNT = 5;
+  static final int CLEAN_SETTLING_COUNT = 5;
 
   private static final int MAX_SILENT_HEARTBEAT_COUNT = 15;
 
@@ -45,13 +45,14 @@ final class Heartbeats {
       LinkLayer link,
       OutstationWindow window,
       ConnectionLog records,
+      TransferVerifier transfer,
       long settlingCount) {
     this.window = window;
     this.context = context;
     this.link = link;
     this.records = records;
     this.settlingCount = settlingCount;
-    transfer = new TransferVerifier(context, link, settlingCount > CLEAN_SETTLING_COUNT);
+    this.transfer = transfer;
   }
 
   /** Records the confirmation of STARTDT, which opens the window. */

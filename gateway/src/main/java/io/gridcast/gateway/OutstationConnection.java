@@ -46,6 +46,7 @@ final class OutstationConnection {
   private final LinkLayer link;
   private final LeaseHolder lease;
   private final OutstationWindow window;
+  private final TransferVerifier transfer;
   private final Heartbeats heartbeats;
   private final TelemetryReceiver telemetry;
   private final CommandChannel commands;
@@ -64,7 +65,8 @@ final class OutstationConnection {
       GatewayContext context,
       OutstationPort outstation,
       ConnectionLog records,
-      long settlingCount) {
+      long settlingCount,
+      boolean sendsTestCommands) {
     this.context = context;
     this.outstation = outstation;
     this.records = records;
@@ -75,7 +77,10 @@ final class OutstationConnection {
                 phase != Phase.OUTPUT_SHUT_DOWN && outstation.writeFrame(frame, deadlineNanos));
     lease = new LeaseHolder(context, records);
     window = new OutstationWindow(link, context.settings().link().receiveWindow());
-    heartbeats = new Heartbeats(context, link, window, records, settlingCount);
+    transfer =
+        new TransferVerifier(
+            context, link, settlingCount > Heartbeats.CLEAN_SETTLING_COUNT, sendsTestCommands);
+    heartbeats = new Heartbeats(context, link, window, records, transfer, settlingCount);
     telemetry = new TelemetryReceiver(context, records, heartbeats);
     commands =
         new CommandChannel(context, link, lease, new FeedbackReader(context, records, heartbeats));
@@ -88,6 +93,11 @@ final class OutstationConnection {
 
   CommandChannel getCommands() {
     return commands;
+  }
+
+  /** An outstation may close the connection at a type that it does not know. */
+  boolean mayHaveEndedAtTestCommand() {
+    return transfer.isFirstTestUnanswered();
   }
 
   boolean isActive() {

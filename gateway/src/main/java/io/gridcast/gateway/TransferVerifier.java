@@ -15,7 +15,9 @@ final class TransferVerifier {
 
   private final GatewayContext context;
   private final LinkLayer link;
+  private final boolean sendsTestCommands;
   private boolean mayBeStopped;
+  private long receivedCountAtFirstTest = -1;
   private long verifiedMicros;
 
   // As of the last heartbeat.
@@ -25,7 +27,9 @@ final class TransferVerifier {
   private long testDueNanos = Long.MAX_VALUE;
 
   /** {@code mayBeStopped} says whether a predecessor's connection may still be open. */
-  TransferVerifier(GatewayContext context, LinkLayer link, boolean mayBeStopped) {
+  TransferVerifier(
+      GatewayContext context, LinkLayer link, boolean mayBeStopped, boolean sendsTestCommands) {
+    this.sendsTestCommands = sendsTestCommands;
     this.context = context;
     this.link = link;
     this.mayBeStopped = mayBeStopped;
@@ -46,12 +50,20 @@ final class TransferVerifier {
     return mayBeStopped ? verifiedMicros : agreedMicros;
   }
 
+  boolean isFirstTestUnanswered() {
+    return link.getReceivedCount() == receivedCountAtFirstTest;
+  }
+
   void sendTestCommand() throws IOException {
     if (mayBeStopped
+        && sendsTestCommands
         && context.getNanos() >= testDueNanos
         && link.getReceivedCount() == receivedCount
         && link.canSendAsdu()) {
       testDueNanos = Long.MAX_VALUE;
+      if (receivedCountAtFirstTest < 0) {
+        receivedCountAtFirstTest = receivedCount;
+      }
       link.sendAsdu(
           context.settings().encoder().encodeTestCommand(context.clock().getWallTime()),
           context.getNanos());

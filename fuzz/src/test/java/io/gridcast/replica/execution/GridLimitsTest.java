@@ -21,7 +21,6 @@ import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
@@ -79,8 +78,7 @@ class GridLimitsTest {
         .matches(failure -> ConnectionAppend.isQuotaRejection(failure.getMessage()));
     assertThat(applyUpdate(SUBSTATION, append.withoutGrowth()).isCurrent()).isTrue();
 
-    fixture.nowMicros += GatewayLeaseState.DURATION_MICROS;
-    applyUpdate(SUBSTATION, new RecordDeletion(1));
+    expireLease();
     assertThat(fixture.readStream(StreamKey.resolve(StreamId.ROLE, ClientId.ofConsole(0))))
         .hasSize(ConnectionAppend.MAX_OBJECT_COUNT + 1)
         .map(event -> ((GridEvent.Alarm) GridEvent.decode(event.payload())).disconnectCause())
@@ -113,11 +111,11 @@ class GridLimitsTest {
   }
 
   @Test
-  void clientWhoseUpdateEndsLeaseCannotEvictItsAlarm() {
+  void otherClientCannotEvictAlarmOfExpiredLease() {
     ClientId other = ClientId.ofSubstation(4);
     fixture.declareLimits(new GroupLimits(64, 8, 900), 0, 1, 2, 3);
     acquireLease();
-    fixture.nowMicros += GatewayLeaseState.DURATION_MICROS;
+    expireLease();
     PointUpdate largeAlarm =
         new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true).withAttachment(new byte[64 * 1024]);
     for (int count = 0; count < 200; count++) {
@@ -144,6 +142,12 @@ class GridLimitsTest {
     fixture.commitOperations(
         new ClientId(Role.ADMINISTRATOR, 0), replacement.kind(), 1, replacement.payload());
     assertThat(applyUpdate(ClientId.ofConsole(1), select).commandNumber()).isEqualTo(2);
+  }
+
+  private void expireLease() {
+    fixture.nowMicros += GatewayLeaseState.DURATION_MICROS;
+    fixture.timerHandler = application::applyTimer;
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), fixture.nowMicros);
   }
 
   private void acquireLease() {

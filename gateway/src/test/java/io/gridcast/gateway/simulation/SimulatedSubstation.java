@@ -65,6 +65,7 @@ final class SimulatedSubstation implements Equipment, OutstationListener {
   long clockStepMillis;
   int interrogationCount;
   Asdu lastRequest;
+  boolean closesAtTestCommand;
   long lastExecutionMillis;
 
   /**
@@ -161,6 +162,9 @@ final class SimulatedSubstation implements Equipment, OutstationListener {
     requestLink = link;
     lastRequest = asdu;
     interrogationCount += asdu.typeId() == Asdu.TYPE_INTERROGATION ? 1 : 0;
+    if (closesAtTestCommand && asdu.typeId() == Asdu.TYPE_TEST_COMMAND) {
+      outstation.closeLink(link, "unknown typeId=" + asdu.typeId());
+    }
     if (refusesInterrogations && asdu.typeId() == Asdu.TYPE_INTERROGATION) {
       asdu.objects()[Asdu.ADDRESS_BYTES]++; // The outstation refuses the qualifier of a group.
     }

@@ -136,6 +136,17 @@ class TakeoverScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void outstationThatClosesAtTestCommandCostsOneReconnection() {
+    startSettledGateway(BUFFERED);
+    substation.closesAtTestCommand = true;
+    primary.killProcess();
+    standby.startProcess();
+    advanceTime(120_000);
+    assertThat(substation.startedLinks).hasSize(3);
+    assertThat(isGood(SimulatedSubstation.BREAKER)).isTrue();
+  }
+
+  @Test
   void idleOutstationKeepsConnectionAfterTakeover() {
     startSettledGateway(BUFFERED);
     primary.killProcess();

@@ -122,6 +122,15 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
     return commitOperations(client, Operation.Kind.UPDATE, 1, new byte[0]).get(0);
   }
 
+  void commitTimerRecord(long subject, long timestampMicros) {
+    LogEntry entry =
+        new LogEntry.BatchCommitted(executor.getAppliedIndex() + 1, timestampMicros, Digest.ZERO);
+    boolean isComplete = executor.applyTimerRecord(entry, subject, this);
+    while (!isComplete) {
+      isComplete = executor.continueEntry(this);
+    }
+  }
+
   /** Names a joiner with {@code limits} in each of {@code slots}. */
   void declareLimits(GroupLimits limits, int... slots) {
     for (int slot : slots) {

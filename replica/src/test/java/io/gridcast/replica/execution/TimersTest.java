@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.DueTimer;
-import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
-import io.gridcast.wormhole.api.LogEntry;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -31,14 +29,14 @@ class TimersTest {
   void earlyOrRepeatedRecordFiresNothing() {
     setTimer(OWNER, 0);
     long earlySubject = fixture.executor.getTimerSubject();
-    commitRecord(earlySubject, DUE_MICROS - 1);
+    fixture.commitTimerRecord(earlySubject, DUE_MICROS - 1);
     fixture.restoreFromCheckpoint();
-    commitRecord(earlySubject, DUE_MICROS);
+    fixture.commitTimerRecord(earlySubject, DUE_MICROS);
     assertThat(firedTimers).isEmpty();
 
-    commitRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
     fixture.restoreFromCheckpoint();
-    commitRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
 
     assertThat(firedTimers).map(DueTimer::owner).containsExactly(OWNER);
   }
@@ -52,7 +50,7 @@ class TimersTest {
     assertThat(new String(setTimer(OWNER, -1).value(), StandardCharsets.UTF_8))
         .contains("timer quota exceeded: substation-0", "timerCount=8193");
     assertThat(setTimer(OWNER, 0).succeeded()).as("replacing an own timer").isTrue();
-    commitRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
     assertThat(firedTimers).hasSize(256);
   }
 
@@ -66,7 +64,7 @@ class TimersTest {
 
     fixture.timerHandler =
         (timer, transaction) -> transaction.setTimer(new byte[DueTimer.MAX_KEY_BYTES + 1], 0);
-    commitRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), DUE_MICROS);
 
     assertThat(readUsage(OTHER)).isZero();
     assertThat(fixture.executor.getTimerDueMicros()).isEqualTo(Timers.NONE_DUE);
@@ -91,15 +89,5 @@ class TimersTest {
     return new StateQuota(fixture.store, () -> GroupLimits.DEFAULT)
         .getClientUsage(client)
         .usedBytes();
-  }
-
-  private void commitRecord(long subject, long timestampMicros) {
-    Executor executor = fixture.executor;
-    LogEntry entry =
-        new LogEntry.BatchCommitted(executor.getAppliedIndex() + 1, timestampMicros, Digest.ZERO);
-    boolean isComplete = executor.applyTimerRecord(entry, subject, fixture);
-    while (!isComplete) {
-      isComplete = executor.continueEntry(fixture);
-    }
   }
 }
