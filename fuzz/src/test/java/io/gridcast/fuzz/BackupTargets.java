@@ -3,6 +3,7 @@ package io.gridcast.fuzz;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
@@ -31,20 +32,22 @@ final class BackupTargets {
     BackupIndex index = new BackupIndex(3, List.of(SNAPSHOT));
     return List.of(
         FuzzTarget.create(
-            "transfer-order",
-            List.of(
-                new TransferOrder(TransferOrder.Step.EXPORT, 1, null).encode(),
-                new TransferOrder(TransferOrder.Step.ADOPT, 2, SNAPSHOT).encode()),
-            input ->
-                FuzzTarget.checkCanonical(
-                    input, Decoder.decode(input, TransferOrder::readFrom).encode())),
+                "transfer-order",
+                List.of(
+                    new TransferOrder(TransferOrder.Step.EXPORT, 1, null).encode(),
+                    new TransferOrder(TransferOrder.Step.ADOPT, 2, SNAPSHOT).encode()),
+                input ->
+                    FuzzTarget.checkCanonical(
+                        input, Decoder.decode(input, TransferOrder::readFrom).encode()))
+            .withException(MalformedDataException.class),
         FuzzTarget.create(
-            "backup-index",
-            List.of(index.encode()),
-            input -> {
-              byte[] file =
-                  new Encoder(0).putFixedBytes(input).put(Digest.compute(input)).toBytes();
-              FuzzTarget.checkCanonical(file, BackupIndex.decodeFile(file).encodeFile());
-            }));
+                "backup-index",
+                List.of(index.encode()),
+                input -> {
+                  byte[] file =
+                      new Encoder(0).putFixedBytes(input).put(Digest.compute(input)).toBytes();
+                  FuzzTarget.checkCanonical(file, BackupIndex.decodeFile(file).encodeFile());
+                })
+            .withException(MalformedDataException.class));
   }
 }

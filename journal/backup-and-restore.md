@@ -1,0 +1,32 @@
+# Backup and restore
+
+## The problem
+
+The only backup was a copy of every host's `state`, which works under the old keys alone. The runbook for a compromised host
+said to load trusted state under new keys, and no command could.
+
+## Decisions
+
+| question | chosen | rejected, on paper |
+| --- | --- | --- |
+| Who may read state? | An ordered operation opens a local grant at each member. Roles, revocations and replays are then the log's work. | A credential on the transfer port: that thread has no roster. |
+| Which root? | The first committed checkpoint after the operation, on 3 matching reports with a random transfer id. | A record with the root: it changes the state for a read, and allows one backup at a time. |
+| Who dials in a restore? | The administrator. The replica's importer uses the accepted link as an eighth source. | Replicas: their firewall forbids it. |
+| How do staged files survive a restart? | An empty group keeps unknown complete files until it is a current member. | A staged root in the manifest: a second record and a committed checkpoint before each vote. |
+| Old generations under new keys? | Reset, with the sessions. | Kept: `init` issues generation 0, so every client that was ever added again would be locked out. |
+| Undecided calls in a backup? | Dropped. | Left to the new epoch: one without an expiry would run. |
+
+`model/adoption.pml` was written after the code. It holds in 1.8 million states, and its 5 broken variants fail. With the unknown files deleted at
+a restart, 2 of the 6 simulated power failures after the record left the shard without members.
+
+## What failed
+
+The figures are for 4.8 GB, with 7 hosts on one disk and a load average of 27 to 118 from other work.
+
+- The first large restore exhausted a heap of 1.5 GiB at 1.3 GB, in every member. Each piece from the administrator was a new array, which the
+  buffer pool kept. The simulator's states are too small to show that. The pool is now bounded, and uploads take from it.
+- A complete backup waited for its last order when the cell stopped. That order is now optional.
+- With 5 concurrent writes in each member, a restore took 54 s, and the neighbouring group had a median of 40 ms and 13 late messages of 4,450.
+  With 1 it took 66 and 80 s, with medians of 55 and 26 ms, and 91 and 3 late. Those runs decide nothing: the last had 38 ms before it began, and the other fell from 165 MB/s
+  and 10 to 24 ms to 35 MB/s and 100 ms in its middle, for a cause that was not found. One write stays, since it reached the highest rate. Measure it again on quiet hosts.
+- A restore misses 15 s here in any case: the disk wrote 0.66 and 0.94 GB/s, and 7 copies are 34 GB.
