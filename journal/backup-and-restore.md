@@ -30,3 +30,4 @@ The figures are for 4.8 GB, with 7 hosts on one disk and a load average of 27 to
   With 1 it took 66 and 80 s, with medians of 55 and 26 ms, and 91 and 3 late. Those runs decide nothing: the last had 38 ms before it began, and the other fell from 165 MB/s
   and 10 to 24 ms to 35 MB/s and 100 ms in its middle, for a cause that was not found. One write stays, since it reached the highest rate. Measure it again on quiet hosts.
 - A restore misses 15 s here in any case: the disk wrote 0.66 and 0.94 GB/s, and 7 copies are 34 GB.
+- A fifth large backup reached 2.9 GB in 19 s, at a load average of 118. Then its cell and load generators stopped too, for an unknown cause.
