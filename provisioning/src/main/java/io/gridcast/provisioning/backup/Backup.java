@@ -98,6 +98,17 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
     for (GroupSnapshot snapshot : earlier.snapshots()) {
       TransferPort.Reply reply = replies.get(snapshot.group());
       if (reply != null
+          && reply.historyId().equals(snapshot.historyId())
+          && reply.forks().stream()
+              .anyMatch(
+                  fork ->
+                      fork.lastIndex() < snapshot.lastIndex()
+                          && !snapshot.forks().contains(fork))) {
+        throw new IOException(
+            "backup=%s holds entries that group=%s has given up since; restore it, or use another path"
+                .formatted(path, snapshot.group()));
+      }
+      if (reply != null
           && !reply.historyId().equals(snapshot.historyId())
           && reply.origin().earlierHistories().stream()
               .noneMatch(
