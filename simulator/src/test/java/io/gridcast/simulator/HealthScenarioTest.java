@@ -84,9 +84,11 @@ class HealthScenarioTest {
   void reportsUndecidedStallOfIdleGroupUntilAMessageDecidesIt() {
     scenario.workload.setRate(0);
     compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
+    SimulatedReplica paused = scenario.getReplica(2);
     pauseReplicas(2);
     assertThat(scenario.cell.runUntil(this::isStallUndecided, 2 * DETECTION_NANOS)).isFalse();
-    pauseReplicas(3);
+    assertThat(scenario.getReplica(2)).as("a silent member's replacement").isNotSameAs(paused);
+    pauseReplicas(2, 3);
     assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isTrue();
 
     scenario.workload.setRate(5);
