@@ -35,6 +35,11 @@ From the due time to the entry's timestamp, in `TimerScenarioTest`, over both mo
 | 2 members cast no vote, and the other 5 are rebuilt | 1,402 | 5.3 ms |
 | 600 set together, of which half cancel the others | 600 | 18.9 ms |
 
+On a `gridcast dev` cell on a busy, shared machine, in one run each: 100 timers of a verified jar, 150 ms apart and across a rebuild, were 3.6 to 25.7 ms
+late, with a median of 7.2 ms. A killed gateway's alarm came 7.8 ms after its lease had expired, and its 10 points 10 ms later.
+
+Seed 153 of `simulate --timers --verified` failed in the simulator's own observer of compactions, which took a chunk that starts with `0x83` for a record's header.
+
 ## The gateway's lease
 
 The grid application had kept its own table of deadlines, which each update read. A plain update now makes 1 get instead of 2. The gateway's requests for pages of stale points and

@@ -67,7 +67,9 @@ public final class CompactionObserver {
   }
 
   private void recordBatch(Digest digest, byte[] batch) {
-    if (RecordHeader.isRecord(batch)
+    // A record's chunk can start with any byte.
+    if (batch.length != RecordHeader.CHUNK_BYTES
+        && RecordHeader.isRecord(batch)
         && Decoder.decode(batch, RecordHeader::readFrom).kind() == RecordHeader.Kind.COMPACTION) {
       voterSlots.putIfAbsent(digest, new BitSet());
     }
