@@ -119,7 +119,7 @@ class OutageTest {
 
   @Test
   void throttledShardRejoinsWithinSecondsAfterFullDisks() {
-    SimulatedCell cell = SimulatedCell.startWithDefaultSegments(1);
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     while (!cell.getShard(0).throttled()) {
       for (int count = 0; count < 100; count++) {

@@ -96,15 +96,6 @@ final class SimulatedCell {
         .startAllHosts();
   }
 
-  /**
-   * For histories of megabytes, which small segments would copy to a snapshot every few records.
-   */
-  static SimulatedCell startWithDefaultSegments(int shardCount) {
-    List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
-    return new SimulatedCell(1, host -> CoreSettings.createDefault(host, shards, Duration.ZERO))
-        .startAllHosts();
-  }
-
   SimulatedCell startAllHosts() {
     hosts.stream().filter(host -> host.core == null).forEach(SimulatedHost::start);
     waitUntil(10_000, this::isComplete);

@@ -20,7 +20,7 @@ class VotingTest {
   private static final Digest DIGEST_A = new Digest(1, 0, 0, 0);
   private static final Digest DIGEST_B = new Digest(2, 0, 0, 0);
 
-  private SimulatedCell cell = SimulatedCell.startCell(1, 2, 0);
+  private final SimulatedCell cell = SimulatedCell.startCell(1, 2, 0);
 
   @Test
   void commitsAtFourMatchingVotes() {
@@ -303,7 +303,6 @@ class VotingTest {
   }
 
   private void runUntilThrottled() {
-    cell = SimulatedCell.startWithDefaultSegments(2);
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     while (!cell.getShard(0).throttled()) {
       for (int count = 0; count < 200; count++) {
