@@ -31,3 +31,8 @@ The figures are for 4.8 GB, with 7 hosts on one disk and a load average of 27 to
   and 10 to 24 ms to 35 MB/s and 100 ms in its middle, for a cause that was not found. One write stays, since it reached the highest rate. Measure it again on quiet hosts.
 - A restore misses 15 s here in any case: the disk wrote 0.66 and 0.94 GB/s, and 7 copies are 34 GB.
 - A fifth large backup reached 2.9 GB in 19 s, at a load average of 118. Then its cell and load generators stopped too, for an unknown cause.
+
+## A backup could replace the only copy of withdrawn entries
+
+The check before a repeated backup compared only history ids. A truncation or a rollback of the hosts keeps the history, so the next scheduled backup deleted the files
+that still held the lost entries. A reviewer (a model) found it by reading. A backup is now also refused after a new fork below the earlier backup's last index.

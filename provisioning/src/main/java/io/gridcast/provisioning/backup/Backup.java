@@ -11,6 +11,7 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.backup.BackupIndex;
 import io.gridcast.storage.backup.ShardBackup;
+import io.gridcast.wormhole.api.Fork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
         BackupIndex earlier = directory.readIndex();
         Map<Integer, TransferPort.Reply> replies =
             session.callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null));
-        checkContinuity(earlier, administrator, replies, path);
+        checkContinuity(earlier, administrator.groupCount(), replies, path);
         Disk disk = FileSystemDisk.openWritable(path);
         List<GroupSnapshot> snapshots = new ArrayList<>();
         long stateBytes = 0;
@@ -84,32 +85,20 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
   }
 
   /** After a disaster, a scheduled backup of the new, empty groups must not replace the data. */
-  private static void checkContinuity(
-      BackupIndex earlier,
-      ClientBundle administrator,
-      Map<Integer, TransferPort.Reply> replies,
-      Path path)
+  static void checkContinuity(
+      BackupIndex earlier, int groupCount, Map<Integer, TransferPort.Reply> replies, Path path)
       throws IOException {
-    if (earlier.groupCount() != administrator.groupCount()) {
+    if (earlier.groupCount() != groupCount) {
       throw new IOException(
           "backup=%s is of a deployment with groupCount=%s; use another path"
               .formatted(path, earlier.groupCount()));
     }
     for (GroupSnapshot snapshot : earlier.snapshots()) {
       TransferPort.Reply reply = replies.get(snapshot.group());
-      if (reply != null
-          && reply.historyId().equals(snapshot.historyId())
-          && reply.forks().stream()
-              .anyMatch(
-                  fork ->
-                      fork.lastIndex() < snapshot.lastIndex()
-                          && !snapshot.forks().contains(fork))) {
-        throw new IOException(
-            "backup=%s holds entries that group=%s has given up since; restore it, or use another path"
-                .formatted(path, snapshot.group()));
+      if (reply == null) {
+        continue;
       }
-      if (reply != null
-          && !reply.historyId().equals(snapshot.historyId())
+      if (!reply.historyId().equals(snapshot.historyId())
           && reply.origin().earlierHistories().stream()
               .noneMatch(
                   history ->
@@ -118,6 +107,13 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
         throw new IOException(
             "backup=%s holds data of history=%s that group=%s lacks; restore it, or use another path"
                 .formatted(path, snapshot.historyId(), snapshot.group()));
+      }
+      for (Fork fork : reply.forks()) {
+        if (fork.lastIndex() < snapshot.lastIndex() && !snapshot.forks().contains(fork)) {
+          throw new IOException(
+              "backup=%s holds entries up to index=%s, but group=%s has withdrawn those after index=%s; restore it, or use another path"
+                  .formatted(path, snapshot.lastIndex(), snapshot.group(), fork.lastIndex()));
+        }
       }
     }
   }

@@ -1,0 +1,76 @@
+package io.gridcast.provisioning.backup;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.protocol.transfer.TransferResult;
+import io.gridcast.storage.backup.BackupIndex;
+import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whether a new backup may replace one that ends at index 100. */
+class BackupContinuityTest {
+  private static final HistoryId HISTORY = new HistoryId(1);
+  private static final Fork EARLIER_FORK = new Fork(10, 1000);
+  private static final StateSummary SUMMARY =
+      new StateSummary(Limits.STATE_VERSION, Digest.ZERO, 0);
+
+  /** After a rollback, the cell's time can be before that of the backup. */
+  @ParameterizedTest
+  @ValueSource(longs = {1500, 3000})
+  void refusesGroupThatHasWithdrawnAnEntryOfTheBackup(long forkMicros) {
+    assertThatThrownBy(() -> checkContinuity(HISTORY, new Fork(99, forkMicros)))
+        .hasMessageContaining("group=0 has withdrawn those after index=99");
+  }
+
+  @Test
+  void refusesGroupOfAnotherHistory() {
+    assertThatThrownBy(() -> checkContinuity(new HistoryId(2), new Fork(100, 3000)))
+        .hasMessageContaining("that group=0 lacks");
+  }
+
+  @Test
+  void acceptsPowerFailureAfterTheBackup() {
+    assertThatCode(() -> checkContinuity(HISTORY, new Fork(100, 3000))).doesNotThrowAnyException();
+  }
+
+  private static void checkContinuity(HistoryId historyId, Fork laterFork) throws IOException {
+    GroupSnapshot snapshot =
+        new GroupSnapshot(
+            0,
+            Digest.ZERO,
+            100,
+            2000,
+            HISTORY,
+            List.of(EARLIER_FORK),
+            VerificationKey.NONE,
+            SUMMARY);
+    TransferPort.Reply reply =
+        new TransferPort.Reply(
+            new TransferResult(SUMMARY, false),
+            4000,
+            historyId,
+            GroupOrigin.INITIAL,
+            List.of(EARLIER_FORK, laterFork),
+            View.INITIAL,
+            new Placement(1, List.of(), List.of(), new byte[0]));
+    Backup.checkContinuity(
+        new BackupIndex(1, List.of(snapshot)), 1, Map.of(0, reply), Path.of("backup"));
+  }
+}
