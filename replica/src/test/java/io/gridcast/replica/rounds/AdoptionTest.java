@@ -1,6 +1,7 @@
 package io.gridcast.replica.rounds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
@@ -15,6 +16,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdoptionTest {
   private static final ClientId CLIENT = ClientId.ofSubstation(1);
   private static final byte[] KEY = {1};
+  private static final byte[] ORIGIN_KEY = {13};
 
   private final VerifiedMember source = new VerifiedMember(new AppendingApplication());
   private final VerifiedMember target = new VerifiedMember(new AppendingApplication());
@@ -101,6 +104,14 @@ class AdoptionTest {
     assertThat(target.getRound().calls())
         .map(call -> Decoder.decode(call.payload(), View::readFrom).number())
         .containsExactly(6L);
+  }
+
+  @Test
+  @ExpectedFailure("forged-backup-stops-shard")
+  void malformedOriginRowDoesNotEndTheReplica() {
+    source.store.put(ORIGIN_KEY, new byte[1]);
+
+    assertThatCode(this::adoptSource).doesNotThrowAnyException();
   }
 
   private void adoptSource() {
