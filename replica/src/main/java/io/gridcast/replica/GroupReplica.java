@@ -133,7 +133,7 @@ final class GroupReplica implements GroupStatus {
           sealedIndex,
           nowNanos);
       if (shard.context().isMember()) {
-        timerVoter.updateVote(nowNanos);
+        timerVoter.updateVote(this::getBackpressure, nowNanos);
         maintenanceVoter.voteForCompaction(nowNanos);
         maintenanceVoter.voteForCheckpoint(
             sealedIndex, needsCheckpoint(sealedIndex), delivery, nowNanos);

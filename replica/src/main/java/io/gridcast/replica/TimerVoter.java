@@ -5,8 +5,10 @@ import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.Timers;
+import io.gridcast.replica.ordering.Backpressure;
 import io.gridcast.replica.ordering.RecordVoter;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Votes for a {@code TIMER} record while one of a group's timers is due. */
@@ -30,7 +32,8 @@ final class TimerVoter {
     this.recordVoter = recordVoter;
   }
 
-  void updateVote(long nowNanos) {
+  /** A timer's call may write, so it waits under {@code backpressure} like an ordinary request. */
+  void updateVote(Supplier<Backpressure> backpressure, long nowNanos) {
     boolean isDue = isTimerDue(nowNanos);
     if (openDigest != null && (!isDue || openSubject != executor.getTimerSubject())) {
       recordVoter.closeRecord(openDigest);
@@ -38,6 +41,10 @@ final class TimerVoter {
     }
     if (isDue && openDigest == null && context.isDue(nextVoteNanos, nowNanos)) {
       nextVoteNanos = nowNanos + MIN_VOTE_INTERVAL_NANOS;
+      if (backpressure.get() != Backpressure.NONE) {
+        context.pollBy(nextVoteNanos);
+        return;
+      }
       openSubject = executor.getTimerSubject();
       MemberRecord record =
           MemberRecord.create(

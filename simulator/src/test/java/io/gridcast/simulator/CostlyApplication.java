@@ -1,15 +1,17 @@
 package io.gridcast.simulator;
 
+import io.gridcast.api.DueTimer;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /**
  * Runs {@code costlyUpdate} for the updates of the substations from {@code FIRST_SENDER} on, which
- * the history checker does not see.
+ * the history checker does not see. It also runs for each timer, with the key as its payload.
  */
 record CostlyApplication(StateMachine checked, BiConsumer<Message, Transaction> costlyUpdate)
     implements StateMachine {
@@ -28,6 +30,18 @@ record CostlyApplication(StateMachine checked, BiConsumer<Message, Transaction> 
   @Override
   public byte[] answerQuery(Message message, StateReader state) {
     return checked.answerQuery(message, state);
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    costlyUpdate.accept(
+        new Message(
+            Objects.requireNonNull(timer.owner()),
+            timer.logIndex(),
+            timer.timestampMicros(),
+            timer.epochMicros(),
+            timer.key()),
+        transaction);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -102,17 +104,7 @@ class GroupIsolationScenarioTest {
   void memtableAtItsBoundStopsOnlyItsGroupUntilACheckpointCommits() {
     Scenario scenario = createScenarioWithoutPeriodicCheckpoints();
     installUpdate(scenario, replica -> GroupIsolationScenarioTest::writeLargeRows);
-    List<Runnable> heldVotes = new ArrayList<>();
-    for (SimulatedReplica replica : scenario.shard.getReplicas()) {
-      replica.setCallFilter(
-          call -> {
-            if (!(call instanceof WormholeCall.CheckpointVote)) {
-              return call;
-            }
-            heldVotes.add(() -> replica.injectCall(call));
-            return null;
-          });
-    }
+    List<Runnable> heldVotes = holdCheckpointVotes(scenario);
 
     runDisruptors(scenario, 1, 1, 5);
     int answeredCount = listOutcomes().size();
@@ -123,6 +115,34 @@ class GroupIsolationScenarioTest {
     heldVotes.forEach(Runnable::run);
     scenario.cell.runFor(2 * Nanos.SECOND);
     assertThat(listOutcomes()).hasSize(answeredCount + Limits.SESSION_WINDOW);
+  }
+
+  @Test
+  void repeatingTimerWaitsWhileTheMemtableIsAtItsBound() {
+    Scenario scenario = createScenarioWithoutPeriodicCheckpoints();
+    AtomicLong callCount = new AtomicLong();
+    installUpdate(
+        scenario,
+        replica ->
+            (message, transaction) -> {
+              long number = new Decoder(message.payload()).getLong() + 1;
+              callCount.accumulateAndGet(number, Math::max);
+              writeLargeRows(message, transaction);
+              transaction.setTimer(new Encoder(8).putLong(number).toBytes(), 0);
+            });
+    List<Runnable> heldVotes = holdCheckpointVotes(scenario);
+    RawClient client =
+        scenario.createHostileClient(ClientId.ofSubstation(CostlyApplication.FIRST_SENDER));
+    client.sendRequest(
+        Faults.ALL_HOSTS,
+        client.signRequest(1, 1, new Operation(Operation.Kind.UPDATE, new byte[Long.BYTES])));
+
+    scenario.cell.runFor(2400 * Nanos.MILLISECOND);
+    assertThat(scenario.getReplica(0).getUnsavedBytes(0)).isBetween(18L * MIB, 20L * MIB);
+
+    long heldCount = callCount.get();
+    heldVotes.forEach(Runnable::run);
+    scenario.waitUntil("the next call of the timer", () -> callCount.get() > heldCount);
   }
 
   @Test
@@ -180,6 +200,21 @@ class GroupIsolationScenarioTest {
       Encoder key = new Encoder(16).putByte(0xff).putFixedBytes(message.payload()).putByte(row);
       transaction.put(key.toBytes(), LARGE_VALUE);
     }
+  }
+
+  private static List<Runnable> holdCheckpointVotes(Scenario scenario) {
+    List<Runnable> heldVotes = new ArrayList<>();
+    for (SimulatedReplica replica : scenario.shard.getReplicas()) {
+      replica.setCallFilter(
+          call -> {
+            if (!(call instanceof WormholeCall.CheckpointVote)) {
+              return call;
+            }
+            heldVotes.add(() -> replica.injectCall(call));
+            return null;
+          });
+    }
+    return heldVotes;
   }
 
   private static BiConsumer<Message, Transaction> createCpuLoad(

@@ -12,6 +12,7 @@ import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.check.TestTimer;
 import io.gridcast.simulator.check.TestTimer.Behavior;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -140,6 +142,30 @@ class TimerScenarioTest implements AutoCloseable {
     DueTimer last = listFiredTimers().get(2);
     assertThat(last.timestampMicros() - last.dueMicros()).isBetween(0L, MAX_DELAY_MICROS);
     assertThat(last.epochMicros()).isGreaterThan(listFiredTimers().get(0).epochMicros());
+  }
+
+  /** One record queues all of these timers, whose calls take the group over a minute. */
+  @Test
+  void hangingTimersOfOneOwnerDelayOnlyThatOwner() {
+    scenario = new Scenario(CellSettings.DEFAULT, 7, true);
+    for (int number = 0; number < 30; number++) {
+      setTimer(Behavior.HANG, number, 1000);
+    }
+    scenario.cell.runFor(1100 * Nanos.MILLISECOND);
+    SimulatedClient other = scenario.workload.getClients().get(1);
+    byte[] padding = new TestTimer(Behavior.PLAIN, 0).createPadding(0);
+    other.submitMessage(
+        Operation.Kind.UPDATE, TestMessage.Action.PUT, 0, padding, SendOptions.DEFAULT);
+
+    scenario.cell.runFor(8 * Nanos.SECOND);
+    assertThat(listFiredTimers())
+        .anyMatch(timer -> TestTimer.decodeKey(timer.key()).behavior() == Behavior.PLAIN);
+
+    long batchCount = countBatches();
+    scenario.rebuildSlot(3);
+    scenario.cell.runFor(300 * Nanos.SECOND);
+    assertThat(listFiredTimers()).hasSize(31);
+    assertThat(countBatches() - batchCount).isLessThan(300);
   }
 
   private void setTimer(Behavior behavior, int number, int delayMillis) {

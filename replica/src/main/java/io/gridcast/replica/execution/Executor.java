@@ -234,7 +234,8 @@ public final class Executor {
       return true;
     }
     LogEntry started = startEntry(shardEntry);
-    List<PendingTimer> dueTimers = timers.applyRecord(subject, started.timestampMicros());
+    List<PendingTimer> dueTimers =
+        timers.applyRecord(subject, started.timestampMicros(), rounds::getFiringMicros);
     if (!rounds.hasQueuedTimer()) {
       dueTimers.forEach(timer -> rounds.addTimer(timer, started));
     }
@@ -247,7 +248,9 @@ public final class Executor {
 
   /** Returns when a {@code TIMER} record is needed. None is while the last one's calls wait. */
   public long getTimerDueMicros() {
-    return rounds.hasQueuedTimer() ? Timers.NONE_DUE : timers.getNextDueMicros();
+    return rounds.hasQueuedTimer()
+        ? Timers.NONE_DUE
+        : timers.getNextDueMicros(rounds::getFiringMicros);
   }
 
   private LogEntry startEntry(LogEntry shardEntry) {

@@ -117,7 +117,10 @@ final class QueueApplier {
           new Origin(
               entry.index(), entry.timestampMicros(), epochMicros.getAsLong(), item.findSender());
       if (signed == null) {
-        Call call = Objects.requireNonNull(findCall(item, 0, List.of()));
+        Call call = findCall(item, 0, List.of());
+        if (call == null) {
+          continue; // The timer stays pending, and a later record queues it again.
+        }
         Effects effects = source.takeEffects(call);
         if (effects == null) {
           return true;
@@ -221,6 +224,8 @@ final class QueueApplier {
         return null;
       }
       payload = operation.payload();
+    } else if (sender != null && isThrottled(item, sender, index)) {
+      return null;
     }
     // A call that has waited through an outage runs as if it had committed at the outage's end.
     long epoch =
@@ -241,11 +246,12 @@ final class QueueApplier {
     if (!request.credential().permitsOperation(request.operations().get(index).kind())) {
       return RequestRunner.READ_ONLY;
     }
+    return isThrottled(item, request.getClient(), index) ? RequestRunner.OVER_BUDGET : null;
+  }
+
+  private boolean isThrottled(RequestQueue.Item item, ClientId sender, int index) {
     return !expiry.isReplayed(item.firstNumber())
-            && throttles.refusesCall(
-                request.getClient(), item.firstNumber() + index, item.timestampMicros())
-        ? RequestRunner.OVER_BUDGET
-        : null;
+        && throttles.refusesCall(sender, item.firstNumber() + index, item.timestampMicros());
   }
 
   private static Outcome getRefusal(ReplicaFrame.Status status) {

@@ -33,7 +33,11 @@ final class Throttles implements Encodable {
   private final Map<ClientId, Throttle> throttles = new LinkedHashMap<>();
 
   boolean isThrottled(ClientId sender, long commitMicros) {
-    return commitMicros < throttles.getOrDefault(sender, NONE).endMicros;
+    return commitMicros < getEndMicros(sender);
+  }
+
+  long getEndMicros(ClientId sender) {
+    return throttles.getOrDefault(sender, NONE).endMicros;
   }
 
   boolean refusesCall(ClientId sender, long callNumber, long commitMicros) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,16 @@ public final class Timers {
     }
   }
 
-  long getNextDueMicros() {
-    return schedule.isEmpty() ? NONE_DUE : schedule.first().dueMicros();
+  /** {@code firingMicros} returns when a timer may fire, which is never before its due time. */
+  long getNextDueMicros(ToLongFunction<PendingTimer> firingMicros) {
+    long nextMicros = NONE_DUE;
+    for (PendingTimer timer : schedule) {
+      if (timer.dueMicros() >= nextMicros) {
+        break;
+      }
+      nextMicros = Math.min(nextMicros, firingMicros.applyAsLong(timer));
+    }
+    return nextMicros;
   }
 
   /**
@@ -59,12 +68,14 @@ public final class Timers {
   /**
    * Consumes {@code usedSubject}, and returns the due timers. Each stays until its call applies.
    */
-  List<PendingTimer> applyRecord(long usedSubject, long timestampMicros) {
+  List<PendingTimer> applyRecord(
+      long usedSubject, long timestampMicros, ToLongFunction<PendingTimer> firingMicros) {
     subject = Math.max(usedSubject + 1, timestampMicros);
     rows.writeSubject(subject);
     return schedule.stream()
-        .limit(MAX_TIMERS_PER_RECORD)
         .takeWhile(timer -> timer.dueMicros() <= timestampMicros)
+        .filter(timer -> firingMicros.applyAsLong(timer) <= timestampMicros)
+        .limit(MAX_TIMERS_PER_RECORD)
         .toList();
   }
 }
