@@ -21,6 +21,11 @@ public interface LinkListener {
     onFrame(link, buffer, nowNanos);
   }
 
+  /** Returns the input of {@code link} that this listener holds, for the network's limit. */
+  default long getBufferedBytes(Link link) {
+    return 0;
+  }
+
   /** The link failed or the other end closed it, possibly before it opened. */
   void onClose(Link link, long nowNanos);
 }

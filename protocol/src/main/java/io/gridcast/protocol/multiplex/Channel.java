@@ -155,6 +155,15 @@ final class Channel implements Link {
     return frame;
   }
 
+  boolean isAuthorized() {
+    return isAuthorized;
+  }
+
+  /** Returns the costs of the input that the listener has not been given. */
+  int getBufferedBytes() {
+    return isClosed ? 0 : receivedBytes - deliveredBytes;
+  }
+
   void addCredit() {
     if (sentBytes < ChannelFrame.CREDIT_BYTES) {
       throw new MalformedDataException("a credit exceeds sentBytes=" + sentBytes);

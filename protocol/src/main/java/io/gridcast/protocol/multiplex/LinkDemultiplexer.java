@@ -20,6 +20,9 @@ public final class LinkDemultiplexer implements LinkListener {
 
   private static final int CHANNEL_BURST = 2 * Placement.MAX_GROUPS;
 
+  /** A refused hello may have cost a signature check, whereas a valid credential is cached. */
+  private static final int REFUSED_CHANNEL_COST = CHANNELS_PER_SECOND;
+
   private final LinkListener listener;
   private final MultiplexScheduler scheduler;
   private final Map<Link, MultiplexedLink> links = new HashMap<>();
@@ -50,7 +53,7 @@ public final class LinkDemultiplexer implements LinkListener {
       multiplexed.onFrame(link, frame, nowNanos);
     } else if (ChannelFrame.hasPreface(frame)) {
       listener.onClose(link, nowNanos);
-      multiplexed = MultiplexedLink.acceptLink(scheduler, link, this::admitChannel, nowNanos);
+      multiplexed = MultiplexedLink.acceptLink(scheduler, link, new ChannelAcceptor(), nowNanos);
       links.put(link, multiplexed);
       multiplexed.onFrame(link, ChannelFrame.removePreface(frame), nowNanos);
     } else {
@@ -64,14 +67,32 @@ public final class LinkDemultiplexer implements LinkListener {
     (multiplexed != null ? multiplexed : listener).onClose(link, nowNanos);
   }
 
-  private @Nullable LinkListener admitChannel(MultiplexedLink link, long nowNanos) {
-    if (!link.isAuthorized()) {
-      return link.hasChannels() ? null : listener;
+  @Override
+  public long getBufferedBytes(Link link) {
+    MultiplexedLink multiplexed = links.get(link);
+    return multiplexed == null ? 0 : multiplexed.countBufferedBytes();
+  }
+
+  private final class ChannelAcceptor implements MultiplexedLink.Acceptor {
+    @Override
+    public @Nullable LinkListener admitChannel(MultiplexedLink link, long nowNanos) {
+      if (!link.isAuthorized()) {
+        return link.hasChannels() ? null : listener;
+      }
+      return getBudget(link, nowNanos).tryTake(1, nowNanos) ? listener : null;
     }
-    TokenBucket budget =
-        channelBudgets.computeIfAbsent(
-            link.getLink().getRemoteKey(),
-            key -> new TokenBucket(CHANNELS_PER_SECOND, CHANNEL_BURST, nowNanos));
-    return budget.tryTake(1, nowNanos) ? listener : null;
+
+    @Override
+    public void onChannelRefused(MultiplexedLink link, long nowNanos) {
+      if (link.isAuthorized()) {
+        getBudget(link, nowNanos).take(REFUSED_CHANNEL_COST, nowNanos);
+      }
+    }
+
+    private TokenBucket getBudget(MultiplexedLink link, long nowNanos) {
+      return channelBudgets.computeIfAbsent(
+          link.getLink().getRemoteKey(),
+          key -> new TokenBucket(CHANNELS_PER_SECOND, CHANNEL_BURST, nowNanos));
+    }
   }
 }

@@ -40,6 +40,9 @@ public final class MultiplexedLink implements LinkListener {
   interface Acceptor {
     /** Returns the listener of a new channel, or null to close the whole link. */
     @Nullable LinkListener admitChannel(MultiplexedLink link, long nowNanos);
+
+    /** The first frame of a channel has not authorized it. */
+    void onChannelRefused(MultiplexedLink link, long nowNanos);
   }
 
   private final MultiplexScheduler scheduler;
@@ -124,7 +127,9 @@ public final class MultiplexedLink implements LinkListener {
   public void onFrame(Link source, byte[] frame, long nowNanos) {
     try {
       Kind kind = ChannelFrame.readKind(frame);
+      int channelCount = channels.size();
       Channel channel = findChannel(ChannelFrame.readChannelId(frame), kind, nowNanos);
+      boolean isNewChannel = channels.size() > channelCount;
       switch (kind) {
         case LAST, FRAGMENT -> channel.addInput(kind, frame, nowNanos);
         case CREDIT -> channel.addCredit();
@@ -132,6 +137,9 @@ public final class MultiplexedLink implements LinkListener {
           channel.failChannel(nowNanos);
           channels.remove(channel.id, channel);
         }
+      }
+      if (acceptor != null && isNewChannel && !channel.isAuthorized()) {
+        acceptor.onChannelRefused(this, nowNanos);
       }
     } catch (MalformedDataException e) {
       failLink(nowNanos);
@@ -191,6 +199,10 @@ public final class MultiplexedLink implements LinkListener {
       deliverEvents(nowNanos);
     }
     return wereDue;
+  }
+
+  long countBufferedBytes() {
+    return channels.values().stream().mapToLong(Channel::getBufferedBytes).sum();
   }
 
   boolean hasChannels() {

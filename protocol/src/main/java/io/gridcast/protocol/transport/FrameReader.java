@@ -24,6 +24,11 @@ final class FrameReader {
     return body != null;
   }
 
+  /** Returns what is allocated for the unfinished frame. */
+  int getBufferedBytes() {
+    return body == null ? 0 : body.length;
+  }
+
   /** Returns the length of the frame that {@link #readFrame} has just returned. */
   int getFrameBytes() {
     return length;

@@ -180,6 +180,16 @@ final class TlsLink implements Link, ChannelHandler {
     connection.channel().releaseSpareBuffers();
   }
 
+  /** Returns the input that this link and its listener hold. */
+  long getBufferedBytes() {
+    return connection == null
+        ? 0
+        : listener.getBufferedBytes(this)
+            + reader.getBufferedBytes()
+            + plaintext.remaining()
+            + connection.channel().getInputBytes();
+  }
+
   void runScheduledRead() {
     readScheduled = false;
     read(false);
@@ -232,9 +242,12 @@ final class TlsLink implements Link, ChannelHandler {
         if (byteCount > 0) {
           silentIntervalCount = 0;
         }
+        int allocatedBytes = reader.getBufferedBytes();
         deliverFrames(channel);
         plaintext = scratch.retainRemaining(plaintext);
         channel.retainInput(scratch);
+        network.countInputBytes(
+            byteCount + Math.max(0, reader.getBufferedBytes() - allocatedBytes));
         remainingBytes -= byteCount;
       } while (byteCount >= ScratchBuffers.MAX_RECORD_BYTES
           && remainingBytes > 0

@@ -44,6 +44,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final CoreHandle monitor;
   private final List<Acceptor> acceptors = new CopyOnWriteArrayList<>();
   private final Set<TlsLink> links = new LinkedHashSet<>();
+  private final InputBacklog inputBacklog = new InputBacklog(links);
   private final Queue<TlsLink> uncheckedLinks = new ArrayDeque<>();
 
   /** Accepted links that await authorization, oldest first, with their deadlines. */
@@ -199,6 +200,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop's thread writes it.
   void countSentBytes(int byteCount) {
     sentBytes += byteCount;
+  }
+
+  /** See {@link InputBacklog#addBytes}. */
+  void countInputBytes(int byteCount) {
+    inputBacklog.addBytes(byteCount);
   }
 
   void markAuthorized(TlsLink link) {

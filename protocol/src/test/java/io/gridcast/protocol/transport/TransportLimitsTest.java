@@ -103,6 +103,28 @@ class TransportLimitsTest {
   }
 
   @Test
+  void closesALinkWhoseAnnouncedFrameExceedsTheInputLimit() throws Exception {
+    int frameBytes = (int) InputBacklog.CHECK_INTERVAL_BYTES;
+    RecordingListener events =
+        new RecordingListener(false) {
+          @Override
+          public void onOpen(Link link, long nowNanos) {
+            link.setMaxFrameBytes(frameBytes + 1);
+            super.onOpen(link, nowNanos);
+          }
+        };
+    InetSocketAddress address = startServer(NO_TIMEOUTS, events);
+    List<Link> links = new ArrayList<>();
+    while (links.size() < InputBacklog.MAX_BYTES / frameBytes) {
+      DataOutputStream output = new DataOutputStream(openTlsSocket(address).getOutputStream());
+      output.writeInt(links.size() == 2 ? frameBytes + 1 : frameBytes);
+      links.add(takeNext(events.openedLinks));
+    }
+
+    assertThat(takeNext(events.closedLinks)).isSameAs(links.get(2));
+  }
+
+  @Test
   void doesNotDeliverHeartbeats() throws Exception {
     DataOutputStream output =
         new DataOutputStream(
