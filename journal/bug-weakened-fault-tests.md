@@ -22,3 +22,12 @@
 | F19 | paced fetches of stored replies | Restored beside the paced test. Both pass. |
 | F19 | 1 s more after a join timeout | Kept: the join timeout alone equals the scenario's general timeout, and the test asserts nothing on that time. |
 | F19 | the benchmark clamps negative delays | Kept: the two times come from different clocks, and no verdict depends on the figure. |
+
+## The second reading, after shards
+
+| test | what changed | outcome |
+| --- | --- | --- |
+| `BurstScenarioTest`, the ratio of the medians | It was checked only with batch log segments of their real size. | Restored with the tiny ones too, where it is 0.47 to 0.58 against 0.67. |
+| `StormScenarioTest`, no fetch on slow disks | Fetches of compaction records are allowed. | Kept. The earlier count is now 5 and 2, all of compaction records, which nobody proposes. Any other batch that is served fails it. |
+| `RebuildScenarioTest`, a commit after a truncation | Its store starts no merge. | Kept: a merge's record would prevent the truncation that it tests. Two broken variants depend on it. |
+| `StateTransferTest`, restarts on newer checkpoints | The limit of 6/5 of the state became all written bytes plus 1/8. | Kept: each checkpoint now adds files, which a joiner must fetch. |

@@ -30,7 +30,7 @@ class BurstScenarioTest {
 
   /** The simulator's tiny segments cost 3 more syncs for every 16 requests, commands included. */
   @Test
-  void burstUnderSlowCensorsStaysTimely() {
+  void burstUnderSlowCensorsStaysTimelyAndCommandsGoFirst() {
     measureBurstsUnderSlowCensors();
   }
 
@@ -40,13 +40,11 @@ class BurstScenarioTest {
     Faults.ALL_HOSTS.forEach(shard.scenario::rebuildSlot);
 
     for (AttackedGroup.BurstLatencies burst : measureBurstsUnderSlowCensors()) {
-      assertThat(getMedian(burst.commandNanos()))
-          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3)
-          .isLessThan(35 * Nanos.MILLISECOND);
+      assertThat(getMedian(burst.commandNanos())).isLessThan(35 * Nanos.MILLISECOND);
     }
   }
 
-  /** Asserts that no update is late. */
+  /** Asserts that no update is late, and that commands have the lower median latency. */
   private List<AttackedGroup.BurstLatencies> measureBurstsUnderSlowCensors() {
     List<AttackedGroup.BurstLatencies> bursts = new ArrayList<>();
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
@@ -63,6 +61,8 @@ class BurstScenarioTest {
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
+      assertThat(getMedian(burst.commandNanos()))
+          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3);
       bursts.add(burst);
     }
     return bursts;
