@@ -16,5 +16,16 @@
       <groupId>io.gridcast</groupId>
       <artifactId>gridcast-wormhole</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-wormhole</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

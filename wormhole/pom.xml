@@ -24,7 +24,7 @@
 
   <build>
     <plugins>
-      <!-- The fuzz targets use this module's test fixtures. -->
+      <!-- The fuzz targets and wormhole-admin use this module's test fixtures. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

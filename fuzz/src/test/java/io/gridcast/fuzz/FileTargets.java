@@ -25,6 +25,7 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.AuditParser;
 import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.io.StringReader;
@@ -105,8 +106,8 @@ final class FileTargets {
   }
 
   private static void checkAuditLine(byte[] input) {
-    AuditEvent event = AuditEvent.parseLine(new String(input, StandardCharsets.ISO_8859_1));
-    if (!AuditEvent.parseLine(event.formatLine()).equals(event)) {
+    AuditEvent event = AuditParser.parseLine(new String(input, StandardCharsets.ISO_8859_1));
+    if (!AuditParser.parseLine(event.formatLine()).equals(event)) {
       throw new AssertionError("event=" + event + " changes in a round trip");
     }
     if (AuditFormat.formatText(event, new Placement.Shard(0, List.of(0), List.of(1)))

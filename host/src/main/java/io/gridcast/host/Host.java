@@ -11,7 +11,7 @@ import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.CellLog;
-import io.gridcast.wormhole.process.Wormhole;
+import io.gridcast.wormhole.process.DataDirectories;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -117,7 +117,7 @@ public final class Host implements AutoCloseable {
 
   /** Marks the host as a founder of a new cell. Never call it for a host that lost its disk. */
   public void initialize() throws IOException {
-    Wormhole.initializeDataDirectory(config);
+    DataDirectories.initializeDataDirectory(config);
   }
 
   /** Like {@link #initialize}, for a host that is not open. */
@@ -138,7 +138,7 @@ public final class Host implements AutoCloseable {
       }
       CapacityMonitor.checkDisk(bundle);
       StoredShards.checkPlacement(bundle);
-      Wormhole.initializeDataDirectory(
+      DataDirectories.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
       syncBundle(bundle);

@@ -12,7 +12,7 @@ import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.core.InitialShard;
 import io.gridcast.wormhole.log.Genesis;
-import io.gridcast.wormhole.process.Wormhole;
+import io.gridcast.wormhole.process.DataDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,7 +175,7 @@ final class HostUpgrade {
     // A cell that has never started has no history to continue.
     Genesis genesis =
         log.cellMicros() == 0 ? null : new Genesis(log.historyId(), log.cellMicros(), state);
-    Wormhole.initializeDataDirectory(
+    DataDirectories.initializeDataDirectory(
         bundle.getWormholeDataDirectory(), bundle.getCellId(), bundle.getSlot(), genesis);
     progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
   }

@@ -23,8 +23,8 @@ import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.bench.workload.Workload.Expectations;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +75,7 @@ public final class ReportBuilder {
             results.listRecords(HostRecord.Audit.class).stream()
                 .map(HostRecord.Audit::line)
                 .distinct()
-                .map(AuditEvent::parseLine)
+                .map(AuditParser::parseLine)
                 .toList(),
             results.generators().get(0).originEpochMicros(),
             violations);

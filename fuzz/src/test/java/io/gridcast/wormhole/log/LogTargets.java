@@ -90,7 +90,7 @@ public final class LogTargets {
     LogStore store =
         new LogStore(new SegmentStorage(content), OWNER, SEGMENT_BYTES, LogPosition.START);
     store.files.runWhenSynced(() -> {});
-    store.files.startSync(StoredPosition.NONE);
+    store.files.startSync(StoredPosition.NONE, () -> {});
   }
 
   /** Makes the input the items of a block, so that the fuzzer gets past the checksum. */

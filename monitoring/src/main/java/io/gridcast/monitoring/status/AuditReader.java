@@ -2,6 +2,7 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.Placement;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -93,7 +94,7 @@ public final class AuditReader implements AutoCloseable {
     partialLine = text.substring(endIndex);
     for (String line : text.substring(0, endIndex).lines().toList()) {
       try {
-        events.add(new Entry(AuditEvent.parseLine(line), line.contains(" group=")));
+        events.add(new Entry(AuditParser.parseLine(line), line.contains(" group=")));
       } catch (IllegalArgumentException e) {
         malformedLineCount++;
       }

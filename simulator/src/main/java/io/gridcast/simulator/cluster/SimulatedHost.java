@@ -12,7 +12,7 @@ import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.log.LogFormatter;
 import io.gridcast.wormhole.log.StoredPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -293,7 +293,7 @@ public final class SimulatedHost {
   /** Formats on another machine, which no fault strikes. */
   private SimulatedDirectory formatDirectory(CellId cellId, int host) {
     SimulatedDirectory directory = new SimulatedDirectory(DiskDevice.createFaultless());
-    CellLog.initializeStorage(
+    LogFormatter.initializeStorage(
         new WormholeStorage(directory, (task, syncCount) -> task.run(), stored -> {}),
         cellId,
         host,

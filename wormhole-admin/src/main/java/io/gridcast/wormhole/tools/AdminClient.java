@@ -26,7 +26,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public WormholeStatus getStatus() throws IOException {
     WormholeStatus status =
         sendRequest(
-            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Digest.ZERO),
+            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Digest.ZERO, 0),
             WormholeStatus.class);
     return Alarms.addAlarms(status, Alarms.listAlarms(status.cell()));
   }
@@ -42,7 +42,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public long orderRebuild(int shard, int slot, boolean queueIfUnsafe) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Digest.ZERO),
+            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Digest.ZERO, 0),
         Long.class);
   }
 
@@ -53,7 +53,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public void replaceDirectory(int shard, int endpoint) throws IOException {
     sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.REPLACE_DIRECTORY, shard, endpoint, false, Digest.ZERO),
+            AdminRequest.Operation.REPLACE_DIRECTORY, shard, endpoint, false, Digest.ZERO, 0),
         Long.class);
   }
 
@@ -66,7 +66,7 @@ public record AdminClient(Path socket, Duration timeout) {
    */
   public long pinImage(Digest image, boolean ignoresFailures) throws IOException {
     return sendRequest(
-        new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, ignoresFailures, image),
+        new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, ignoresFailures, image, 0),
         Long.class);
   }
 
@@ -76,14 +76,14 @@ public record AdminClient(Path socket, Duration timeout) {
    */
   public void orderReplay(int shard) throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Digest.ZERO),
+        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Digest.ZERO, 0),
         Long.class);
   }
 
   /** Starts the cell from the reachable hosts' best log. Committed entries may be lost. */
   public void forceColdStart() throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Digest.ZERO),
+        new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Digest.ZERO, 0),
         Long.class);
   }
 
@@ -94,7 +94,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public ShardRecovery recoverShard(int shard, boolean acceptsDataLoss) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Digest.ZERO),
+            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Digest.ZERO, 0),
         ShardRecovery.class);
   }
 

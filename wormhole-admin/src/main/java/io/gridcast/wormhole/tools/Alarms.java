@@ -15,6 +15,7 @@ import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 
 /** Derives the conditions that need an operator from the facts that a wormhole reports. */
 public final class Alarms {
@@ -40,10 +41,17 @@ public final class Alarms {
 
   /** Returns {@code status} with further alarms. */
   public static WormholeStatus addAlarms(WormholeStatus status, List<Alarm> alarms) {
-    CellStatus cell = status.cell();
-    for (Alarm alarm : alarms) {
-      cell = cell.withAlarm(alarm);
-    }
+    CellStatus previous = status.cell();
+    CellStatus cell =
+        new CellStatus(
+            previous.log(),
+            previous.rebuildIntervalMillis(),
+            previous.rebuildDeadlineMillis(),
+            previous.exposureBoundMillis(),
+            previous.rollout(),
+            Stream.concat(previous.alarms().stream(), alarms.stream()).toList(),
+            previous.shards(),
+            previous.diagnostics());
     return new WormholeStatus(
         status.host(),
         status.pid(),

@@ -11,6 +11,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,7 +144,7 @@ class HostFaultTest {
     log.recordEvent(events.get(2));
 
     waitUntil(() -> Files.readAllLines(file).contains(events.get(2).formatLine()));
-    assertThat(Files.readAllLines(file)).map(AuditEvent::parseLine).isEqualTo(events);
+    assertThat(Files.readAllLines(file)).map(AuditParser::parseLine).isEqualTo(events);
   }
 
   private static boolean runProgram(String... command) throws IOException, InterruptedException {

@@ -54,7 +54,7 @@ final class ProcessCell implements AutoCloseable {
               digest,
               replicaCommand);
       ConfigWriter.writeConfig(config, getConfigFile(host));
-      Wormhole.initializeDataDirectory(config);
+      DataDirectories.initializeDataDirectory(config);
       configs.add(config);
     }
     ConfigWriter.generateKeyFiles(configs.stream().map(WormholeConfig::keyFile).toList());

@@ -11,6 +11,7 @@ import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -198,7 +199,7 @@ class WormholeProcessTest {
 
   private static List<AuditEvent> readAudit(int host) throws IOException {
     return Files.readAllLines(cell.configs.get(host).getAuditFile()).stream()
-        .map(AuditEvent::parseLine)
+        .map(AuditParser::parseLine)
         .toList();
   }
 

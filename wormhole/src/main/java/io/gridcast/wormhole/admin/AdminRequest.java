@@ -11,9 +11,6 @@ import io.gridcast.base.Digest;
  */
 public record AdminRequest(
     Operation operation, int shard, int slot, boolean force, Digest image, long bytesPerSecond) {
-  public AdminRequest(Operation operation, int shard, int slot, boolean force, Digest image) {
-    this(operation, shard, slot, force, image, 0);
-  }
 
   /** The methods of {@code AdminClient}. */
   public enum Operation {

@@ -22,8 +22,7 @@ public record AuditEvent(
     long viewNumber,
     RebuildKind kind,
     String reason) {
-  private static final String VERSION = "v1";
-  private static final int FIELD_COUNT = 10;
+  public static final String VERSION = "v1";
 
   /** What happened to the slot. */
   public enum Type {
@@ -61,24 +60,5 @@ public record AuditEvent(
         viewNumber,
         kind,
         reason);
-  }
-
-  /** Parses the result of {@link #formatLine}, or throws {@link IllegalArgumentException}. */
-  public static AuditEvent parseLine(String line) {
-    String[] fields = line.replaceAll(" \\w+=", " ").split(" ", -1);
-    if (fields.length != FIELD_COUNT || !fields[0].equals(VERSION)) {
-      throw new IllegalArgumentException(
-          "line=\"" + line + "\" is not a " + VERSION + " audit event");
-    }
-    return new AuditEvent(
-        Long.parseLong(fields[1]),
-        Long.parseLong(fields[2]),
-        Type.valueOf(fields[3]),
-        Integer.parseInt(fields[4]),
-        Integer.parseInt(fields[5]),
-        Long.parseLong(fields[6]),
-        Long.parseLong(fields[7]),
-        RebuildKind.valueOf(fields[8]),
-        fields[9]);
   }
 }

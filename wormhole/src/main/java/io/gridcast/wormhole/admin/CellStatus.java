@@ -2,7 +2,6 @@ package io.gridcast.wormhole.admin;
 
 import io.gridcast.wormhole.api.DataFileWatcher;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The cell as one wormhole's core sees it. It is current only while {@link LogStatus#isCurrent}
@@ -36,19 +35,6 @@ public record CellStatus(
               slot,
               "data files were deleted or changed; a restart would not find their content");
     }
-  }
-
-  /** Returns this status with one more alarm. */
-  public CellStatus withAlarm(Alarm alarm) {
-    return new CellStatus(
-        log,
-        rebuildIntervalMillis,
-        rebuildDeadlineMillis,
-        exposureBoundMillis,
-        rollout,
-        Stream.concat(alarms.stream(), Stream.of(alarm)).toList(),
-        shards,
-        diagnostics);
   }
 
   /** What an alarm is about. */

@@ -40,7 +40,7 @@ final class StatusBuilder {
     nowMicros = log.getCellMicros();
   }
 
-  CellStatus buildStatus(Collection<LocalReplica> replicas) {
+  CellStatus buildStatus(Collection<LocalReplica> replicas, List<CellStatus.Alarm> alarms) {
 
     Rollout rollout = state.rollout;
 
@@ -57,7 +57,7 @@ final class StatusBuilder {
             rollout.pinCount,
             rollout.hasProposal(),
             rollout.refusal),
-        List.of(),
+        alarms,
         shards,
         buildDiagnostics(replicas));
   }

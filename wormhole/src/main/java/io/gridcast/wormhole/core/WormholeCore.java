@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -219,7 +220,11 @@ public final class WormholeCore {
   }
 
   public CellStatus getStatus() {
-    return new StatusBuilder(settings, log, state, orders).buildStatus(replicas.values());
+    return getStatus(List.of());
+  }
+
+  public CellStatus getStatus(List<CellStatus.Alarm> alarms) {
+    return new StatusBuilder(settings, log, state, orders).buildStatus(replicas.values(), alarms);
   }
 
   /** Returns the index of the shard's last entry that this host knows to be committed. */

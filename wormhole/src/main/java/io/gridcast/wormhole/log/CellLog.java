@@ -17,13 +17,11 @@ import io.gridcast.wormhole.log.ControlMessage.Probe;
 import io.gridcast.wormhole.log.ControlMessage.Reports;
 import io.gridcast.wormhole.log.ControlMessage.ReportsLost;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One host's part in the cell's replicated log: it drives {@link Consensus}, and runs its effects.
@@ -108,28 +106,6 @@ public final class CellLog {
     } else if (forkEvidence.length > 0) {
       refuseDisk(new String(forkEvidence, StandardCharsets.UTF_8));
     }
-  }
-
-  /**
-   * Marks blank storage as that of a new cell, as opposed to a lost disk. The last step is atomic,
-   * so a call that a crash interrupted can be repeated. {@code storage} must be synchronous.
-   */
-  public static void initializeStorage(
-      Storage storage, CellId cellId, int host, @Nullable Genesis genesis) {
-    Snapshot snapshot =
-        genesis == null ? new Snapshot(LogPosition.START, new byte[0]) : genesis.createSnapshot();
-    byte[] stored = storage.read(Snapshot.FILE_NAME);
-    if ((stored.length > 0 && !Arrays.equals(stored, snapshot.bytes()))
-        || SegmentFiles.NAMES.stream().anyMatch(name -> storage.read(name).length > 0)) {
-      throw new RefusedException("the data directory already holds a cell log");
-    }
-    if (genesis != null) {
-      storage.replace(Snapshot.FILE_NAME, snapshot.bytes(), () -> {});
-    }
-    LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, snapshot.position());
-    store.writePromise(store.getTerm(), false);
-    store.files.runWhenSynced(() -> {});
-    store.files.startSync(StoredPosition.NONE);
   }
 
   /** Returns the history of the last applied record. */

@@ -109,13 +109,9 @@ final class SegmentFiles {
    * Nothing is written until a callback needs it, so a refused host leaves its files unchanged.
    *
    * @param stored the position that is durable after this write
+   * @param firstCallback runs before all other callbacks of this write
    * @return whether a write began
    */
-  boolean startSync(StoredPosition stored) {
-    return startSync(stored, () -> {});
-  }
-
-  /** The same, and {@code firstCallback} runs before all other callbacks of that write. */
   boolean startSync(StoredPosition stored, Runnable firstCallback) {
     if (writing || unwrittenCallbacks.isEmpty()) {
       return false;

@@ -14,7 +14,8 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Appends audit events in the background, leaving out those that an earlier boot wrote. */
 final class AuditLog {
@@ -22,27 +23,30 @@ final class AuditLog {
 
   private static final int MAX_UNWRITTEN_LINES = 16_384;
   private static final long RETRY_DELAY_MILLIS = 500;
+  private static final Pattern LINE_PREFIX =
+      Pattern.compile(AuditEvent.VERSION + " index=(\\d{1,18}) time_us=(\\d{1,18}) ");
 
   private final BoundedFile file;
   private final Executor worker;
-  private final @Nullable AuditEvent lastOfEarlierBoot;
 
   /** Lines that wait for a failed write to be repeated. Only the worker uses it. */
   private final Deque<String> unwrittenLines = new ArrayDeque<>();
 
   private long droppedLineCount;
   private boolean isFailing;
+  private long recoveredIndex = -1;
+  private long recoveredMicros;
 
   AuditLog(Path path, Executor worker) throws IOException {
     this.file = new BoundedFile(path, MAX_FILE_BYTES);
     this.worker = worker;
-    lastOfEarlierBoot = Files.exists(path) ? recoverLastEvent(path) : null;
+    if (Files.exists(path)) {
+      recoverLastLine(path);
+    }
   }
 
   void recordEvent(AuditEvent event) {
-    if (lastOfEarlierBoot == null
-        || event.cellIndex() > lastOfEarlierBoot.cellIndex()
-        || event.timestampMicros() > lastOfEarlierBoot.timestampMicros()) {
+    if (event.cellIndex() > recoveredIndex || event.timestampMicros() > recoveredMicros) {
       worker.execute(() -> addLine(event.formatLine()));
     }
   }
@@ -97,7 +101,7 @@ final class AuditLog {
   }
 
   /** Cuts off a line that a power failure left incomplete. */
-  private static @Nullable AuditEvent recoverLastEvent(Path path) throws IOException {
+  private void recoverLastLine(Path path) throws IOException {
     String text;
     try {
       text = Files.readString(path, StandardCharsets.ISO_8859_1);
@@ -105,19 +109,17 @@ final class AuditLog {
       Path keptPath = Path.of(path + ".unreadable");
       System.err.println("wormhole: moving file=" + path + " to " + keptPath + ": " + e);
       Files.move(path, keptPath, StandardCopyOption.ATOMIC_MOVE);
-      return null;
+      return;
     }
     int endIndex = text.lastIndexOf('\n');
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
       channel.truncate(endIndex + 1L);
     }
-    try {
-      return endIndex < 0
-          ? null
-          : AuditEvent.parseLine(
-              text.substring(text.lastIndexOf('\n', endIndex - 1) + 1, endIndex));
-    } catch (IllegalArgumentException e) {
-      return null; // Repeated lines are better than a wormhole that does not start.
+    Matcher lastLine =
+        LINE_PREFIX.matcher(text.substring(text.lastIndexOf('\n', endIndex - 1) + 1, endIndex + 1));
+    if (lastLine.lookingAt()) { // Repeated lines are better than a wormhole that does not start.
+      recoveredIndex = Long.parseLong(lastLine.group(1));
+      recoveredMicros = Long.parseLong(lastLine.group(2));
     }
   }
 }

@@ -7,25 +7,19 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.core.WormholeCore;
-import io.gridcast.wormhole.log.CellLog;
-import io.gridcast.wormhole.log.Genesis;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
 public final class Wormhole {
@@ -87,28 +81,6 @@ public final class Wormhole {
     }
   }
 
-  /**
-   * Prepares the data directory of a host of a new cell. A host that replaces a lost one must start
-   * without this, so that the cell knows that its disk is empty.
-   */
-  public static void initializeDataDirectory(WormholeConfig config) throws IOException {
-    initializeDataDirectory(config.dataDirectory(), config.cellId(), config.core().host(), null);
-    new WatermarkFile(config).deleteFile();
-  }
-
-  /** The same for a cell that starts from {@code genesis}, unless that is null. */
-  public static void initializeDataDirectory(
-      Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
-    BiConsumer<Runnable, Runnable> writer =
-        (task, onDone) -> {
-          task.run();
-          onDone.run();
-        };
-    try (FileStorage storage = new FileStorage(dataDirectory, writer, writer)) {
-      CellLog.initializeStorage(storage, cellId, host, genesis);
-    }
-  }
-
   /** Runs until the process ends. */
   void run() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::killAllReplicas));
@@ -152,11 +124,12 @@ public final class Wormhole {
   }
 
   private WormholeStatus getStatus() {
-    CellStatus cell = core.getStatus();
     DataFileWatcher.State fileState = storage.watcher.getState();
-    if (fileState != DataFileWatcher.State.INTACT) {
-      cell = cell.withAlarm(CellStatus.Alarm.createForFiles(fileState, -1, config.core().host()));
-    }
+    CellStatus cell =
+        core.getStatus(
+            fileState == DataFileWatcher.State.INTACT
+                ? List.of()
+                : List.of(CellStatus.Alarm.createForFiles(fileState, -1, config.core().host())));
     List<ReplicaProcess> replicas = new ArrayList<>();
     for (ShardStatus shard : cell.shards()) {
       ReplicaEndpoint endpoint =

@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
 
 /** The entry point of a wormhole process. */
 public final class WormholeMain {
-  private static final String INITIALIZE = "--initialize";
   private static final String EXIT_ON_EOF = "--exit-on-stdin-eof";
 
   private WormholeMain() {}
@@ -30,21 +29,14 @@ public final class WormholeMain {
   public static void run(String[] args, ControlFilter filter) {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> exitAfterFailure(failure));
     try {
-      String option = args.length == 2 ? args[0] : "";
-      if (!(args.length == 1 && !args[0].startsWith("--"))
-          && !option.equals(INITIALIZE)
-          && !option.equals(EXIT_ON_EOF)) {
-        throw new IllegalArgumentException(
-            "usage: WormholeMain [" + INITIALIZE + " | " + EXIT_ON_EOF + "] CONFIG");
+      boolean exitsOnEof = args.length == 2 && args[0].equals(EXIT_ON_EOF);
+      if (!exitsOnEof && (args.length != 1 || args[0].startsWith("--"))) {
+        throw new IllegalArgumentException("usage: WormholeMain [" + EXIT_ON_EOF + "] CONFIG");
       }
       WormholeConfig config = WormholeConfig.read(Path.of(args[args.length - 1]));
-      if (option.equals(INITIALIZE)) {
-        Wormhole.initializeDataDirectory(config);
-        return;
-      }
       preloadClasses();
       Wormhole wormhole = new Wormhole(config, filter);
-      if (option.equals(EXIT_ON_EOF)) {
+      if (exitsOnEof) {
         new Thread(WormholeMain::exitOnEndOfInput, "stdin").start();
       }
       runWormhole(wormhole);

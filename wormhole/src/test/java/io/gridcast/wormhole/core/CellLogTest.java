@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.admin.LogStatus.Event;
-import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.log.CellLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -360,13 +358,6 @@ class CellLogTest {
     cell.hosts.get(6).crash();
     cell.hosts.get(6).storage = new MemoryStorage();
     cell.startAllHosts();
-  }
-
-  @Test
-  void refusesToInitializeExistingLog() {
-    assertThatThrownBy(
-            () -> CellLog.initializeStorage(cell.hosts.get(0).storage, cell.cellId, 0, null))
-        .isInstanceOf(RefusedException.class);
   }
 
   @ParameterizedTest

@@ -15,8 +15,7 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
-import io.gridcast.wormhole.log.CellLog;
-import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.log.TestLogs;
 import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -66,12 +65,12 @@ final class SimulatedHost implements WormholePorts {
     this.cell = cell;
     this.settings = settings;
     index = settings.host();
-    formatDisk(null);
+    formatDisk();
   }
 
-  void formatDisk(Genesis genesis) {
+  void formatDisk() {
     storage = new MemoryStorage();
-    CellLog.initializeStorage(storage, cell.cellId, index, genesis);
+    TestLogs.writeEmptyLog(storage, cell.cellId, index);
   }
 
   void start() {

@@ -42,7 +42,7 @@ class SegmentFilesTest {
   private static void writeItem(SegmentFiles files, int value) {
     files.appendItem(new byte[] {(byte) value});
     files.runWhenSynced(() -> {});
-    files.startSync(StoredPosition.NONE);
+    files.startSync(StoredPosition.NONE, () -> {});
   }
 
   private static void runTasks(Queue<Runnable> tasks) {

@@ -9,6 +9,7 @@ import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.log.LogFormatter;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,7 +111,7 @@ class HistoryTest {
   void formattedHostCountsAsLostWhileItCatchesUp() {
     SimulatedHost host = cell.getFollower(1);
     host.crash();
-    host.formatDisk(null);
+    host.formatDisk();
     host.start();
     List.of(2, 3, 4).forEach(offset -> cell.getFollower(offset).syncNanos = Long.MAX_VALUE / 2);
     cell.runFor(200);
@@ -270,7 +271,11 @@ class HistoryTest {
       state.reactiveRefillMicros = host.index == 0 ? 1 : 2;
       Encoder encoder = new Encoder(128);
       encoder.put(state.captureSnapshot());
-      host.formatDisk(
+      host.storage = new MemoryStorage();
+      LogFormatter.initializeStorage(
+          host.storage,
+          cell.cellId,
+          host.index,
           new Genesis(HistoryId.UPGRADED, SimulatedCell.EPOCH_MICROS, encoder.toBytes()));
     }
     restartAndAssertHalted(0, 1, copyDisks(cell));
@@ -323,7 +328,7 @@ class HistoryTest {
 
   private void formatDisks(int hostCount) {
     cell.hosts.forEach(SimulatedHost::crash);
-    cell.hosts.subList(0, hostCount).forEach(host -> host.formatDisk(null));
+    cell.hosts.subList(0, hostCount).forEach(host -> host.formatDisk());
   }
 
   private void restoreDisks(List<MemoryStorage> disks, int fromIndex, int toIndex) {

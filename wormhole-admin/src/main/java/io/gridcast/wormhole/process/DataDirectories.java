@@ -1,0 +1,37 @@
+package io.gridcast.wormhole.process;
+
+import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.log.LogFormatter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Creates a wormhole's data directory before its first start. */
+public final class DataDirectories {
+  private DataDirectories() {}
+
+  /**
+   * Prepares the data directory of a host of a new cell. A host that replaces a lost one must start
+   * without this, so that the cell knows that its disk is empty.
+   */
+  public static void initializeDataDirectory(WormholeConfig config) throws IOException {
+    initializeDataDirectory(config.dataDirectory(), config.cellId(), config.core().host(), null);
+    new WatermarkFile(config).deleteFile();
+  }
+
+  /** The same for a cell that starts from {@code genesis}, unless that is null. */
+  public static void initializeDataDirectory(
+      Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
+    BiConsumer<Runnable, Runnable> writer =
+        (task, onDone) -> {
+          task.run();
+          onDone.run();
+        };
+    try (FileStorage storage = new FileStorage(dataDirectory, writer, writer)) {
+      LogFormatter.initializeStorage(storage, cellId, host, genesis);
+    }
+  }
+}
