@@ -233,7 +233,12 @@ class DivergenceScenarioTest {
     scenario.faults.pinImage(0, image);
     scenario.waitUntil(
         "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
-    scenario.cell.getHost(6).getWormhole().orElseThrow().submitCommand(core -> core.orderReplay(0));
+    scenario
+        .cell
+        .getHost(6)
+        .getWormhole()
+        .orElseThrow()
+        .submitCommand(core -> core.getOrders().orderReplay(0));
     scenario.waitUntil(
         "7 members on the corrected image",
         () ->

@@ -2,6 +2,7 @@ package io.gridcast.wormhole;
 
 import io.gridcast.wormhole.log.StoredPosition;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A wormhole's durable files. A failure is an unchecked exception, which ends the wormhole. */
 public interface Storage {
@@ -23,32 +24,18 @@ public interface Storage {
    * Writes and syncs in the background, creating or extending the file as needed, then runs {@code
    * onDurable} as a separate event of the core. A write begins when all earlier ones are durable,
    * and a crash may lose any part of it.
+   *
+   * @param stored unless null, it is made durable beside the replicas' data, after {@code bytes}
+   *     and before {@code onDurable}
    */
-  void write(String name, int offset, byte[] bytes, Runnable onDurable);
+  void write(
+      String name, int offset, byte[] bytes, @Nullable StoredPosition stored, Runnable onDurable);
 
   /**
-   * Like {@link #write}, but also makes {@code stored} durable beside the replicas' data, after
-   * {@code bytes} and before {@code onDurable}.
+   * Replaces the file atomically in the background, where {@code content} may be computed as well.
+   * No write to that file is in progress. {@code stored} and {@code onDurable} are as in {@link
+   * #write}.
    */
-  default void writeSegment(
-      String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {
-    write(name, offset, bytes, onDurable);
-  }
-
-  /** Like {@link #replace}, with {@code stored} as in {@link #writeSegment}. */
-  default void replaceSegment(
-      String name, byte[] content, StoredPosition stored, Runnable onDurable) {
-    replace(name, content, onDurable);
-  }
-
-  /**
-   * Replaces the file atomically in the background, then runs {@code onDurable} as a separate event
-   * of the core. No write to that file is in progress.
-   */
-  void replace(String name, byte[] content, Runnable onDurable);
-
-  /** The same, but {@code content} may be computed in the background as well. */
-  default void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
-    replace(name, content.get(), onDurable);
-  }
+  void replace(
+      String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable);
 }

@@ -11,6 +11,8 @@ public interface WormholePorts {
   /** The longest frame passed to {@link #sendControl}; with its headers it fits an MTU of 1500. */
   int MAX_FRAME_BYTES = 1380;
 
+  long MIN_FREE_BYTES = 16 << 20;
+
   /** Returns the monotonic clock, which is the same for all processes until the machine reboots. */
   long getNanos();
 
@@ -80,12 +82,10 @@ public interface WormholePorts {
   default void logMessage(String message) {}
 
   /** Returns the space on the replicas' file system that they can use. */
-  default long getFreeBytes() {
-    return Long.MAX_VALUE;
-  }
+  long getFreeBytes();
 
   /** Returns whether the replicas' file system has too little space for them to run. */
   default boolean isDiskFull() {
-    return false;
+    return getFreeBytes() < MIN_FREE_BYTES;
   }
 }

@@ -13,6 +13,7 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The cell log's frames and files. */
 public final class LogTargets {
@@ -29,10 +30,12 @@ public final class LogTargets {
     }
 
     @Override
-    public void write(String name, int offset, byte[] bytes, Runnable onDurable) {}
+    public void write(
+        String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {}
 
     @Override
-    public void replace(String name, byte[] newContent, Runnable onDurable) {}
+    public void replace(
+        String name, Supplier<byte[]> newContent, StoredPosition stored, Runnable onDurable) {}
   }
 
   public static List<FuzzTarget> listTargets() {

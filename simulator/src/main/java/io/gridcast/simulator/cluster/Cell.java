@@ -12,6 +12,7 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.core.CommittedEntries;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.ArrayList;
@@ -283,7 +284,9 @@ public final class Cell {
                 shards.stream()
                     .flatMap(
                         shard ->
-                            candidate.getCore().getEntry(shard.getId(), entry.index()).stream())
+                            CommittedEntries.findEntry(
+                                candidate.getCore(), shard.getId(), entry.index())
+                                .stream())
                     .anyMatch(entry::equals))
         .filter(wormhole -> wormhole.getCore().getStatus().log().clockKnown())
         .findFirst()

@@ -60,11 +60,11 @@ public final class SimulatedWormhole implements WormholePorts {
                 (task, syncCount) ->
                     process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task),
                 host::setStoredPosition));
-    core.restoreWatermark(Watermark.NONE, host.getStoredPosition());
+    core.getLog().restoreWatermark(Watermark.NONE, host.getStoredPosition());
     process.setPoller(nowNanos -> pollCore());
 
     process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
-    environment.getControlChannel().bindReceiver(process, core::onControlFrame);
+    environment.getControlChannel().bindReceiver(process, core.getLog()::onFrame);
     environment.getTrace().recordEvent(process, "started");
   }
 

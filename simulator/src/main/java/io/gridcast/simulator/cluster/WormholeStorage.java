@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A wormhole's files in a simulated directory. */
 final class WormholeStorage implements Storage {
@@ -43,7 +45,8 @@ final class WormholeStorage implements Storage {
   }
 
   @Override
-  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+  public void write(
+      String name, int offset, byte[] bytes, @Nullable StoredPosition stored, Runnable onDurable) {
     Runnable completeWrite =
         () -> {
           directory.completeBackgroundSync(name);
@@ -51,7 +54,7 @@ final class WormholeStorage implements Storage {
           if (!writes.isEmpty()) {
             writes.element().run();
           }
-          onDurable.run();
+          writeStoredPosition(stored, onDurable);
         };
     writes.add(
         () -> {
@@ -65,29 +68,21 @@ final class WormholeStorage implements Storage {
 
   /** The file is replaced some time before the core is told, so a crash can fall in between. */
   @Override
-  public void replace(String name, byte[] content, Runnable onDurable) {
+  public void replace(
+      String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable) {
+    byte[] bytes = content.get();
     background.accept(
         () -> {
-          directory.replaceFile(name, content);
-          background.accept(onDurable, 1);
+          directory.replaceFile(name, bytes);
+          background.accept(() -> writeStoredPosition(stored, onDurable), 1);
         },
         3);
   }
 
-  @Override
-  public void writeSegment(
-      String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {
-    write(name, offset, bytes, () -> writeStoredPosition(stored, onDurable));
-  }
-
-  @Override
-  public void replaceSegment(
-      String name, byte[] content, StoredPosition stored, Runnable onDurable) {
-    replace(name, content, () -> writeStoredPosition(stored, onDurable));
-  }
-
-  private void writeStoredPosition(StoredPosition stored, Runnable onDurable) {
-    storedPositionWriter.accept(stored);
+  private void writeStoredPosition(@Nullable StoredPosition stored, Runnable onDurable) {
+    if (stored != null) {
+      storedPositionWriter.accept(stored);
+    }
     onDurable.run();
   }
 }

@@ -12,7 +12,6 @@ import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.core.WormholeCore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -225,20 +224,22 @@ public final class Faults {
   public void pinImage(int viaHost, Image image) {
     cell.getHost(viaHost)
         .getWormhole()
-        .ifPresent(wormhole -> wormhole.submitCommand(core -> core.pinImage(image, false)));
+        .ifPresent(
+            wormhole -> wormhole.submitCommand(core -> core.getOrders().pinImage(image, false)));
   }
 
   public void orderRebuild(int viaHost, int shard, int slot) {
     cell.getHost(viaHost)
         .getWormhole()
         .ifPresent(
-            wormhole -> wormhole.submitCommand(core -> core.orderRebuild(shard, slot, true)));
+            wormhole ->
+                wormhole.submitCommand(core -> core.getOrders().orderRebuild(shard, slot, true)));
   }
 
   public void forceColdStart(int viaHost) {
     cell.getHost(viaHost)
         .getWormhole()
-        .ifPresent(wormhole -> wormhole.submitCommand(WormholeCore::forceColdStart));
+        .ifPresent(wormhole -> wormhole.submitCommand(core -> core.getLog().forceColdStart()));
   }
 
   /** Orders the next step of a recovery that accepts data loss, and passes on the answer. */
@@ -249,7 +250,10 @@ public final class Faults {
         .ifPresent(
             wormhole ->
                 wormhole.submitCommand(
-                    core -> recorder.andThen(listener).accept(core.recoverShard(shard, true))));
+                    core ->
+                        recorder
+                            .andThen(listener)
+                            .accept(core.getOrders().recoverShard(shard, true))));
   }
 
   /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */

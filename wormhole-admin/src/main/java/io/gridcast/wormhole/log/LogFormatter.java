@@ -24,7 +24,7 @@ public final class LogFormatter {
       throw new RefusedException("the data directory already holds a cell log");
     }
     if (genesis != null) {
-      storage.replace(Snapshot.FILE_NAME, snapshot.bytes(), () -> {});
+      storage.replace(Snapshot.FILE_NAME, snapshot::bytes, null, () -> {});
     }
     LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, snapshot.position());
     store.writePromise(store.getTerm(), false);

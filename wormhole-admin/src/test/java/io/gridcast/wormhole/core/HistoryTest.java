@@ -198,7 +198,7 @@ class HistoryTest {
       host.start();
     }
     cell.runFor(500);
-    coordinator.core.forceColdStart();
+    coordinator.core.getLog().forceColdStart();
     cell.runFor(8000);
     assertThat(coordinator.getLogStatus().coordinatorHost()).isEqualTo(coordinator.index);
 
@@ -225,7 +225,7 @@ class HistoryTest {
     cell.hosts.subList(0, 4).forEach(SimulatedHost::crash);
     cell.hosts.get(0).start();
     cell.runFor(1000);
-    cell.hosts.get(0).core.forceColdStart();
+    cell.hosts.get(0).core.getLog().forceColdStart();
     cell.runFor(2000);
     HistoryId forced = getCertifiedHistory();
 
@@ -321,7 +321,7 @@ class HistoryTest {
   private void forceColdStart(int fromIndex, int toIndex) {
     cell.restartOnly(fromIndex, toIndex);
     cell.runFor(500);
-    cell.hosts.get(fromIndex).core.forceColdStart();
+    cell.hosts.get(fromIndex).core.getLog().forceColdStart();
     cell.waitUntil(5000, cell::isComplete);
     cell.runTraffic(0, 200);
   }

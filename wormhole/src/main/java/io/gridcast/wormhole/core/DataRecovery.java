@@ -7,14 +7,13 @@ import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.log.CellLog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,13 +36,13 @@ final class DataRecovery {
   }
 
   /** Returns the next step. A slot counts only with what it has reported in its host's boot. */
-  ShardRecovery planStep(IntPredicate isReachable, IntToLongFunction getBootId) {
+  ShardRecovery planStep(CellLog log) {
     Map<Integer, Long> missingIndexes = new TreeMap<>();
     int servingCount = 0;
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       Occupant occupant = shard.slots[slot].current;
-      boolean isCurrentBoot = occupant.lastBootId == getBootId.applyAsLong(slot);
-      if (isReachable.test(slot) || occupant.bootId != 0) {
+      boolean isCurrentBoot = occupant.lastBootId == log.getLastBootId(slot);
+      if (log.isReachable(slot) || occupant.bootId != 0) {
         missingIndexes.put(slot, isCurrentBoot ? getMissingIndex(slot) : 0);
         servingCount +=
             isCurrentBoot && shard.view.isMember(slot) && occupant.missingIndex == 0 ? 1 : 0;

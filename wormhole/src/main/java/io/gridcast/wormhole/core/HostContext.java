@@ -1,17 +1,14 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.WormholePorts;
-import io.gridcast.wormhole.api.HistoryId;
-import java.util.function.IntToLongFunction;
-import java.util.function.Supplier;
+import io.gridcast.wormhole.log.CellLog;
 
 /** What all of one host's replicas share. */
 record HostContext(
     int host,
     long bootId,
     long swapDelayNanos,
-    Supplier<HistoryId> historyId,
-    IntToLongFunction getLastBootId,
+    CellLog log,
     WormholePorts ports,
     CellState state,
     ReportOutbox outbox,

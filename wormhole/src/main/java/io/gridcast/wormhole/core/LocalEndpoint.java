@@ -73,7 +73,7 @@ final class LocalEndpoint {
       killProcess();
     } else if (session != null
         && (session.hasFallenBehind(shard, occupant)
-            || !session.historyId.equals(context.historyId().get()))) {
+            || !session.historyId.equals(context.log().getHistoryId()))) {
       onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
     } else if (session != null && session.isWipeDeferred && deferral.hasRunningQuorum(shard)) {
       onFailure(session.incarnation, StopCause.DATA_RECOVERY, nowNanos);

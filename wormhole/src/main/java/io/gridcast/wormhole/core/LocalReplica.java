@@ -91,15 +91,6 @@ final class LocalReplica {
         .toList();
   }
 
-  boolean hasWaitingCertificate() {
-    for (LocalEndpoint endpoint : endpoints) {
-      if (endpoint.session != null && endpoint.session.hasWaitingCertificate()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns when to call again. */
   long poll(long nowNanos) {
     ShardState shard = context.state().getShard(shardId);
@@ -137,7 +128,7 @@ final class LocalReplica {
       ReplicaSession session = endpoints[occupant.endpoint].session;
       if (session != null
           && occupant.isRunning(session.incarnation)
-          && session.historyId.equals(context.historyId().get())) {
+          && session.historyId.equals(context.log().getHistoryId())) {
         session.deliverEntries(shard, occupant);
       }
     }

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's commands, and this host's reports about itself, repeated until they are committed.
+ * {@code AdminClient} describes the orders. A refused one throws {@link RefusedException}.
  */
-final class OperatorOrders {
+public final class OperatorOrders {
+  long refusedAtNanos = Long.MIN_VALUE;
   private final HostContext context;
+  private final CoreSettings settings;
   private final long maxJoinMicros;
   private final Set<Command> pending = new LinkedHashSet<>();
   private long repeatAtNanos;
@@ -24,12 +27,15 @@ final class OperatorOrders {
 
   OperatorOrders(HostContext context, CoreSettings settings) {
     this.context = context;
+    this.settings = settings;
     maxJoinMicros =
         (settings.rebuildDeadline().toMillis() * 1000) << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
     addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 
-  long orderRebuild(ShardState shard, int slot, boolean queueIfUnsafe) {
+  public long orderRebuild(int shardId, int slot, boolean queueIfUnsafe) {
+    requireCoordinator(refusedAtNanos);
+    ShardState shard = getShard(shardId);
     if (slot < 0 || slot >= Thresholds.SLOT_COUNT) {
       throw new RefusedException("slot=" + slot + " is outside 0.." + (Thresholds.SLOT_COUNT - 1));
     }
@@ -49,14 +55,17 @@ final class OperatorOrders {
   }
 
   /** A rebuild that is under way discards the directory, unless it is that of its own joiner. */
-  void replaceDirectory(ShardState shard, int endpoint) {
+  public void replaceDirectory(int shardId, int endpoint) {
+    requireCoordinator(refusedAtNanos);
+    ShardState shard = getShard(shardId);
     SlotState slot = shard.slots[context.host()];
     if (!slot.ordered && (slot.getNewest().endpoint == endpoint || !isFulfillingOrder(slot))) {
       addOrder(new Command.OrderRebuild(shard.id, context.host(), slot.orderCount));
     }
   }
 
-  long pinImage(Image image, boolean ignoresFailures) {
+  public long pinImage(Image image, boolean ignoresFailures) {
+    requireCoordinator(refusedAtNanos);
     if (pending.stream().anyMatch(Command.ProposePin.class::isInstance)) {
       throw new RefusedException("an earlier pin is not committed yet");
     }
@@ -65,7 +74,9 @@ final class OperatorOrders {
     return pinCount + 1;
   }
 
-  void orderReplay(ShardState shard) {
+  public void orderReplay(int shardId) {
+    requireCoordinator(refusedAtNanos);
+    ShardState shard = getShard(shardId);
     Rollout rollout = context.state().rollout;
     Digest version = rollout.pinnedImage.manifest().getTargetApplication();
     Command.Replay replay = new Command.Replay(shard.id, shard.checkpoint.index(), version);
@@ -76,15 +87,20 @@ final class OperatorOrders {
     addOrder(replay);
   }
 
-  void orderRecovery(ShardState shard, ShardRecovery recovery) {
-    if (recovery.step() == ShardRecovery.Step.TRUNCATE_LOG) {
+  public ShardRecovery recoverShard(int shardId, boolean acceptsDataLoss) {
+    ShardState shard = getShard(shardId);
+    requireCoordinator(Long.MIN_VALUE);
+    ShardRecovery recovery = new DataRecovery(context.state(), shard).planStep(context.log());
+    if (acceptsDataLoss && recovery.step() == ShardRecovery.Step.TRUNCATE_LOG) {
       addOrder(new Command.RecoverData(shard.id, shard.view.number(), recovery.keptIndex() + 1));
-    } else if (recovery.step() == ShardRecovery.Step.RESTORE_OLDER_CHECKPOINT) {
+    } else if (acceptsDataLoss && recovery.step() == ShardRecovery.Step.RESTORE_OLDER_CHECKPOINT) {
       addOrder(new Command.RecoverData(shard.id, shard.view.number(), recovery.keptIndex()));
     }
+    return recovery;
   }
 
-  void reportTransferRate(long bytesPerSecond) {
+  /** Takes the measured rate at which this host can receive and store state. */
+  public void setTransferRate(long bytesPerSecond) {
     transferRate = new Command.SetTransferRate(context.host(), bytesPerSecond);
   }
 
@@ -121,6 +137,20 @@ final class OperatorOrders {
         && (joiner.incarnation == 0
             || joiner.image.equals(rollout.pinnedImage)
             || !rollout.failure.isEmpty());
+  }
+
+  private ShardState getShard(int shardId) {
+    if (!settings.shards().contains(shardId)) {
+      throw new RefusedException("shard=" + shardId + " is not in this cell");
+    }
+    return context.state().getShard(shardId);
+  }
+
+  /** An order waits out an election, but not an outage, after which nobody may expect it. */
+  private void requireCoordinator(long sinceNanos) {
+    if (!context.log().isCurrent() && context.ports().getNanos() >= sinceNanos) {
+      throw new RefusedException("host=" + context.host() + " hears no coordinator");
+    }
   }
 
   private void checkProposedImage() {

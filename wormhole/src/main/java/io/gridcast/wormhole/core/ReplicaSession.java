@@ -81,7 +81,7 @@ final class ReplicaSession {
     this.isWipeDeferred = isWipeDeferred;
     this.incarnation = incarnation;
     heartbeatDueNanos = nowNanos + START_TIMEOUT_NANOS;
-    historyId = context.historyId().get();
+    historyId = context.log().getHistoryId();
     votes = new OpenVotes(context.outbox(), nowNanos);
     reporter = new MemberReporter(context.outbox(), incarnation, nowNanos);
     heldVotes = new HeldVotes(context.sharedFlush());
@@ -155,10 +155,6 @@ final class ReplicaSession {
           .outbox()
           .trySend(new Command.SetMissingIndex(shard.id, context.host(), incarnation, newIndex));
     }
-  }
-
-  boolean hasWaitingCertificate() {
-    return !certificates.isEmpty();
   }
 
   /** Returns whether an entry that this incarnation still needs has been discarded. */

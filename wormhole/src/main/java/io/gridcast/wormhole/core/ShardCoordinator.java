@@ -15,7 +15,6 @@ final class ShardCoordinator {
   private final CellLog log;
   private final CellState state;
   private final Map<Integer, ShardTally> tallies = new HashMap<>();
-  private final Map<Integer, VoteTally> voteTallies = new HashMap<>();
   private final RebuildScheduler scheduler;
 
   ShardCoordinator(CoreSettings settings, CellLog log, CellState state, CommandQueue queue) {
@@ -31,7 +30,7 @@ final class ShardCoordinator {
       // A host sends only a member's votes. It may have applied a void that a candidate has not.
       if (batch.voidIndex() > shard.history.getVoidIndex()
           || (shard.history.isOpen(batch) && !shard.isThrottled())) {
-        getVoteTally(shard.id).addVote(host, batch, queue);
+        getTally(shard).votes.addVote(host, batch, queue);
       }
     } else if (command instanceof Command.MemberReport report) {
       ShardState shard = state.getShard(report.shard());
@@ -46,7 +45,7 @@ final class ShardCoordinator {
 
   void onApplied(Command command) {
     if (command instanceof Command.Batch batch) {
-      getVoteTally(batch.shard()).onApplied(batch);
+      getTally(state.getShard(batch.shard())).votes.onApplied(batch);
     } else if (command instanceof Command.ShardCommand changed) {
       ShardState shard = state.getShard(changed.shard());
       getTally(shard).onShardChanged(shard);
@@ -58,10 +57,6 @@ final class ShardCoordinator {
     if (log.isCurrent()) {
       scheduler.poll(nowNanos);
     }
-  }
-
-  private VoteTally getVoteTally(int shard) {
-    return voteTallies.computeIfAbsent(shard, id -> new VoteTally());
   }
 
   private ShardTally getTally(ShardState shard) {

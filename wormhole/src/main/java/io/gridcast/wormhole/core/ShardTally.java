@@ -23,6 +23,7 @@ final class ShardTally {
 
   private static final int SLOT_COUNT = Thresholds.SLOT_COUNT;
 
+  final VoteTally votes = new VoteTally();
   private final CommandQueue queue;
   private final ContradictionTally contradictions = new ContradictionTally();
 

@@ -4,36 +4,27 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
-import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.admin.ShardRecovery;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.LogApplication;
 import io.gridcast.wormhole.log.LogRecord;
-import io.gridcast.wormhole.log.StoredPosition;
-import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One boot of one wormhole, without I/O: events in, calls on {@link WormholePorts} and {@link
- * Storage} out. It is not thread-safe. Operator requests throw {@link RefusedException}.
+ * Storage} out. It is not thread-safe.
  */
 public final class WormholeCore {
   private static final long PROGRESS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -41,9 +32,9 @@ public final class WormholeCore {
   /** One exit on a full disk frees space, while others whose writes have failed are under way. */
   private static final long DISK_FULL_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  final CellState state;
   private final CoreSettings settings;
   private final WormholePorts ports;
-  private final CellState state;
   private final CellLog log;
   private final ReportOutbox outbox;
   private final Barriers barriers;
@@ -52,12 +43,8 @@ public final class WormholeCore {
   private final Map<Integer, LocalReplica> replicas = new LinkedHashMap<>();
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
   private @Nullable ShardCoordinator coordinator;
-  private long ordersRefusedAtNanos = Long.MIN_VALUE;
   private long diskFullUntilNanos = Long.MIN_VALUE;
   private long progressCheckAtNanos = Long.MIN_VALUE;
-
-  /** The replicas that have a deadline, which few have at any time. */
-  private final Set<LocalReplica> waitingReplicas = new LinkedHashSet<>();
 
   /** Recovers from {@code storage}, which counts as a lost disk if it is blank. */
   public WormholeCore(CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage) {
@@ -73,8 +60,7 @@ public final class WormholeCore {
             settings.host(),
             log.getLastBootId(settings.host()),
             settings.getSwapDelay().toNanos(),
-            log::getHistoryId,
-            log::getLastBootId,
+            log,
             ports,
             state,
             outbox,
@@ -85,24 +71,8 @@ public final class WormholeCore {
     settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
   }
 
-  /** See {@link CellLog#refuseDisk}. */
-  public void refuseDisk(String reason) {
-    log.refuseDisk(reason);
-  }
-
-  /** Thread-safe. */
-  public Watermark getWatermark() {
-    return log.getWatermark();
-  }
-
-  /** See {@link CellLog#restoreWatermark}. */
-  public void restoreWatermark(Watermark watermark, StoredPosition stored) {
-    log.restoreWatermark(watermark, stored);
-  }
-
-  /** Takes an authenticated frame from another wormhole of the cell. */
-  public void onControlFrame(int senderHost, byte[] frame) {
-    log.onFrame(senderHost, frame);
+  public CellLog getLog() {
+    return log;
   }
 
   /** Takes a call from the socket of that incarnation. Any content is safe. */
@@ -171,52 +141,8 @@ public final class WormholeCore {
         : nowNanos; // The log's poll may change the role.
   }
 
-  /** See {@code AdminClient#orderRebuild}. */
-  public long orderRebuild(int shard, int slot, boolean queueIfUnsafe) {
-    requireCoordinator();
-    return orders.orderRebuild(state.getShard(getReplica(shard).shardId), slot, queueIfUnsafe);
-  }
-
-  /** See {@code AdminClient#replaceDirectory}. */
-  public void replaceDirectory(int shard, int endpoint) {
-    requireCoordinator();
-    orders.replaceDirectory(state.getShard(getReplica(shard).shardId), endpoint);
-  }
-
-  /** See {@code AdminClient#orderReplay}. */
-  public void orderReplay(int shard) {
-    requireCoordinator();
-    orders.orderReplay(state.getShard(getReplica(shard).shardId));
-  }
-
-  /** See {@code AdminClient#pinImage}. */
-  public long pinImage(Image image, boolean ignoresFailures) {
-    requireCoordinator();
-    return orders.pinImage(image, ignoresFailures);
-  }
-
-  /** See {@code AdminClient#forceColdStart}. */
-  public void forceColdStart() {
-    log.forceColdStart();
-  }
-
-  /** See {@code AdminClient#recoverShard}. */
-  public ShardRecovery recoverShard(int shardId, boolean acceptsDataLoss) {
-    ShardState shard = state.getShard(getReplica(shardId).shardId);
-    if (!log.isCurrent()) {
-      throw new RefusedException("host=" + settings.host() + " hears no coordinator");
-    }
-    ShardRecovery recovery =
-        new DataRecovery(state, shard).planStep(log::isReachable, log::getLastBootId);
-    if (acceptsDataLoss) {
-      orders.orderRecovery(shard, recovery);
-    }
-    return recovery;
-  }
-
-  /** Takes the measured rate at which this host can receive and store state. */
-  public void setTransferRate(long bytesPerSecond) {
-    orders.reportTransferRate(bytesPerSecond);
+  public OperatorOrders getOrders() {
+    return orders;
   }
 
   public CellStatus getStatus() {
@@ -227,22 +153,9 @@ public final class WormholeCore {
     return new StatusBuilder(settings, log, state, orders).buildStatus(replicas.values(), alarms);
   }
 
-  /** Returns the index of the shard's last entry that this host knows to be committed. */
-  public long getLastIndex(int shard) {
-    return state.getShard(shard).history.getLastIndex();
-  }
-
-  /** Returns a committed entry, if it is retained. */
-  public Optional<LogEntry> getEntry(int shard, long index) {
-    EntryHistory history = state.getShard(shard).history;
-    return index >= history.getFirstIndex() && index <= history.getLastIndex()
-        ? Optional.of(history.getEntry(index))
-        : Optional.empty();
-  }
-
   /** Returns the earliest deadline. A stale one would wake the process for nothing. */
   private long pollReplicas(long nowNanos) {
-    for (LocalReplica replica : waitingReplicas) {
+    for (LocalReplica replica : replicas.values()) {
       if (nowNanos >= replica.deadlineNanos) {
         requestPoll(replica);
       }
@@ -251,14 +164,9 @@ public final class WormholeCore {
       LocalReplica replica = replicasToPoll.removeFirst();
       replica.pollRequested = false;
       replica.deadlineNanos = replica.poll(nowNanos);
-      if (replica.deadlineNanos == Long.MAX_VALUE) {
-        waitingReplicas.remove(replica);
-      } else {
-        waitingReplicas.add(replica);
-      }
     }
     long deadlineNanos = Long.MAX_VALUE;
-    for (LocalReplica replica : waitingReplicas) {
+    for (LocalReplica replica : replicas.values()) {
       deadlineNanos = Math.min(deadlineNanos, replica.deadlineNanos);
     }
     return deadlineNanos;
@@ -272,18 +180,7 @@ public final class WormholeCore {
   }
 
   private LocalReplica getReplica(int shard) {
-    LocalReplica replica = replicas.get(shard);
-    if (replica == null) {
-      throw new RefusedException("shard=" + shard + " is not in this cell");
-    }
-    return replica;
-  }
-
-  /** An order waits out an election, but not an outage, after which nobody may expect it. */
-  private void requireCoordinator() {
-    if (!log.isCurrent() && ports.getNanos() >= ordersRefusedAtNanos) {
-      throw new RefusedException("host=" + settings.host() + " hears no coordinator");
-    }
+    return Objects.requireNonNull(replicas.get(shard));
   }
 
   /** The log's view of this core. */
@@ -301,9 +198,7 @@ public final class WormholeCore {
         if (command instanceof Command.ShardCommand shardCommand) {
           requestPoll(replicas.get(shardCommand.shard()));
         } else if (command instanceof Command.Barrier barrier && barriers.onCommitted(barrier)) {
-          replicas.values().stream()
-              .filter(LocalReplica::hasWaitingCertificate)
-              .forEach(WormholeCore.this::requestPoll);
+          replicas.values().forEach(WormholeCore.this::requestPoll);
         }
         if (coordinator != null) {
           coordinator.onApplied(command);
@@ -332,7 +227,7 @@ public final class WormholeCore {
 
     @Override
     public void onCoordinatorChanged() {
-      ordersRefusedAtNanos = ports.getNanos() + settings.hostTimeout().toNanos();
+      orders.refusedAtNanos = ports.getNanos() + settings.hostTimeout().toNanos();
       coordinator =
           log.isReceivingReports()
               ? new ShardCoordinator(

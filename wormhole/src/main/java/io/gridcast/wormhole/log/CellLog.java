@@ -246,6 +246,7 @@ public final class CellLog {
         new EnumMap<>(counts));
   }
 
+  /** Takes an authenticated frame from another wormhole of the cell. */
   public void onFrame(int sender, byte[] bytes) {
     long nowNanos = ports.getNanos();
     ControlFrame frame;
@@ -363,7 +364,7 @@ public final class CellLog {
       } else if (effect instanceof Effect.RecordFork fork) {
         prober.forkEvidence = fork.evidence();
         storage.write(
-            FORK_FILE_NAME, 0, fork.evidence().getBytes(StandardCharsets.UTF_8), () -> {});
+            FORK_FILE_NAME, 0, fork.evidence().getBytes(StandardCharsets.UTF_8), null, () -> {});
       } else {
         countEvent(((Effect.Count) effect).event());
       }

@@ -262,7 +262,7 @@ sealed interface ControlMessage extends Encodable {
     for (int offset = 1; offset <= recordCount; offset++) {
       LogRecord record = LogRecord.readFrom(decoder, append.previousIndex() + offset, previousHash);
       records.add(record);
-      previousHash = record.hash();
+      previousHash = record.computeHash();
     }
     return append;
   }

@@ -134,7 +134,7 @@ final class Coordinator {
       syncedHostMask |= follower.matchIndex > 0 ? 1 << follower.host : 0;
     }
     Kind kind = last.index() < termStartIndex ? campaign.getFirstRecordKind() : Kind.ORDINARY;
-    return LogRecord.create(
+    return new LogRecord(
         last.index() + 1,
         last.hash(),
         store.getTerm(),

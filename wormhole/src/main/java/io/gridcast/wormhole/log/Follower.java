@@ -46,7 +46,8 @@ final class Follower {
     Append append = (Append) message;
     // A hash covers all earlier records, so the last committed one decides.
     long count = Math.min(commitIndex - append.previousIndex(), append.records().size());
-    Digest hash = count > 0 ? append.records().get((int) count - 1).hash() : append.previousHash();
+    Digest hash =
+        count > 0 ? append.records().get((int) count - 1).computeHash() : append.previousHash();
     return (count >= 0 && store.differsAt(append.previousIndex() + count, hash))
         || (commitIndex >= append.termStartIndex()
             && store.getPosition(commitIndex).term() < store.getTerm());
@@ -67,7 +68,7 @@ final class Follower {
       return 0;
     }
     for (LogRecord record : append.records()) {
-      if (!store.contains(record.index(), record.hash())) {
+      if (!store.contains(record.index(), record.computeHash())) {
         store.appendRecord(record);
       }
     }

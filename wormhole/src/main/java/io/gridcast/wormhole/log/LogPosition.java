@@ -32,9 +32,10 @@ record LogPosition(
 
   /** Returns the position of {@code record}, which follows this one. */
   LogPosition appendRecord(LogRecord record) {
+    Digest recordHash = record.computeHash();
     List<Branch> nextBranches = branches;
     if (record.kind() != LogRecord.Kind.ORDINARY) {
-      long id = record.hash().word0();
+      long id = recordHash.word0();
       HistoryId historyId =
           record.kind() == LogRecord.Kind.NEW_HISTORY ? new HistoryId(id) : getHistoryId();
       nextBranches = new ArrayList<>(branches);
@@ -48,7 +49,7 @@ record LogPosition(
         record.term(),
         record.timestampMicros(),
         Math.max(commitIndex, record.commitIndex()),
-        record.hash(),
+        recordHash,
         syncedHostMask | record.syncedHostMask(),
         nextBranches);
   }

@@ -17,15 +17,14 @@ import java.util.List;
  */
 public record LogRecord(
     long index,
+    Digest previousHash,
     long term,
     long timestampMicros,
     long commitIndex,
     int syncedHostMask,
     Kind kind,
     List<Boot> boots,
-    byte[] payload,
-    Digest previousHash,
-    Digest hash)
+    byte[] payload)
     implements Encodable {
   /** The longest payload; a record with it still fits one control frame. */
   public static final int MAX_PAYLOAD_BYTES = 1180;
@@ -45,46 +44,14 @@ public record LogRecord(
     }
   }
 
-  static LogRecord create(
-      long index,
-      Digest previousHash,
-      long term,
-      long timestampMicros,
-      long commitIndex,
-      int syncedHostMask,
-      Kind kind,
-      List<Boot> boots,
-      byte[] payload) {
-    LogRecord unhashed =
-        new LogRecord(
-            index,
-            term,
-            timestampMicros,
-            commitIndex,
-            syncedHostMask,
-            kind,
-            boots,
-            payload,
-            previousHash,
-            Digest.ZERO);
-    Encoder encoder = new Encoder(Digest.BYTES + Long.BYTES + unhashed.getEncodedSize());
-    Digest hash = Digest.compute(encoder.put(previousHash).putLong(index).put(unhashed).toBytes());
-    return new LogRecord(
-        index,
-        term,
-        timestampMicros,
-        commitIndex,
-        syncedHostMask,
-        kind,
-        boots,
-        payload,
-        previousHash,
-        hash);
+  Digest computeHash() {
+    Encoder encoder = new Encoder(Digest.BYTES + Long.BYTES + getEncodedSize());
+    return Digest.compute(encoder.put(previousHash).putLong(index).put(this).toBytes());
   }
 
   /** Reads a record whose position is known from its context. */
   static LogRecord readFrom(Decoder decoder, long index, Digest previousHash) {
-    return create(
+    return new LogRecord(
         index,
         previousHash,
         decoder.getCounter(),

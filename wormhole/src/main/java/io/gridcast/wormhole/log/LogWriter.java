@@ -132,6 +132,7 @@ final class LogWriter {
     storage.replace(
         Snapshot.FILE_NAME,
         () -> snapshot.get().bytes(),
+        null,
         () -> {
           isWritingSnapshot = false;
           durableSnapshotIndex = index;

@@ -145,13 +145,16 @@ final class SegmentFiles {
           callbacks.forEach(Runnable::run);
         };
     if (recovered == null) {
-      storage.writeSegment(NAMES.get(fileIndex), startOffset, bytes, stored, onDurable);
+      storage.write(NAMES.get(fileIndex), startOffset, bytes, stored, onDurable);
     } else {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
       String olderName = NAMES.get(1 - fileIndex); // A rotation can precede the callback.
-      storage.replaceSegment(
-          NAMES.get(fileIndex), bytes, stored, () -> repairOlderSegment(olderName, onDurable));
+      storage.replace(
+          NAMES.get(fileIndex),
+          () -> bytes,
+          stored,
+          () -> repairOlderSegment(olderName, onDurable));
     }
   }
 
@@ -166,7 +169,7 @@ final class SegmentFiles {
       onDurable.run();
     } else {
       Arrays.fill(older.content, older.getSize(), older.content.length, (byte) 0);
-      storage.replace(name, older.content, onDurable);
+      storage.replace(name, () -> older.content, null, onDurable);
     }
   }
 
@@ -174,7 +177,7 @@ final class SegmentFiles {
     if (savedGeneration != durableGeneration) {
       savedGeneration = durableGeneration;
       byte[] bytes = StoredFormat.startEncoding(16).putLong(durableGeneration).toBytes();
-      storage.replace(GENERATION_FILE_NAME, StoredFormat.addChecksum(bytes), () -> {});
+      storage.replace(GENERATION_FILE_NAME, () -> StoredFormat.addChecksum(bytes), null, () -> {});
     }
   }
 

@@ -114,7 +114,7 @@ final class ControlChannel {
           sendFrame(opened.sender(), new byte[0]);
         }
       } else if (opened.frame().length > 0 && filter.allows(opened.sender())) {
-        core.onControlFrame(opened.sender(), opened.frame());
+        core.getLog().onFrame(opened.sender(), opened.frame());
       }
     }
   }

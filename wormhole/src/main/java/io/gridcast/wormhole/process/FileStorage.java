@@ -18,9 +18,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The data directory, which one process at a time may open. */
 final class FileStorage implements Storage, AutoCloseable {
@@ -83,38 +85,23 @@ final class FileStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
-    logWriter.accept(() -> writeFile(name, offset, bytes), onDurable);
-  }
-
-  @Override
-  public void writeSegment(
-      String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {
+  public void write(
+      String name, int offset, byte[] bytes, @Nullable StoredPosition stored, Runnable onDurable) {
     logWriter.accept(
         () -> {
           writeFile(name, offset, bytes);
-          storedPositionWriter.accept(stored);
+          Optional.ofNullable(stored).ifPresent(storedPositionWriter);
         },
         onDurable);
   }
 
   @Override
-  public void replace(String name, byte[] content, Runnable onDurable) {
-    replace(name, () -> content, onDurable);
-  }
-
-  @Override
-  public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
-    snapshotWriter.accept(() -> replaceFile(name, content.get()), onDurable);
-  }
-
-  @Override
-  public void replaceSegment(
-      String name, byte[] content, StoredPosition stored, Runnable onDurable) {
+  public void replace(
+      String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable) {
     snapshotWriter.accept(
         () -> {
-          replaceFile(name, content);
-          storedPositionWriter.accept(stored);
+          replaceFile(name, content.get());
+          Optional.ofNullable(stored).ifPresent(storedPositionWriter);
         },
         onDurable);
   }

@@ -8,23 +8,12 @@ import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Consumer;
 
 /** Reads and checks the images on this host. */
 final class HostImages {
-  private final WormholeConfig config;
-  private final EventLoop loop;
+  private HostImages() {}
 
-  HostImages(WormholeConfig config, EventLoop loop) {
-    this.config = config;
-    this.loop = loop;
-  }
-
-  Image readConfiguredImage() {
-    return readImage(config.imageDigest());
-  }
-
-  Image readImage(Digest digest) {
+  static Image readImage(WormholeConfig config, Digest digest) {
     try {
       return new Image(digest, ImageManifest.read(config.getImageDirectory(digest)));
     } catch (IOException e) {
@@ -32,17 +21,7 @@ final class HostImages {
     }
   }
 
-  /** Hashes the image on a thread of its own, and answers on the event loop. */
-  void checkImage(Digest digest, Consumer<String> onChecked) {
-    Runnable check =
-        () -> {
-          String error = findError(digest);
-          loop.execute(() -> onChecked.accept(error));
-        };
-    EventLoop.createThread("image-check", check).start();
-  }
-
-  private String findError(Digest digest) {
+  static String findError(WormholeConfig config, Digest digest) {
     try {
       ReplicaSupervisor.verifyImage(config, digest);
     } catch (RefusedException e) {

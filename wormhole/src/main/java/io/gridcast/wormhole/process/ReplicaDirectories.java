@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Creates replicas' directories, and passes those that are discarded to the eraser. */
 final class ReplicaDirectories {
-  private static final long MIN_FREE_BYTES = 16 << 20;
 
   final FlushFile flushFile;
 
@@ -74,10 +73,6 @@ final class ReplicaDirectories {
 
   long getFreeBytes() {
     return config.replicasDirectory().toFile().getUsableSpace();
-  }
-
-  boolean isDiskFull() {
-    return getFreeBytes() < MIN_FREE_BYTES;
   }
 
   synchronized void eraseDirectory(ReplicaEndpoint endpoint) throws IOException {

@@ -37,8 +37,6 @@ final class ReplicaSocket {
   /** When reading resumes after the replica exceeded its call rate. */
   long resumeAtNanos = Long.MAX_VALUE;
 
-  volatile long heardAtNanos = Long.MIN_VALUE;
-
   private final WormholeCore core;
   private final Consumer<ReplicaSocket> onBackpressure;
   private final TokenBucket callBudget =
@@ -156,7 +154,6 @@ final class ReplicaSocket {
   /** Returns false if the connection ended or carried a malformed frame. */
   private boolean readCalls(SocketChannel channel) {
     long nowNanos = BootClock.getNanos();
-    heardAtNanos = nowNanos;
     if (onFirstRead != null) {
       onFirstRead.run();
       onFirstRead = null;

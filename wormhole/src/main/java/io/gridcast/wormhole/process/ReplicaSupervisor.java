@@ -211,7 +211,7 @@ final class ReplicaSupervisor {
     ProcessTree process = processes.get(socket.endpoint);
     if (process != null && process.incarnation == socket.incarnation) {
       process.findReplica(config.getReplicaSocket(socket.endpoint));
-      exitWatcher.watchProcess(process.getPid(), () -> socket.heardAtNanos, reportExit);
+      exitWatcher.watchProcess(process.getPid(), reportExit);
     }
   }
 

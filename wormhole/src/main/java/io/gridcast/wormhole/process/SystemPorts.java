@@ -10,6 +10,7 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -34,7 +35,7 @@ final class SystemPorts implements WormholePorts {
 
   private static final Executor LOG_WORKER = EventLoop.startWorker("log");
 
-  private final HostImages images;
+  private final WormholeConfig config;
   private final EventLoop loop;
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
@@ -52,7 +53,7 @@ final class SystemPorts implements WormholePorts {
   private @Nullable WormholeCore core;
 
   SystemPorts(
-      HostImages images,
+      WormholeConfig config,
       EventLoop loop,
       ControlChannel channel,
       ReplicaSupervisor supervisor,
@@ -60,7 +61,7 @@ final class SystemPorts implements WormholePorts {
       Signer signer,
       SyncMarker syncMarker) {
     this.syncMarker = syncMarker;
-    this.images = images;
+    this.config = config;
     this.loop = loop;
     this.channel = channel;
     this.supervisor = supervisor;
@@ -156,12 +157,18 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public Image getConfiguredImage() {
-    return images.readConfiguredImage();
+    return HostImages.readImage(config, config.imageDigest());
   }
 
+  /** Hashes the image on a thread of its own, and answers on the event loop. */
   @Override
   public void checkImage(Digest image, Consumer<String> onChecked) {
-    images.checkImage(image, onChecked);
+    Runnable check =
+        () -> {
+          String error = HostImages.findError(config, image);
+          loop.execute(() -> onChecked.accept(error));
+        };
+    EventLoop.createThread("image-check", check).start();
   }
 
   @Override
@@ -225,10 +232,5 @@ final class SystemPorts implements WormholePorts {
   @Override
   public long getFreeBytes() {
     return supervisor.directories.getFreeBytes();
-  }
-
-  @Override
-  public boolean isDiskFull() {
-    return supervisor.directories.isDiskFull();
   }
 }

@@ -31,7 +31,6 @@ public final class Wormhole {
 
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
-  private final HostImages images;
   private final SystemPorts ports;
   private final FileStorage storage;
   private final WormholeCore core;
@@ -48,10 +47,9 @@ public final class Wormhole {
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
     diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.
     supervisor = new ReplicaSupervisor(config, loop);
-    images = new HostImages(config, loop);
     ports =
         new SystemPorts(
-            images,
+            config,
             loop,
             channel,
             supervisor,
@@ -71,13 +69,14 @@ public final class Wormhole {
     core = new WormholeCore(config.core(), config.cellId(), ports, storage);
     ports.setCore(core);
     if (!core.getStatus().log().halted()) {
-      ReplicaDirectories.claimForCell(config).ifPresent(core::refuseDisk);
+      ReplicaDirectories.claimForCell(config).ifPresent(core.getLog()::refuseDisk);
     }
     if (!core.getStatus().log().halted()) {
       WatermarkFile watermarkFile = new WatermarkFile(config);
-      core.restoreWatermark(watermarkFile.readWatermark(), watermarkFile.readStoredPosition());
+      core.getLog()
+          .restoreWatermark(watermarkFile.readWatermark(), watermarkFile.readStoredPosition());
       storage.storedPositionWriter = watermarkFile::writeStoredPosition;
-      watermarkFile.startWriting(core::getWatermark);
+      watermarkFile.startWriting(core.getLog()::getWatermark);
     }
   }
 
@@ -103,24 +102,27 @@ public final class Wormhole {
     return switch (request.operation()) {
       case GET_STATUS -> callOnLoop(this::getStatus);
       case ORDER_REBUILD ->
-          callOnLoop(() -> core.orderRebuild(request.shard(), request.slot(), request.force()));
+          callOnLoop(
+              () ->
+                  core.getOrders().orderRebuild(request.shard(), request.slot(), request.force()));
       case PIN_IMAGE -> {
         ReplicaSupervisor.verifyImage(config, request.image());
-        Image image = images.readImage(request.image());
-        yield callOnLoop(() -> core.pinImage(image, request.force()));
+        Image image = HostImages.readImage(config, request.image());
+        yield callOnLoop(() -> core.getOrders().pinImage(image, request.force()));
       }
-      case ORDER_REPLAY -> runOnLoop(() -> core.orderReplay(request.shard()));
+      case ORDER_REPLAY -> runOnLoop(() -> core.getOrders().orderReplay(request.shard()));
       case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
       case REPLACE_DIRECTORY ->
-          runOnLoop(() -> core.replaceDirectory(request.shard(), request.slot()));
-      case RECOVER_SHARD -> callOnLoop(() -> core.recoverShard(request.shard(), request.force()));
-      case FORCE_COLD_START -> runOnLoop(core::forceColdStart);
+          runOnLoop(() -> core.getOrders().replaceDirectory(request.shard(), request.slot()));
+      case RECOVER_SHARD ->
+          callOnLoop(() -> core.getOrders().recoverShard(request.shard(), request.force()));
+      case FORCE_COLD_START -> runOnLoop(core.getLog()::forceColdStart);
     };
   }
 
   private void setTransferRate(long bytesPerSecond) {
     transferBytesPerSecond = bytesPerSecond;
-    core.setTransferRate(bytesPerSecond);
+    core.getOrders().setTransferRate(bytesPerSecond);
   }
 
   private WormholeStatus getStatus() {

@@ -251,7 +251,9 @@ class CellLogTest {
     cell.runTraffic(0, 1000);
     long lastIndex = cell.getShard(0).lastIndex();
     cell.linkFilter = (sender, receiver) -> true;
-    cell.waitUntil(100, () -> cell.hosts.get(isolated).core.getLastIndex(0) >= lastIndex);
+    cell.waitUntil(
+        100,
+        () -> cell.hosts.get(isolated).core.getStatus().shards().get(0).lastIndex() >= lastIndex);
     assertThat(cell.getCoordinator().getLogStatus().term()).isEqualTo(term);
   }
 
@@ -317,14 +319,14 @@ class CellLogTest {
 
   @Test
   void threeEmptyDisksNeedForcedColdStart() {
-    assertThatThrownBy(cell.hosts.get(0).core::forceColdStart)
+    assertThatThrownBy(cell.hosts.get(0).core.getLog()::forceColdStart)
         .hasMessageContaining("the cell is running");
     cell.hosts.forEach(SimulatedHost::crash);
     cell.hosts.subList(0, 3).forEach(host -> host.storage = new MemoryStorage());
     cell.hosts.forEach(SimulatedHost::start);
     cell.runFor(35_000);
     assertThat(cell.findCoordinator()).isEmpty();
-    cell.hosts.get(0).core.forceColdStart();
+    cell.hosts.get(0).core.getLog().forceColdStart();
     cell.waitUntil(2000, cell::isComplete);
     assertThat(cell.countEvents(Event.COLD_START_FORCED)).isEqualTo(1);
   }
@@ -342,7 +344,7 @@ class CellLogTest {
       host.start();
     }
     cell.runFor(500);
-    cell.hosts.get(0).core.forceColdStart();
+    cell.hosts.get(0).core.getLog().forceColdStart();
     cell.runFor(2000);
     cell.linkFilter = (sender, receiver) -> true;
     cell.waitUntil(1000, () -> cell.hosts.get(6).getLogStatus().halted());

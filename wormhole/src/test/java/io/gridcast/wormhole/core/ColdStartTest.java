@@ -35,7 +35,7 @@ class ColdStartTest {
     cell.hosts.get(3).syncNanos = 700_000_000;
     cell.restartOnly(0, hostCount);
     cell.runFor(500);
-    cell.hosts.get(1).core.forceColdStart();
+    cell.hosts.get(1).core.getLog().forceColdStart();
     cell.waitUntil(10_000, cell::isComplete);
   }
 
@@ -92,7 +92,7 @@ class ColdStartTest {
     byte[] frame = new byte[100];
     frame[0] = version;
     cell.hosts.get(6).crash();
-    cell.getRunningHosts().forEach(host -> host.core.onControlFrame(6, frame));
+    cell.getRunningHosts().forEach(host -> host.core.getLog().onFrame(6, frame));
     cell.runTraffic(0, 4000);
     assertThat(cell.isComplete()).isTrue();
     assertThat(cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts().get(6))

@@ -30,7 +30,8 @@ class HungDiskTest {
         .allMatch(host -> host.getLogStatus().isCurrent() == (host.index != hungHost));
     assertThat(listFailedHosts()).containsOnlyKeys(hungHost);
 
-    long pinCount = cell.getCoordinator().core.pinImage(SimulatedHost.CONFIGURED_IMAGE, false);
+    long pinCount =
+        cell.getCoordinator().core.getOrders().pinImage(SimulatedHost.CONFIGURED_IMAGE, false);
     cell.runFor(500);
     assertThat(cell.getCoordinator().core.getStatus().rollout())
         .matches(rollout -> rollout.pinCount() == pinCount && !rollout.pinPending());

@@ -70,7 +70,7 @@ class LogDamageTest {
 
     cell.hosts.get(0).start();
     cell.runFor(500);
-    cell.hosts.get(6).core.forceColdStart();
+    cell.hosts.get(6).core.getLog().forceColdStart();
     cell.waitUntil(3000, cell::isComplete);
     assertThat(cell.getRunningHosts()).hasSize(7);
     assertThat(cell.getShard(0).lastIndex()).isGreaterThan(committedIndex);
@@ -130,7 +130,7 @@ class LogDamageTest {
     } else {
       assertThat(describeColdStart(cell, 0)).contains("newerReplicaHosts=[0, 1, 2, 3, 4, 5, 6]");
       cell.entries.clear();
-      cell.hosts.get(0).core.forceColdStart();
+      cell.hosts.get(0).core.getLog().forceColdStart();
       cell.waitUntil(3000, cell::isComplete);
       cell.restartOnly(0, 7);
       cell.startAllHosts();

@@ -74,7 +74,8 @@ class OutageTest {
     host.crash();
     cell.runFor(4000);
     IntStream.range(0, 10)
-        .forEach(shard -> cell.getCoordinator().core.orderRebuild(shard, host.index, false));
+        .forEach(
+            shard -> cell.getCoordinator().core.getOrders().orderRebuild(shard, host.index, false));
     cell.runFor(4000);
     host.launches.clear();
     host.freeBytes = freeStateCount * STATE_BYTES;
@@ -91,7 +92,8 @@ class OutageTest {
     SimulatedCell cell = startCellWithStates(3);
     SimulatedHost host = cell.getFollower(1);
     host.onReplicaStarted = replica -> replica.reportsSyncs = false;
-    IntStream.range(0, 3).forEach(shard -> host.core.orderRebuild(shard, host.index, false));
+    IntStream.range(0, 3)
+        .forEach(shard -> host.core.getOrders().orderRebuild(shard, host.index, false));
     cell.runFor(2000);
     host.erasedCount = 0;
     host.launches.clear();

@@ -187,7 +187,7 @@ class RebuildTest {
           sendAccusations(cell, shard, 1, 2, 3, 4, 5, 6);
         }
         if (second == 80) {
-          cell.hosts.get(1).core.orderRebuild(shard, 6, true);
+          cell.hosts.get(1).core.getOrders().orderRebuild(shard, 6, true);
         }
       }
       cell.runFor(1000);
@@ -217,7 +217,7 @@ class RebuildTest {
     SimulatedCell cell = SimulatedCell.startCell(1, 60, 180);
     cell.replicaStartNanos = 2_000_000_000;
     for (int shard = 0; shard < 60; shard++) {
-      cell.hosts.get(1).core.orderRebuild(shard, 3, false);
+      cell.hosts.get(1).core.getOrders().orderRebuild(shard, 3, false);
     }
 
     cell.runFor(30_000);
@@ -236,7 +236,7 @@ class RebuildTest {
     SimulatedCell cell = startCellWithLargeShards(bytesPerSecond);
 
     for (int shard = 0; shard < 5; shard++) {
-      cell.hosts.get(1).core.orderRebuild(shard, 3, false);
+      cell.hosts.get(1).core.getOrders().orderRebuild(shard, 3, false);
     }
     cell.runFor(5000);
 
@@ -251,7 +251,7 @@ class RebuildTest {
     SimulatedCell cell = startCellWithLargeShards(200_000_000);
     cell.hosts.get(3).core.onReplicaExited(0, 1);
     cell.runFor(100);
-    cell.hosts.get(1).core.orderRebuild(1, 3, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(1, 3, false);
 
     cell.runFor(70_000);
     assertThat(cell.getEvents(OVERDUE)).hasSize(1);
@@ -274,7 +274,7 @@ class RebuildTest {
     host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.shard() == 6;
     IntStream.range(0, 6).forEach(shard -> host.core.onReplicaExited(shard, 1));
     cell.runFor(1000);
-    cell.hosts.get(1).core.orderRebuild(6, 3, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(6, 3, false);
 
     cell.runFor(50_000);
     assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
@@ -293,7 +293,7 @@ class RebuildTest {
     host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.shard() == 6;
     IntStream.range(0, 6).forEach(shard -> host.core.onReplicaExited(shard, 1));
     cell.runFor(1000);
-    cell.hosts.get(1).core.orderRebuild(6, 3, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(6, 3, false);
 
     // In turn, so that each is a joiner nearly all the time, and none is in a crash loop.
     cell.runFor(40_000);
@@ -319,7 +319,7 @@ class RebuildTest {
     cell.runFor(12_000 - cell.nowNanos / 1_000_000);
     IntStream.range(1, 7).forEach(shard -> host.core.onReplicaExited(shard, 1));
     cell.runFor(100);
-    cell.hosts.get(1).core.orderRebuild(0, 6, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(0, 6, false);
 
     cell.runFor(10_000);
 
@@ -332,10 +332,10 @@ class RebuildTest {
   void swapsOrderedSlotAndSuspectWhileAnOverdueRebuildLacksItsMember() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.hosts.get(3).onReplicaStarted = replica -> replica.reportsSyncs = false;
-    cell.hosts.get(1).core.orderRebuild(0, 3, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(0, 3, false);
     cell.runFor(61_000);
 
-    cell.hosts.get(1).core.orderRebuild(0, 5, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(0, 5, false);
     sendAccusations(cell, 0, 6, 0, 1, 2, 4);
     cell.runFor(10_000);
 
@@ -384,9 +384,9 @@ class RebuildTest {
     cell.hosts.subList(0, 3).forEach(host -> host.core.onReplicaExited(0, 1));
     cell.runFor(100);
     WormholeCore core = cell.hosts.get(5).core;
-    assertThatThrownBy(() -> core.orderRebuild(0, 6, false))
+    assertThatThrownBy(() -> core.getOrders().orderRebuild(0, 6, false))
         .hasMessage("rebuilding slot=6 of shard=0 would leave memberCount=3, below quorum=4");
-    core.orderRebuild(0, 6, true);
+    core.getOrders().orderRebuild(0, 6, true);
     cell.runFor(1500);
     assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
     cell.runFor(5000);
@@ -400,14 +400,14 @@ class RebuildTest {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.replicaStartNanos = 6_000_000_000L;
     for (int second = 0; second < 6; second++) {
-      assertThat(cell.hosts.get(1).core.orderRebuild(0, 6, false)).isZero();
+      assertThat(cell.hosts.get(1).core.getOrders().orderRebuild(0, 6, false)).isZero();
       cell.runFor(1000);
     }
     cell.runFor(1000);
 
     assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
     assertThat(cell.getEvents(REBUILD_FINISHED)).hasSize(1);
-    assertThat(cell.hosts.get(1).core.orderRebuild(0, 6, false)).isOne();
+    assertThat(cell.hosts.get(1).core.getOrders().orderRebuild(0, 6, false)).isOne();
   }
 
   @Test
@@ -415,13 +415,13 @@ class RebuildTest {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     SimulatedHost host = cell.hosts.get(6);
     host.onReplicaStarted = replica -> replica.reportsSyncs = false;
-    host.core.orderRebuild(0, 6, false);
+    host.core.getOrders().orderRebuild(0, 6, false);
     cell.runFor(2000);
-    host.core.replaceDirectory(0, 0);
+    host.core.getOrders().replaceDirectory(0, 0);
     cell.runFor(2000);
     assertThat(cell.getEvents(REBUILD_STARTED)).as("for the predecessor's directory").hasSize(1);
 
-    host.core.replaceDirectory(0, 1);
+    host.core.getOrders().replaceDirectory(0, 1);
     cell.runFor(2000);
 
     assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(2);
@@ -476,9 +476,9 @@ class RebuildTest {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.linkFilter = (sender, receiver) -> false;
     cell.runFor(200);
-    cell.hosts.get(1).core.orderRebuild(0, 6, false);
+    cell.hosts.get(1).core.getOrders().orderRebuild(0, 6, false);
     cell.runFor(4000);
-    assertThatThrownBy(() -> cell.hosts.get(1).core.orderRebuild(0, 5, false))
+    assertThatThrownBy(() -> cell.hosts.get(1).core.getOrders().orderRebuild(0, 5, false))
         .hasMessage("host=1 hears no coordinator");
     cell.linkFilter = (sender, receiver) -> true;
     cell.runFor(2000);
@@ -489,7 +489,7 @@ class RebuildTest {
   private static SimulatedCell startCellWithLargeShards(long bytesPerSecond) {
     SimulatedCell cell = SimulatedCell.startCell(1, 5, 0);
     cell.getStateBytes = (shard, slot) -> shard < 4 || slot < 2 ? 4_000_000_000L : 0;
-    cell.hosts.get(3).core.setTransferRate(bytesPerSecond);
+    cell.hosts.get(3).core.getOrders().setTransferRate(bytesPerSecond);
     cell.hosts.get(3).onReplicaStarted = replica -> replica.reportsSyncs = false;
     cell.runFor(2000);
     return cell;

@@ -136,7 +136,7 @@ class RolloutTest {
   @Test
   void activatesDespiteFailingSlotIfThePinIgnoresFailures() {
     failNewImage(cell.hosts.get(6), 100_000_000);
-    cell.getCoordinator().core.pinImage(NEW_IMAGE, true);
+    cell.getCoordinator().core.getOrders().pinImage(NEW_IMAGE, true);
     cell.waitUntil(30_000, () -> getVersions().contains(NEW_VERSION));
     assertThat(cell.getShard(0).view().isMember(6)).isFalse();
   }
@@ -150,7 +150,7 @@ class RolloutTest {
     newCell.waitUntil(
         1000, () -> newCell.hosts.stream().noneMatch(host -> host.launches.isEmpty()));
     Image image = keepsOldVersion ? NEW_IMAGE : createImage(1, NEW_VERSION);
-    newCell.getCoordinator().core.pinImage(image, false);
+    newCell.getCoordinator().core.getOrders().pinImage(image, false);
     newCell.waitUntil(5000, newCell::isComplete);
     Image expectedImage = keepsOldVersion ? FIRST_IMAGE : image;
     assertThat(newCell.getShard(0).applications())
@@ -173,14 +173,14 @@ class RolloutTest {
     Digest correctedVersion = new Digest(3, 0, 0, 0);
     Image image = createImage(1, correctedVersion, NEW_VERSION, OLD_VERSION);
     assertThat(pinImage(image)).isEmpty();
-    cell.getCoordinator().core.orderReplay(0);
+    cell.getCoordinator().core.getOrders().orderReplay(0);
     cell.waitUntil(1000, () -> getVersions().contains(correctedVersion));
     cell.entries.get(0).remove(activationIndex);
     cell.waitUntil(5000, cell::isComplete);
     assertThat(countSlots(image)).isEqualTo(7);
     assertThat(cell.entries.get(0).get(activationIndex))
         .hasFieldOrPropertyWithValue("version", correctedVersion);
-    assertThatThrownBy(() -> cell.getCoordinator().core.orderReplay(0))
+    assertThatThrownBy(() -> cell.getCoordinator().core.getOrders().orderReplay(0))
         .hasMessageContaining("pin a corrected image");
   }
 
@@ -235,7 +235,7 @@ class RolloutTest {
     newCell.replicaStartNanos = 5_000_000_000L;
     newCell.hosts.forEach(SimulatedHost::start);
     newCell.runFor(1000);
-    newCell.getCoordinator().core.pinImage(NEW_IMAGE, false);
+    newCell.getCoordinator().core.getOrders().pinImage(NEW_IMAGE, false);
     newCell.runFor(500);
     newCell.replicaStartNanos = 200_000_000;
     for (SimulatedHost host : newCell.hosts) {
@@ -255,10 +255,10 @@ class RolloutTest {
   @Test
   void repeatedOrderReplacesAJoinerOnAnOutdatedImage() {
     cell.hosts.get(2).onReplicaStarted = replica -> replica.reportsSyncs = false;
-    cell.getCoordinator().core.orderRebuild(0, 2, false);
+    cell.getCoordinator().core.getOrders().orderRebuild(0, 2, false);
     cell.runFor(300);
     pinImage(NEW_IMAGE);
-    cell.getCoordinator().core.orderRebuild(0, 2, false);
+    cell.getCoordinator().core.getOrders().orderRebuild(0, 2, false);
     cell.runFor(400);
 
     assertThat(cell.getReplica(0, 2).launch.image()).isEqualTo(NEW_IMAGE.digest());
@@ -285,7 +285,7 @@ class RolloutTest {
 
   /** Returns the refusal, or an empty string. */
   private String pinImage(Image image) {
-    long pinCount = cell.getCoordinator().core.pinImage(image, false);
+    long pinCount = cell.getCoordinator().core.getOrders().pinImage(image, false);
     cell.waitUntil(5000, () -> getRollout().pinCount() == pinCount && !getRollout().pinPending());
     return getRollout().refusal();
   }

@@ -221,11 +221,11 @@ final class SimulatedCell {
       boolean disturbed = random.nextDouble() < lossFraction;
       host.scheduleEvent(
           getDelayNanos.applyAsInt(sender, receiver) + sender * 1000L,
-          () -> host.core.onControlFrame(sender, frame));
+          () -> host.core.getLog().onFrame(sender, frame));
       if (disturbed) { // A late duplicate, which may reach a later boot.
         scheduleTask(
             random.nextLong(300_000_000),
-            () -> host.scheduleEvent(0, () -> host.core.onControlFrame(sender, frame)));
+            () -> host.scheduleEvent(0, () -> host.core.getLog().onFrame(sender, frame)));
       }
     }
   }

@@ -76,7 +76,7 @@ final class SimulatedHost implements WormholePorts {
   void start() {
     storage.setBackground(task -> scheduleEvent(syncNanos, task));
     core = new WormholeCore(settings, cell.cellId, this, storage);
-    core.restoreWatermark(Watermark.NONE, storage.storedPosition);
+    core.getLog().restoreWatermark(Watermark.NONE, storage.storedPosition);
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});
   }

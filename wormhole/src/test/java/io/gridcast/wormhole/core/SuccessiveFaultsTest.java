@@ -40,7 +40,7 @@ class SuccessiveFaultsTest {
   void contradictionOfARebuiltSlotDoesNotCount() {
     cell.getReplica(0, 4).sendCall(CONTRADICTION);
     cell.runFor(100);
-    cell.getCoordinator().core.orderRebuild(0, 4, true);
+    cell.getCoordinator().core.getOrders().orderRebuild(0, 4, true);
     cell.runFor(10_000);
 
     List.of(5, 6).forEach(slot -> cell.getReplica(0, slot).sendCall(CONTRADICTION));

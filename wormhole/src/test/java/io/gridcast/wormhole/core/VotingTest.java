@@ -215,9 +215,9 @@ class VotingTest {
   void retainsEntriesBackToOlderOfTwoCheckpoints() {
     cell.runTraffic(0, 2000);
     long olderIndex = cell.getShard(0).checkpointIndex() - ScriptedReplica.CHECKPOINT_INTERVAL;
-    assertThat(cell.getCoordinator().core.getEntry(0, olderIndex)).isEmpty();
-    assertThat(cell.getCoordinator().core.getEntry(0, olderIndex + 1))
-        .contains(cell.entries.get(0).get(olderIndex + 1));
+    EntryHistory history = cell.getCoordinator().core.state.getShard(0).history;
+    assertThat(history.getFirstIndex()).isEqualTo(olderIndex + 1);
+    assertThat(history.getEntry(olderIndex + 1)).isEqualTo(cell.entries.get(0).get(olderIndex + 1));
   }
 
   @Test

@@ -15,7 +15,7 @@ class WipeDeferralTest {
   private final List<SimulatedHost> otherHosts = cell.hosts.subList(0, 6);
 
   WipeDeferralTest() {
-    cell.getCoordinator().core.orderRebuild(0, 6, false);
+    cell.getCoordinator().core.getOrders().orderRebuild(0, 6, false);
     cell.waitUntil(1000, () -> host.launches.size() == 2);
     host.crash();
     host.launches.clear();

@@ -148,7 +148,7 @@ class PeerAckTest {
   private LogPosition receiveRecord(
       LogPosition previous, long term, long termStartIndex, long admitIndex) {
     LogRecord record =
-        LogRecord.create(
+        new LogRecord(
             previous.index() + 1,
             previous.hash(),
             term,

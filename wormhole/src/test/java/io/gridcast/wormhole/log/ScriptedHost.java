@@ -113,7 +113,7 @@ final class ScriptedHost {
     for (int recordTerm : getNumbers("log").toArray()) {
       LogRecord record =
           nameRecord(
-              LogRecord.create(
+              new LogRecord(
                   last.index() + 1,
                   last.hash(),
                   recordTerm,
@@ -151,7 +151,7 @@ final class ScriptedHost {
   private LogRecord nameRecord(LogRecord record) {
     String name =
         logNames.get(record.previousHash()) + (record.index() > 1 ? "," : "") + record.term();
-    logNames.put(record.hash(), name);
+    logNames.put(record.computeHash(), name);
     return lastRecords.computeIfAbsent(name, key -> record);
   }
 
@@ -182,7 +182,7 @@ final class ScriptedHost {
     if (message instanceof Append append) {
       Digest lastHash =
           append.records().stream()
-              .map(LogRecord::hash)
+              .map(LogRecord::computeHash)
               .reduce(append.previousHash(), (previous, next) -> next);
       return "append term=%s log=%s commit=%s admit=%s"
           .formatted(term, logNames.get(lastHash), append.commitIndex(), append.admitIndex());

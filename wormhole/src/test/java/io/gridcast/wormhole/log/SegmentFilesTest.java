@@ -20,7 +20,7 @@ class SegmentFilesTest {
   void rotationDuringTheFirstWriteDoesNotRedirectTheRepair() {
     byte[] unreadable = new byte[Storage.BLOCK_BYTES];
     Arrays.fill(unreadable, Storage.UNREADABLE_BYTE);
-    storage.replace("segment-1", unreadable, () -> {});
+    storage.replace("segment-1", () -> unreadable, null, () -> {});
     Queue<Runnable> tasks = new ArrayDeque<>();
     storage.setBackground(tasks::add);
     SegmentFiles files = new SegmentFiles(storage, OWNER, 1);

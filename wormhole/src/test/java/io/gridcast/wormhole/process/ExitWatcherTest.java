@@ -2,7 +2,6 @@ package io.gridcast.wormhole.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ class ExitWatcherTest {
     ExitWatcher watcher = new ExitWatcher();
     Process child = new ProcessBuilder("cat").start();
     for (long pid : List.of(ProcessHandle.current().pid(), child.pid())) {
-      watcher.watchProcess(pid, () -> Long.MIN_VALUE, () -> exitedPids.add(pid));
+      watcher.watchProcess(pid, () -> exitedPids.add(pid));
     }
     watcher.reportExits();
     assertThat(exitedPids).isEmpty();
@@ -40,11 +39,8 @@ class ExitWatcherTest {
   })
   void recognizesPendingKillAndReleasedMemory(String line, String replacement, boolean expected)
       throws Exception {
-    byte[] status =
-        Files.readString(Path.of("/proc/self/status"))
-            .replaceFirst(line, replacement)
-            .getBytes(StandardCharsets.UTF_8);
+    String status = Files.readString(Path.of("/proc/self/status")).replaceFirst(line, replacement);
 
-    assertThat(ExitWatcher.isExiting(status, status.length)).isEqualTo(expected);
+    assertThat(ExitWatcher.isExiting(status)).isEqualTo(expected);
   }
 }

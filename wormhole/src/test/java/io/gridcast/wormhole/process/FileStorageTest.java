@@ -28,14 +28,14 @@ class FileStorageTest {
   /** Replaces the file "snapshot" in the directory {@code args[0]}. */
   public static void main(String[] args) throws IOException {
     try (FileStorage storage = openStorage(Path.of(args[0]))) {
-      storage.replace("snapshot", new byte[CONTENT_BYTES], () -> {});
+      storage.replace("snapshot", () -> new byte[CONTENT_BYTES], null, () -> {});
     }
   }
 
   @Test
   void recognizesACopyThatPreservesTheModificationTime() throws Exception {
     try (FileStorage storage = openStorage(directory)) {
-      storage.write("original", 0, new byte[1], () -> {});
+      storage.write("original", 0, new byte[1], null, () -> {});
       Thread.sleep(50); // File times advance by the kernel's tick.
       Process copier =
           new ProcessBuilder("cp", "-a", "original", "copy").directory(directory.toFile()).start();
@@ -43,7 +43,7 @@ class FileStorageTest {
 
       assertThat(storage.isCopy("original")).isFalse();
       assertThat(storage.isCopy("copy")).isTrue();
-      storage.write("copy", 0, new byte[1], () -> {});
+      storage.write("copy", 0, new byte[1], null, () -> {});
       assertThat(storage.isCopy("copy")).isFalse();
     }
   }
@@ -92,10 +92,8 @@ class FileStorageTest {
           stored -> events.add(stored.index() + " after bytes=" + storage.read("segment-0").length);
       HistoryId history = new HistoryId(1);
       Runnable onDurable = () -> events.add("durable");
-      storage.replaceSegment(
-          "segment-0", new byte[3], new StoredPosition(history, 1, 1), onDurable);
-      storage.writeSegment(
-          "segment-0", 3, new byte[4], new StoredPosition(history, 1, 2), onDurable);
+      storage.replace("segment-0", () -> new byte[3], new StoredPosition(history, 1, 1), onDurable);
+      storage.write("segment-0", 3, new byte[4], new StoredPosition(history, 1, 2), onDurable);
     }
     assertThat(events).containsExactly("1 after bytes=3", "durable", "2 after bytes=7", "durable");
   }
