@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplyPart;
 import io.gridcast.protocol.Request;
@@ -122,7 +123,13 @@ final class InFlightRequest {
             message, new Result(reply.outcomes().get(index).value(), position));
       } else {
         String reason = new String(reply.outcomes().get(index).value(), StandardCharsets.UTF_8);
-        completions.failMessage(message, new RejectedException(reason, position));
+        completions.failMessage(
+            message,
+            switch (reason) {
+              case Outcome.EXPIRED_REASON -> new ExpiredException(position);
+              case Outcome.REVOKED_REASON -> new RevokedException(request.credential());
+              default -> new RejectedException(reason, position);
+            });
       }
     }
   }

@@ -26,10 +26,8 @@ import org.jspecify.annotations.Nullable;
  * them does. Replies and events get the position of the entry at which they apply.
  */
 final class QueueApplier {
-  private static final Outcome EXPIRED =
-      OperationRunner.createFailure("not applied: the message has expired in the queue");
-  private static final Outcome REVOKED =
-      OperationRunner.createFailure("not applied: the sender's credential has been revoked");
+  private static final Outcome EXPIRED = OperationRunner.createFailure(Outcome.EXPIRED_REASON);
+  private static final Outcome REVOKED = OperationRunner.createFailure(Outcome.REVOKED_REASON);
   private static final Set<Operation.Kind> ROSTER_CHANGES =
       EnumSet.of(Operation.Kind.REVOKE, Operation.Kind.PROVISION, Operation.Kind.UPDATE_ROSTER);
 
