@@ -79,7 +79,10 @@ final class ReplicaFileReader {
         BasicFileAttributes attributes =
             Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
         FileVersion version = new FileVersion(attributes.lastModifiedTime(), attributes.size());
-        return attributes.isRegularFile() && !version.equals(handledVersion)
+        // Replicas do not sync these files, so a power failure can leave them empty.
+        return attributes.isRegularFile()
+                && attributes.size() > 0
+                && !version.equals(handledVersion)
             ? Optional.of(version)
             : Optional.empty();
       } catch (IOException absent) {

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,24 @@ class RosterCollectorTest {
       new RosterCollector(host, line -> {}).close();
       assertThat(RosterStore.open(host, group).readUpdates()).hasSize(initialCount + 1);
     }
+  }
+
+  @Test
+  void warnsOfMalformedFileButNotOfFileEmptiedByPowerFailure() throws IOException {
+    Deployment deployment = Deployment.create(directory, Inventory.createLocal(1, 9000), null);
+    HostBundle host = deployment.getHostBundle("host-0");
+    Path file =
+        Files.createDirectories(host.getReplicaDirectory(0, 0))
+            .resolve(RosterExporter.getFileName(0));
+    List<String> warnings = new ArrayList<>();
+
+    Files.write(file, new byte[0]);
+    new RosterCollector(host, warnings::add).close();
+    assertThat(warnings).isEmpty();
+
+    Files.write(file, new byte[1]);
+    new RosterCollector(host, warnings::add).close();
+    assertThat(warnings).singleElement().asString().contains("cannot collect file=" + file);
   }
 
   @Test
