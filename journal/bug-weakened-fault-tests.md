@@ -31,3 +31,5 @@
 | `StormScenarioTest`, no fetch on slow disks | Fetches of compaction records are allowed. | Kept. The earlier count is now 5 and 2, all of compaction records, which nobody proposes. Any other batch that is served fails it. |
 | `RebuildScenarioTest`, a commit after a truncation | Its store starts no merge. | Kept: a merge's record would prevent the truncation that it tests. Two broken variants depend on it. |
 | `StateTransferTest`, restarts on newer checkpoints | The limit of 6/5 of the state became all written bytes plus 1/8. | Kept: each checkpoint now adds files, which a joiner must fetch. |
+| `CompactionScenarioTest`, a distant joiner | `RESTORE_MOVED` counted commits during a restore, which no longer imply a move. It is asserted at 400 ms, not 200. | It counts real moves. The admission is still asserted at 200 ms, where the joiner needs no move. |
+| `FileTamperingTest` | The attacker skipped the shard's manifests, which are sealed too. | It reopens them again. Giving them a turn at the other methods failed the test's precondition: the successor needed none of the writable files. |

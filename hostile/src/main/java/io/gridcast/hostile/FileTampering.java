@@ -47,6 +47,8 @@ final class FileTampering implements Runnable {
     void run() throws IOException;
   }
 
+  private int groupFileCount;
+
   FileTampering(Path directory, ActionCounters counters) {
     this.directory = directory;
     this.counters = counters;
@@ -68,15 +70,22 @@ final class FileTampering implements Runnable {
 
   private void prepareNewFiles() throws IOException {
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(directory, "state-[0-9]*[0-9a-f]")) {
+        Files.newDirectoryStream(directory, "state-{[0-9],shard}*[0-9a-f]")) {
       for (Path file : files) {
         if (!actions.containsKey(file) && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-          Method method = Method.values()[actions.size() % Method.values().length];
+          Method method = selectMethod(file);
           actions.put(file, prepareAction(file, isSealed(file) ? Method.REOPEN : method));
           counters.countAction(AttackKind.TAMPER_FILES);
         }
       }
     }
+  }
+
+  /** Each checkpoint replaces the shard's manifest, so it takes no method from a group's files. */
+  private Method selectMethod(Path file) {
+    return file.getFileName().toString().startsWith("state-shard-")
+        ? Method.REOPEN
+        : Method.values()[groupFileCount++ % Method.values().length];
   }
 
   private FileAction prepareAction(Path file, Method method) throws IOException {

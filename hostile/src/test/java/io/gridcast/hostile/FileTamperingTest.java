@@ -126,7 +126,7 @@ class FileTamperingTest {
 
   private static List<Path> listStateFiles(Path replicaDirectory) throws IOException {
     return FileTrees.listDirectory(replicaDirectory).stream()
-        .filter(file -> getName(file).matches("state-0-[0-9a-f]{64}"))
+        .filter(file -> getName(file).matches("state-(0|shard)-[0-9a-f]{64}"))
         .toList();
   }
 

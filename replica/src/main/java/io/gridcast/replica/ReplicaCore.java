@@ -104,6 +104,11 @@ public final class ReplicaCore implements ReplicaHandler {
     return delivery == null ? 0 : delivery.getAppliedIndex();
   }
 
+  /** Returns the index of the checkpoint that is or was restored, or -1 before the welcome. */
+  public long getRestoreIndex() {
+    return delivery == null ? -1 : delivery.getRestoreIndex();
+  }
+
   /** Returns the digest of all entries that the groups have been given. */
   public Digest getHistoryDigest() {
     return Objects.requireNonNull(delivery).getHistoryDigest();

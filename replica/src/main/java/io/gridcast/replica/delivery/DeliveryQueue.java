@@ -177,6 +177,10 @@ public final class DeliveryQueue {
     return dispatcher.getAppliedIndex();
   }
 
+  public long getRestoreIndex() {
+    return restoreIndex;
+  }
+
   /** Returns the digest of all entries that the groups have been given. */
   public Digest getHistoryDigest() {
     return dispatcher.getHistoryDigest();

@@ -76,7 +76,6 @@ public final class SimulatedReplica {
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
   private List<GroupCounters> groupCounters = List.of();
-  private long welcomeIndex;
   private boolean isHostile;
   private Function<WormholeCall, @Nullable WormholeCall> callFilter = call -> call;
 
@@ -278,17 +277,15 @@ public final class SimulatedReplica {
     }
     if (notice instanceof WormholeNotice.Welcome welcome) {
       shard.setHistoryId(welcome.historyId());
-      welcomeIndex = welcome.viewIndex();
       shard.getCompactions().recordWelcome(welcome);
-    } else if (notice instanceof LogEntry.CheckpointCommitted commit
-        && commit.index() > welcomeIndex
-        && Objects.requireNonNull(core).getAppliedIndex() == 0
-        && getStoreStatistics().remainingBytes() > 0) {
-      environment.addCoverage("RESTORE_MOVED", 1);
     }
     environment.addCoverage("WRITE_THROTTLED", isWriteThrottled() ? 1 : 0);
+    long restoreIndex = Objects.requireNonNull(core).getRestoreIndex();
     Objects.requireNonNull(handler, "a notice preceded the replica's Hello")
         .onNotice(notice, orderingThread.getMonotonicNanos());
+    if (restoreIndex >= 0 && core.getRestoreIndex() != restoreIndex) {
+      environment.addCoverage("RESTORE_MOVED", 1);
+    }
   }
 
   /** An exception ends the incarnation. It is a violation unless a fault explains it. */
