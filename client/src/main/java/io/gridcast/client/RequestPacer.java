@@ -26,6 +26,12 @@ final class RequestPacer {
   /** Above this mean latency, only fewer requests can reduce it. */
   private static final long OVERLOAD_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /**
+   * The latency of a busy shard without queues: it spaces its rounds, and its requests share syncs.
+   * Fewer requests would not reduce that. See journal/shared-rounds.md.
+   */
+  private static final long BUSY_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(19);
+
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
 
@@ -61,6 +67,7 @@ final class RequestPacer {
     long queueingNanos = Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
         Math.min(GAIN * queueingNanos, meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
+    intervalNanos = Math.min(intervalNanos, 2 * GAIN * Math.max(0, meanNanos - BUSY_LATENCY_NANOS));
     maxWaitNanos = getMaxWaitNanos(meanNanos);
   }
 

@@ -8,7 +8,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestPacerTest {
   @ParameterizedTest
-  @CsvSource({"3, 2, 4, false", "3, 2, 8, true", "22, 28, 52, false", "22, 28, 120, true"})
+  @CsvSource({
+    "3, 2, 4, false",
+    "3, 2, 16, false",
+    "3, 2, 24, true",
+    "22, 28, 52, false",
+    "22, 28, 120, true"
+  })
   void pacesOnlyBeyondTheLatencyOfAnUnloadedProposer(
       long hedgeDelayMillis, long directMillis, long proposalMillis, boolean expectedPaced) {
     LinkEstimate estimate = new LinkEstimate(hedgeDelayMillis * MILLI);
@@ -25,7 +31,7 @@ class RequestPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 35", "45, 40", "60, 70", "200, 230"})
+  @CsvSource({"30, 55", "45, 40", "60, 70", "200, 230"})
   void limitsTheIntervalUntilTheLatencyShowsOverload(long latencyMillis, long expectedMillis) {
     LinkEstimate estimate = new LinkEstimate(2 * MILLI);
     RequestPacer pacer = new RequestPacer(estimate);

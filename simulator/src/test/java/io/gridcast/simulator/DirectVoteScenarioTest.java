@@ -127,8 +127,8 @@ class DirectVoteScenarioTest {
             SendOptions.DEFAULT.withUrgent(true));
     scenario.cell.runFor(10 * Nanos.MILLISECOND);
 
-    assertThat(voteCounts).startsWith(4L, 8L).endsWith(480L);
-    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(481);
+    assertThat(voteCounts).startsWith(4L, 8L).endsWith(479L);
+    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(480);
   }
 
   @Test

@@ -30,6 +30,11 @@ public interface BatchLog {
    */
   WormholeCall.@Nullable FlushRequest writeBeforeVotes();
 
+  /** Returns whether the caller waits for writes and syncs. */
+  default boolean blocksCaller() {
+    return true;
+  }
+
   /**
    * Returns whether an earlier write is still in progress on another thread. The caller then lets
    * batches gather for one larger write, and is polled once that is possible.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public final class SegmentedBatchLog implements BatchLog {
   private static final int MAX_EXTRA_SEGMENTS = 32;
 
   private final Disk disk;
-  private final BooleanSupplier isWriting;
+  private final @Nullable WriteQueue queue;
   private final @Nullable PredecessorScanner predecessorScanner;
   private final int segmentBytes;
   private final int preallocationBytes;
@@ -51,7 +50,7 @@ public final class SegmentedBatchLog implements BatchLog {
 
   /** Opens the log, and keeps every batch on {@code disk} that matches its digest. */
   public SegmentedBatchLog(Disk disk, @Nullable Disk predecessorDisk, int segmentBytes) {
-    this(disk, predecessorDisk, segmentBytes, segmentBytes / 32, () -> false);
+    this(disk, predecessorDisk, segmentBytes, segmentBytes / 32, null);
   }
 
   /**
@@ -64,7 +63,7 @@ public final class SegmentedBatchLog implements BatchLog {
         predecessorDisk,
         DEFAULT_SEGMENT_BYTES,
         DEFAULT_SEGMENT_BYTES,
-        queue::isBusy);
+        queue);
   }
 
   private SegmentedBatchLog(
@@ -72,8 +71,8 @@ public final class SegmentedBatchLog implements BatchLog {
       @Nullable Disk predecessorDisk,
       int segmentBytes,
       int maxCachedBytes,
-      BooleanSupplier isWriting) {
-    this.isWriting = isWriting;
+      @Nullable WriteQueue queue) {
+    this.queue = queue;
     this.disk = disk;
     predecessorScanner =
         predecessorDisk == null ? null : new PredecessorScanner(predecessorDisk, segmentBytes);
@@ -153,7 +152,12 @@ public final class SegmentedBatchLog implements BatchLog {
 
   @Override
   public boolean isWriting() {
-    return isWriting.getAsBoolean();
+    return queue != null && queue.isBusy();
+  }
+
+  @Override
+  public boolean blocksCaller() {
+    return queue == null;
   }
 
   @Override

@@ -77,7 +77,9 @@ final class Voter {
     if (unsentVotes.isEmpty() || ports.batchLog().isWriting()) {
       return;
     }
-    ports.network().flush(); // Proposals and replies do not wait for the disk.
+    if (ports.batchLog().blocksCaller()) {
+      ports.network().flush(); // Proposals and replies do not wait for the disk.
+    }
     WormholeCall.FlushRequest flushRequest = ports.batchLog().writeBeforeVotes();
     if (flushRequest != null) {
       ports.wormhole().send(flushRequest);
