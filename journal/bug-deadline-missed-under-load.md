@@ -13,7 +13,7 @@ sheds load before the deadline.
 An application that is loaded again after each checkpoint also runs its first calls cold. With Jackson in a large jar, at 1,000 calls a second
 on a shared machine, 13% took over 200 ms, and up to 2 s. That is the price of [equal step counts](bug-step-count-loses-confirmed-writes.md).
 
-**Tried and failed.** See [overload](overload.md) and [storms](storms.md). No fix has been tried since.
+**Tried and failed.** See [overload](overload.md) and [storms](storms.md). [Shards with shared rounds](shared-rounds.md) halve the CPU, and still have late messages.
 
 **Test.** `DeadlineScenarioTest.tenfoldRateInEveryGroupMeetsTheDeadline` is expected to fail. Under the simulator's CPU model, 20 groups on one core
 a host take up to 475 ms at 10 times their rate, and about 12 ms at their usual rate. It shows the queueing alone, not the other causes.

@@ -1,0 +1,79 @@
+# The path of a shard's round
+
+**Problem.** `cell.toml` must have no late message, a p99 of 40 ms and 1.8 ms of CPU a message. **On a disk all three are missed.** On tmpfs only the CPU is.
+
+All figures are single runs of shortened workloads, on virtual machines of 32 cores with JDK 25. Shortening concentrates the rebuilds and the compilation, so it
+overstates the CPU. Other guests took cores from most runs; "wait" is the total time for which the virtual cores waited for real ones.
+
+## Roofline
+
+| part, in ms a message for the cell | floor | measured in 35 s of `cell.toml`, with 7 rebuilds of shards |
+| --- | --- | --- |
+| 7 ordering threads: one read and one write for each request, TLS, applying | 0.53, at 75 µs with warm caches | 1.13, of which the kernel has 0.37 |
+| wormholes | 0.24 | 0.38 |
+| writes of the batch log, about 100 µs each | 0.17, at 250 a second in 35 replicas | 0.19 |
+| compilation | 0 | 0.42 |
+| handshakes, checkpoints, collection and the rest | | 0.28 |
+
+The ordering thread's profile is flat. Its largest item, 15%, is the kernel's release of a lock, presumably in waking the receiver of a write. No Java method has 2%.
+
+## Compiler, collector and writer
+
+Each slot of 5 groups at 1,000 messages/s had other options (`experiments/short-path/compare-options`), with rounds of 4 ms and no faults. Milliseconds of CPU a second for one
+replica, after a minute:
+
+| variant | ordering | log writer | compilation by then, s |
+| --- | --- | --- | --- |
+| C1, G1 | 166 | 31 | 1.3 |
+| C2's defaults | 122 | 27 | 10.9 |
+| C2 with little inlining | 133 | 27 | 5.0 |
+| the same with fewer optimizations and lower thresholds (chosen) | 132 | 28 | 5.1 |
+| little inlining, and no uncommon traps | 138 | 28 | 5.0 |
+| little inlining, ZGC | 146 | 28 | 6.0 |
+| little inlining, and the ordering thread writes the log | 154 | | 4.9 |
+
+- C2 repays its compilation after about 2 minutes. In 35 s of `cell.toml` under attack it cost 2.37 ms a message, and C1 2.40. Small shards keep C1.
+- With ZGC the whole process took 216 ms a second, against 186.
+- **The writer's thread costs 4% more CPU.** It stays because a slow disk then delays no reply. Its own effect on latency was not measured.
+  The core still sees a blocking disk: its operations and its calls to the wormhole pass through one queue, in order. So the simulator's checks of durability apply, though it does not model that thread.
+- **Wrong guess: a pre-touched heap suits G1 too.** G1 grew the heap by gigabytes inside a pause; see [shards.md](shards.md).
+
+## The interval
+
+5 groups with the load and attacks of a cell, for 25 s. The latencies follow the wait, so only the CPU compares. 4 ms was chosen.
+
+| interval, ms | CPU, ms a message | p50 / p99, ms | wait, s |
+| --- | --- | --- | --- |
+| 0 | 3.07 | 30 / 193 | 91 |
+| 3 | 2.84 | 26 / 388 | 75 |
+| 5 | 2.62 | 20 / 69 | 27 |
+
+## The client's pace
+
+Slow messages had no slow commit and no wait for a core. The first guess was the equivocating proposers, but their shard was no slower than the others. The slow
+ones came from the busiest clients: `RequestPacer` took the spaced rounds for queueing. It now leaves a mean latency of up to 19 ms alone.
+
+| `cell.toml`, 35 s | median of group 0 / of the last shard | p99 | late of 187,036 | wait, s |
+| --- | --- | --- | --- | --- |
+| before | 38 / 25 | 193 | 1,592 | 293 |
+| 20 ms more slack at any latency, on C1; it coalesced too little in `BatchingTest` | 29 / 24 | 127 | 249 | 245 |
+| no pacing up to 19 ms (chosen), and the log's write queued before the replies | 17 / 15 | 86 | 136 | 58 |
+| the same on tmpfs | 12 / 10 | 35 | 0 | 126 |
+
+The waits differ too much to establish a gain in the p99: a run of 100 s before the change, with a wait of 24 s, had a p99 of 65 ms, 9 of 519,595 late, and 2.22 ms a message.
+
+## What is still missed
+
+| workload | result | largest known cause |
+| --- | --- | --- |
+| `one-group.toml` | p99 7.1 ms; 3.1 on tmpfs | three disk operations in series |
+| `peak.toml` | 0.3 and 1.2% late, p50 about 100 ms | not found; the ordering threads are 78% busy |
+| `storm.toml` | 671 of 156,225 late, 13 of them commands | waits for cores, beside 12 rebuilds in 40 s |
+| `containment.toml` | 131 of 39,890 late, and an ineffective fault | syncs of up to 137 ms, while the attackers use 17 cores |
+| `shard-overload.toml` without faults | 146 late commands, the slowest at 330 ms | not traced |
+
+Not built:
+
+- **A successor that warms itself.** In the run of 100 s the p99 was 59 ms outside rebuilds and 65 in all, so the disk came first. A cold cell does have a p99 of 400 ms for some seconds.
+- **Segments that are prepared in the background.** A young replica syncs for itself after each 256 KiB, before its votes.
+- **Reading consoles' links first, and bounding a round's reading.** Under overload a command still waits for all the telemetry of its rounds.
