@@ -100,3 +100,33 @@ A swap's second view waited until the successor had proved again that its lag wa
 **We expected the code to shrink, and it grew.** Effects and the loop that runs them cost more lines than shared fields did: about 280, and the numbered frames 110 more. Moving the
 admin socket's decoder out and tidying the snapshot's format took back 110. Encoding commands and frames by reflection would have saved about 300. We kept the explicit codecs, since
 reflection would tie a stored format to the order of declarations, and link code during a failover.
+
+## Back under the old size
+
+The trusted component must not grow. We count all lines of the Java files in `wormhole/src/main`.
+
+| step | wormhole | its package `log` |
+| --- | --- | --- |
+| before the new election (a024437a) | 13,198 | 3,818 |
+| after it | 13,541 | 4,228 |
+| formatting, the genesis, audit parsing and status copying move to `wormhole-admin` | 13,379 | 4,174 |
+| `Storage` has 2 writing methods in place of 5; a record is constructed once; the bookkeeping for 60 replicas is deleted | 13,259 | 4,147 |
+| callers reach the log and the operator's orders without a method of `WormholeCore` for each | 13,188 | 4,148 |
+
+Without comments, imports and blank lines, the wormhole had 9,449 lines before the election, and has 9,389. The code that moved is not gone: the host's
+and the upgrade's processes ran it before, and still do.
+
+Three shortcuts for 60 replicas on a host were deleted. The core now scans all shards for deadlines, polls all of them when a
+certificate's round commits, and reads each replica's `/proc` status even if it has just made a call. At 18 µs a read and 25 reads
+a second, 5 replicas cost 0.2% of a core, and 60 would cost 2.7%. A follower hashes each record 3 times instead of once. We did
+not time these changes.
+
+**`log` is still 330 lines larger than before, where it was meant to shrink.** We found no rule in it that the new election
+makes redundant. The rest of the reduction would have had to come from the explicit codecs or the effects.
+
+| also considered | lines, estimated | why not |
+| --- | --- | --- |
+| alarms outside the status records | 55 | It changes the admin protocol, which monitors on other hosts read. |
+| a `HashSet` in place of the table in `EntryHistory` | 50 | A throttled shard retains 98,304 entries, which would each cost two objects. |
+| no estimate of a snapshot's size | 27 | The encoder would grow its buffer repeatedly for a snapshot of 10 MB. |
+| flushing every socket after each poll | 6 | A replica that does not read would wake the event loop continually. |
