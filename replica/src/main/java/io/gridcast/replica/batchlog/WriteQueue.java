@@ -1,6 +1,7 @@
 package io.gridcast.replica.batchlog;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
 
 /**
  * Runs one producer's disk operations on a thread of its own, in order. A task that follows a sync
@@ -25,12 +26,15 @@ public final class WriteQueue {
   private long finishedCount;
   private boolean isIdleAwaited;
 
-  /** {@code onIdle} runs on the queue's thread, when it drains after {@link #isBusy} was true. */
-  public WriteQueue(String threadName, Runnable onIdle) {
+  /**
+   * Starts the queue.
+   *
+   * @param threadStarter runs the queue's endless loop on a new thread
+   * @param onIdle runs on that thread, when the queue drains after {@link #isBusy} was true
+   */
+  public WriteQueue(Executor threadStarter, Runnable onIdle) {
     this.onIdle = onIdle;
-    Thread thread = new Thread(this::runTasks, threadName);
-    thread.setDaemon(true);
-    thread.start();
+    threadStarter.execute(this::runTasks);
   }
 
   /** Queues {@code action}, which holds {@code byteCount} bytes, and returns its number from 1. */
@@ -92,7 +96,6 @@ public final class WriteQueue {
     try {
       wait();
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while waiting for the write queue", e);
     }
   }

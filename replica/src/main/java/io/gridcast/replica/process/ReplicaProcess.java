@@ -14,6 +14,7 @@ import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.batchlog.WriteQueue;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.Disk;
@@ -78,7 +79,8 @@ public final class ReplicaProcess {
 
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
-    WriteQueue writeQueue = new WriteQueue("batch-log", orderingHandle::wake);
+    WriteQueue writeQueue =
+        new WriteQueue(loop -> DaemonThreads.startThread("batch-log", loop), orderingHandle::wake);
     WormholeSocket wormhole =
         new WormholeSocket(connection, orderingLoop, writeQueue, this::deliverNotice);
     WorkerPool workers =
@@ -89,9 +91,7 @@ public final class ReplicaProcess {
     Applications applications = new ImageApplications(launch.image(), workers);
     Disk disk =
         FileSystemDisk.openWritable(launch.directory(), fileWatcher, launch.flushedDevice());
-    Thread watcherThread = new Thread(fileWatcher, "data-files");
-    watcherThread.setDaemon(true);
-    watcherThread.start();
+    DaemonThreads.startThread("data-files", fileWatcher);
     Disk predecessorDisk =
         launch.previousDirectory() == null
             ? null

@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.replica.process.worker.DaemonThreads;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -18,9 +19,7 @@ final class SpareThread implements Executor {
   public void execute(Runnable task) {
     if (!isStarted) {
       isStarted = true;
-      Thread thread = new Thread(this::runTasks, "spare");
-      thread.setDaemon(true);
-      thread.start();
+      DaemonThreads.startThread("spare", this::runTasks);
     }
     while (!tasks.offerFirst(task)) {
       tasks.pollLast();

@@ -3,6 +3,7 @@ package io.gridcast.replica.batchlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.storage.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,8 @@ class QueuedBatchLogTest {
   private final Random random = new Random(1);
   private final MemoryDisk disk = new MemoryDisk();
   private final Semaphore idleSignals = new Semaphore(0);
-  private final WriteQueue queue = new WriteQueue("test-writes", idleSignals::release);
+  private final WriteQueue queue =
+      new WriteQueue(loop -> DaemonThreads.startThread("test-writes", loop), idleSignals::release);
   private final BatchLog log = new SegmentedBatchLog(disk, null, queue);
 
   @Test

@@ -29,13 +29,13 @@ final class WorkerProcess {
 
   static WorkerProcess startProcess(ProcessBuilder builder) {
     WorkerProcess worker = new WorkerProcess();
-    startThread("worker-parent", () -> worker.superviseProcess(builder));
+    DaemonThreads.startThread("worker-parent", () -> worker.superviseProcess(builder));
     return worker;
   }
 
   void killProcess() {
     handle.thenAcceptAsync(
-        ProcessHandle::destroyForcibly, task -> startThread("worker-kill", task));
+        ProcessHandle::destroyForcibly, task -> DaemonThreads.startThread("worker-kill", task));
   }
 
   void waitUntilLoaded() throws IOException {
@@ -65,7 +65,8 @@ final class WorkerProcess {
     try {
       Process process = builder.start();
       handle.complete(process.toHandle());
-      Thread logThread = startThread("worker-log", () -> copyLog(process.getErrorStream()));
+      Thread logThread =
+          DaemonThreads.startThread("worker-log", () -> copyLog(process.getErrorStream()));
       if (openPipes(process)) {
         isLoaded.complete(true);
         cause = process.waitFor() == WorkerMain.EXIT_OUT_OF_MEMORY ? "memory" : "exit";
@@ -129,12 +130,5 @@ final class WorkerProcess {
   private void logLine(String line) {
     lastLogLine = line;
     System.err.println("worker: " + line);
-  }
-
-  private static Thread startThread(String name, Runnable task) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    thread.start();
-    return thread;
   }
 }
