@@ -15,7 +15,7 @@
 | F3 | `STOLEN_KEYS` and `EXHAUST_HOST` are excluded | They always were: both act outside the replica's core. `RebuildScenarioTest` and `ContainmentTest` cover old keys and a host's resources. |
 | F4 | the audit demanded only the newest 24 MiB of a full stream | A replay that lacks events for want of space must now also hold 56 MiB, at the earlier rule's 512 bytes an event plus the payload. `CheckerTest` shows it, and a real audit passes it. |
 | F5 | the flood's second vote | Restored. Without it, 10 times the calls had cost 1.57 times the bytes against a limit of 1.25. Votes that never commit now have a [budget of their own](vote-budgets.md). |
-| F6 | no full collection for 21 minutes | Restored at the earlier 40 KiB/s. At today's 50 KiB/s: **expected failure**. A joiner's early collections are gone, so their test stays deleted. |
+| F6 | no full collection for 21 minutes | Replicas now use G1, which collects concurrently. The governor that caused those collections is deleted, with its tests. |
 | F7 | 450 requests in a storm | Fixed. There were 591, because the deadline's limit applied to the time between requests. Applied to the first message's wait, it gave 469. A message that was submitted during a request now also keeps its pace after that request's reply, which meets the limit. The longest wait is unchanged. |
 | F8 | the benchmark's garbage attackers and expensive clients | The clients' JVM now starts before their fault. One run of `expensive-client.toml` then carried 33 MB/s, against 28 to 32 before and 34 to 41 in the generator. That a garbage attacker stays down is the product's defence, and the workloads are unchanged. |
 | F18 | a check of each burst | It is in force. The ratio of the medians is 0.56 to 0.68 in 20 bursts against a limit of 0.67, so a change of timing can fail it. |

@@ -77,3 +77,18 @@ Not built:
 - **A successor that warms itself.** In the run of 100 s the p99 was 59 ms outside rebuilds and 65 in all, so the disk came first. A cold cell does have a p99 of 400 ms for some seconds.
 - **Segments that are prepared in the background.** A young replica syncs for itself after each 256 KiB, before its votes.
 - **Reading consoles' links first, and bounding a round's reading.** Under overload a command still waits for all the telemetry of its rounds.
+
+## Why 0.3.0's median is above 0.2.0's
+
+**The cause was not found.** The guess is that a few percent more CPU lengthen the waits for a core, which the old `RoundPacer` multiplied by 30. `attack.toml` without faults or
+rebuilds, for 20 s, in the order of the runs:
+
+| release | pacer | p50, ms | CPU, ms a message | of that, wormholes | stolen cores |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | on | 91 | 5.24 | 0.88 | 10.9 |
+| 0.3.0 | on | 70 | 5.10 | 0.94 | 7.6 |
+| 0.2.0 | off | 60 | 5.71 | 0.93 | 7.8 |
+| 0.3.0 | off | 50 | 5.85 | 1.00 | 5.4 |
+
+The medians follow the stolen cores, so these runs neither repeat the difference nor test the guess. With 6 groups on a busy machine, 0.3.0 took 8.1 and 8.5 ms a message,
+against 6.7 and 7.8. The pacer is gone, and no safety measure of 0.3.0 was removed for speed.
