@@ -86,7 +86,9 @@ class HealthScenarioTest {
     compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
     SimulatedReplica paused = scenario.getReplica(2);
     pauseReplicas(2);
-    assertThat(scenario.cell.runUntil(this::isStallUndecided, 2 * DETECTION_NANOS)).isFalse();
+    assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isFalse();
+    assertThat(scenario.shard.isMember(paused)).as("a member for the detection time").isTrue();
+    assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isFalse();
     assertThat(scenario.getReplica(2)).as("a silent member's replacement").isNotSameAs(paused);
     pauseReplicas(2, 3);
     assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isTrue();
