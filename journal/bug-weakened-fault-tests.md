@@ -32,4 +32,4 @@
 | `RebuildScenarioTest`, a commit after a truncation | Its store starts no merge. | Kept: a merge's record would prevent the truncation that it tests. Two broken variants depend on it. |
 | `StateTransferTest`, restarts on newer checkpoints | The limit of 6/5 of the state became all written bytes plus 1/8. | Kept: each checkpoint now adds files, which a joiner must fetch. |
 | `CompactionScenarioTest`, a distant joiner | `RESTORE_MOVED` counted commits during a restore, which no longer imply a move. It is asserted at 400 ms, not 200. | It counts real moves. The admission is still asserted at 200 ms, where the joiner needs no move. |
-| `FileTamperingTest` | The attacker skipped the shard's manifests, which are sealed too. | It reopens them again. Giving them a turn at the other methods failed the test's precondition: the successor needed none of the writable files. |
+| `FileTamperingTest` | The attacker skipped the shard's manifests, which are sealed too. | It reopens them again. The test then failed in 3 of 10 runs, which was first put down to that. It had prepared 6 tables, and with one more checkpoint a merge replaced them all. Only tables now take turns at the 4 methods, so it prepares 4. |

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.gridcast.storage.LsmOptions;
 import java.io.IOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -47,7 +48,7 @@ final class FileTampering implements Runnable {
     void run() throws IOException;
   }
 
-  private int groupFileCount;
+  private int tableCount;
 
   FileTampering(Path directory, ActionCounters counters) {
     this.directory = directory;
@@ -81,11 +82,11 @@ final class FileTampering implements Runnable {
     }
   }
 
-  /** Each checkpoint replaces the shard's manifest, so it takes no method from a group's files. */
-  private Method selectMethod(Path file) {
-    return file.getFileName().toString().startsWith("state-shard-")
+  /** Only tables take turns, since each checkpoint replaces the manifests. Those have one block. */
+  private Method selectMethod(Path file) throws IOException {
+    return Files.size(file) < 2L * LsmOptions.DEFAULT.blockBytes()
         ? Method.REOPEN
-        : Method.values()[groupFileCount++ % Method.values().length];
+        : Method.values()[tableCount++ % Method.values().length];
   }
 
   private FileAction prepareAction(Path file, Method method) throws IOException {

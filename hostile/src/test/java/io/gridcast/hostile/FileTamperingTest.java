@@ -24,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FileTamperingTest {
   private static final int SLOT = 6;
 
-  /** One for each method of {@link FileTampering}, also if the manifests are replaced. */
-  private static final int MIN_FILE_COUNT = 6;
+  /** One for each method of {@link FileTampering}. At 8, a merge would replace all of them. */
+  private static final int MIN_TABLE_COUNT = 4;
 
   @TempDir Path directory;
 
@@ -37,7 +37,7 @@ class FileTamperingTest {
       Host host = cell.getHosts().get(SLOT);
       Path first = host.getBundle().getReplicaDirectory(0, 0);
       // Each removal of a member causes a checkpoint, which adds a table in a pack.
-      for (int slot = 0; countPacks(first) < MIN_FILE_COUNT - 1; slot++) {
+      for (int slot = 0; countPacks(first) < MIN_TABLE_COUNT - 1; slot++) {
         assertThat(slot).isLessThan(SLOT);
         HostileCells.rebuildSlot(cell, slot);
         cell.waitUntilReady(HostileCells.TIMEOUT);
@@ -60,7 +60,7 @@ class FileTamperingTest {
       Map<String, Object> hostAttributes = Files.readAttributes(hostFile, "unix:uid,mode,nlink");
       Member predecessor = HostileCells.getMember(host);
       HostileCells.orderAttack(host, previous, AttackKind.TAMPER_FILES);
-      HostileCells.waitUntil(() -> listWritableNames(previous).size() >= MIN_FILE_COUNT / 2);
+      HostileCells.waitUntil(() -> listWritableNames(previous).size() >= MIN_TABLE_COUNT / 2);
       List<String> writableNames = listWritableNames(previous);
 
       HostileCells.rebuildSlot(cell, SLOT);
