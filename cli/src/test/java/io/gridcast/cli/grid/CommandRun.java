@@ -57,8 +57,12 @@ public final class CommandRun implements AutoCloseable {
   }
 
   public CommandRun waitForNotice(String text) throws InterruptedException {
-    while (!task.isDone() && !getErrors().contains(text)) {
-      Thread.sleep(10);
+    try {
+      while (!task.isDone() && !getErrors().contains(text)) {
+        Thread.sleep(10);
+      }
+    } catch (InterruptedException timeout) {
+      throw new InterruptedException("no notice=" + text + " in stderr=" + errors);
     }
     assertThat(getErrors()).contains(text);
     return this;
