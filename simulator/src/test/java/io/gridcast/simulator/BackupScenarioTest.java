@@ -27,6 +27,8 @@ import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferStatus;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
@@ -327,6 +329,38 @@ class BackupScenarioTest {
                             snapshot.authorityKey(),
                             summary)))
                 .contains(reason));
+  }
+
+  @Test
+  void backupFromTheFutureNeedsARestartBesidesLaterClocks() {
+    BackupCell source = startSource(1);
+    setClocksOneHourAhead(source);
+    restartWormholes(source);
+    GroupSnapshot snapshot = runBackup(source).listSnapshots().get(0);
+    BackupCell target = startLaterCell(source, 2);
+    assertThat(runRestore(target, snapshot)).contains("the backup's cell was ahead, so wait");
+
+    Fault skew = setClocksOneHourAhead(target);
+    assertThat(runRestore(target, snapshot)).contains("restart the whole cell");
+    restartWormholes(target);
+    assertThat(runRestore(target, snapshot)).isNull();
+    skew.end();
+
+    target.assertValues(1);
+  }
+
+  private static Fault setClocksOneHourAhead(BackupCell cell) {
+    return Fault.combineFaults(
+        Faults.ALL_HOSTS.stream()
+            .map(host -> cell.scenario.faults.skewClock(host, 3_600_000_000L))
+            .toList());
+  }
+
+  private static void restartWormholes(BackupCell cell) {
+    Fault.combineFaults(Faults.ALL_HOSTS.stream().map(cell.scenario.faults::killWormhole).toList())
+        .end();
+    cell.scenario.cell.runFor(5 * Nanos.SECOND);
+    cell.waitForMembers();
   }
 
   @Test

@@ -128,8 +128,14 @@ public final class AdoptionState {
           .formatted(offered.applicationBytes(), limits.get().stateMib());
     } else if (snapshot.timestampMicros() >= nowMicros) {
       // The new epoch would not expire the backup's commands.
-      return "the backup has timestampMicros=%s, ahead of the cell's %s: check the hosts' clocks"
-          .formatted(snapshot.timestampMicros(), nowMicros);
+      return ("the backup has timestampMicros=%s, ahead of the cell's %s by %s s: if the hosts'"
+              + " clocks are behind, correct them and restart the whole cell; if they are right, the"
+              + " backup's cell was ahead, so wait that long, or see 'Clocks' in"
+              + " docs/backup.md")
+          .formatted(
+              snapshot.timestampMicros(),
+              nowMicros,
+              (snapshot.timestampMicros() - nowMicros) / 1_000_000 + 1);
     }
     return null;
   }
