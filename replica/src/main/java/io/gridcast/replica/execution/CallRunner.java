@@ -6,7 +6,6 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.storage.RowStore;
-import java.util.Arrays;
 import java.util.Objects;
 
 /** Calls the application on a state, confines its failures, and returns its effects unapplied. */
@@ -78,7 +77,11 @@ final class CallRunner {
   }
 
   private boolean isTimerPending(Call call) {
-    return Arrays.equals(store.get(TimerRows.getTimerKey(call.toTimer().key())), call.payload());
+    PendingTimer queued = PendingTimer.decode(call.payload());
+    PendingTimer stored = new TimerRows(store).findTimer(queued.key());
+    return stored != null
+        && stored.dueMicros() == queued.dueMicros()
+        && stored.hasOwner(queued.owner());
   }
 
   static byte[] invokeMethod(StateMachine application, Call call, Transaction transaction) {

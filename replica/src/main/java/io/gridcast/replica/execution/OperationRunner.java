@@ -119,7 +119,7 @@ final class OperationRunner {
     }
     effects.applyWrites(store);
     if (effects.timerChanges != null) {
-      effects.timerChanges.applyChanges(origin.sender(), timers::replaceTimer);
+      effects.timerChanges.applyChanges(call, timers::replaceTimer);
     }
     // The events of a replayed call that precedes an outage must not be live after it.
     long maxExpiryMicros =

@@ -71,7 +71,7 @@ final class OverlayState {
             ? runner.createTimerRemoval(call).chargeQuota(quota, sender).timerChanges
             : effects.timerChanges;
     if (timerChanges != null) {
-      timerChanges.applyChanges(sender, new TimerRows(rows)::replaceTimer);
+      timerChanges.applyChanges(call, new TimerRows(rows)::replaceTimer);
     }
     for (int index = 0; index < effects.emissions.size(); index++) {
       Effects.Emission emission = effects.emissions.get(index);

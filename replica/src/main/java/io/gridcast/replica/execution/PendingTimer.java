@@ -9,8 +9,14 @@ import io.gridcast.protocol.ClientIds;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A timer that is set, and has not fired. {@code owner} is null for that of a view. */
-record PendingTimer(byte[] key, long dueMicros, @Nullable ClientId owner) implements Encodable {
+/**
+ * A timer that is set, and has not fired.
+ *
+ * @param orderMicros its sort key among the pending timers, at least {@code dueMicros}
+ * @param owner null for the timer of a view
+ */
+record PendingTimer(byte[] key, long dueMicros, long orderMicros, @Nullable ClientId owner)
+    implements Encodable {
   static PendingTimer decode(byte[] bytes) {
     return Decoder.decode(
         bytes,
@@ -18,15 +24,20 @@ record PendingTimer(byte[] key, long dueMicros, @Nullable ClientId owner) implem
             new PendingTimer(
                 decoder.getBytes(DueTimer.MAX_KEY_BYTES),
                 decoder.getLong(),
+                decoder.getLong(),
                 decoder.getBoolean() ? ClientIds.read(decoder) : null));
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putBytes(key).putLong(dueMicros).putBoolean(owner != null);
+    encoder.putBytes(key).putLong(dueMicros).putLong(orderMicros).putBoolean(owner != null);
     if (owner != null) {
       ClientIds.write(encoder, owner);
     }
+  }
+
+  PendingTimer withMinOrderMicros(long minMicros) {
+    return new PendingTimer(key, dueMicros, Math.max(orderMicros, minMicros), owner);
   }
 
   boolean hasOwner(@Nullable ClientId client) {

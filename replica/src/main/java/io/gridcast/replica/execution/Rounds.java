@@ -174,10 +174,10 @@ public final class Rounds {
     queue.addTimer(entry, epochMicros.getAsLong(), timer);
   }
 
-  /** Returns the due time of {@code timer}, or the end of its owner's throttle if that is later. */
+  /** Returns {@code timer.orderMicros()}, or the end of its owner's throttle if that is later. */
   long getFiringMicros(PendingTimer timer) {
     ClientId owner = timer.owner();
-    return Math.max(timer.dueMicros(), owner == null ? 0 : throttles.getEndMicros(owner));
+    return Math.max(timer.orderMicros(), owner == null ? 0 : throttles.getEndMicros(owner));
   }
 
   boolean hasQueuedTimer() {

@@ -18,7 +18,7 @@ final class TimerChanges implements Encodable {
 
   /** Returns null if {@code dueMicros} is {@link #CANCELLED}. */
   static @Nullable PendingTimer createTimer(byte[] key, long dueMicros, @Nullable ClientId owner) {
-    return dueMicros < 0 ? null : new PendingTimer(key, dueMicros, owner);
+    return dueMicros < 0 ? null : new PendingTimer(key, dueMicros, dueMicros, owner);
   }
 
   /** Returns the call's previous change of {@code key}, if any. */
@@ -27,9 +27,14 @@ final class TimerChanges implements Encodable {
   }
 
   /** Passes each key to {@code writer}, with its new timer or null. */
-  void applyChanges(@Nullable ClientId owner, BiConsumer<byte[], @Nullable PendingTimer> writer) {
+  void applyChanges(Call call, BiConsumer<byte[], @Nullable PendingTimer> writer) {
+    // Timers that set each other for a past time would otherwise precede all others for ever.
+    long minOrderMicros = call.kind() == Call.Kind.TIMER ? call.origin().timestampMicros() : 0;
     dueMicrosByKey.forEach(
-        (key, dueMicros) -> writer.accept(key, createTimer(key, dueMicros, owner)));
+        (key, dueMicros) -> {
+          PendingTimer timer = createTimer(key, dueMicros, call.origin().sender());
+          writer.accept(key, timer == null ? null : timer.withMinOrderMicros(minOrderMicros));
+        });
   }
 
   static TimerChanges readFrom(Decoder decoder) {

@@ -20,7 +20,7 @@ public final class Timers {
 
   private final TreeSet<PendingTimer> schedule =
       new TreeSet<>(
-          Comparator.comparingLong(PendingTimer::dueMicros)
+          Comparator.comparingLong(PendingTimer::orderMicros)
               .thenComparing(PendingTimer::key, Arrays::compareUnsigned));
   private final TimerRows rows;
   private long subject;
@@ -45,11 +45,13 @@ public final class Timers {
     }
   }
 
-  /** {@code firingMicros} returns when a timer may fire, which is never before its due time. */
+  /**
+   * {@code firingMicros} returns when a timer may fire, which is at least its {@code orderMicros}.
+   */
   long getNextDueMicros(ToLongFunction<PendingTimer> firingMicros) {
     long nextMicros = NONE_DUE;
     for (PendingTimer timer : schedule) {
-      if (timer.dueMicros() >= nextMicros) {
+      if (timer.orderMicros() >= nextMicros) {
         break;
       }
       nextMicros = Math.min(nextMicros, firingMicros.applyAsLong(timer));
@@ -73,7 +75,7 @@ public final class Timers {
     subject = Math.max(usedSubject + 1, timestampMicros);
     rows.writeSubject(subject);
     return schedule.stream()
-        .takeWhile(timer -> timer.dueMicros() <= timestampMicros)
+        .takeWhile(timer -> timer.orderMicros() <= timestampMicros)
         .filter(timer -> firingMicros.applyAsLong(timer) <= timestampMicros)
         .limit(MAX_TIMERS_PER_RECORD)
         .toList();

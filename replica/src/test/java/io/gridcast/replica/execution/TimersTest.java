@@ -70,6 +70,27 @@ class TimersTest {
     assertThat(fixture.executor.getTimerDueMicros()).isEqualTo(Timers.NONE_DUE);
   }
 
+  @Test
+  void timersThatRepeatAtAPastTimeDoNotStarveALaterTimer() {
+    for (int number = 0; number < 256; number++) {
+      setTimer(OWNER, number);
+    }
+    setTimer(OTHER, 256);
+    fixture.timerHandler =
+        (timer, transaction) -> {
+          firedTimers.add(timer);
+          transaction.setTimer(timer.key(), 0);
+        };
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), DUE_MICROS + 1);
+    fixture.restoreFromCheckpoint();
+    firedTimers.clear();
+
+    fixture.commitTimerRecord(fixture.executor.getTimerSubject(), DUE_MICROS + 10_000);
+
+    assertThat(firedTimers.get(0).owner()).isEqualTo(OTHER);
+    assertThat(firedTimers.subList(1, 256)).map(DueTimer::dueMicros).containsOnly(0L);
+  }
+
   private Outcome setTimer(ClientId sender, int number) {
     byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
     return fixture.commitUpdate(

@@ -126,6 +126,10 @@ final class VerifiedMember
     return MemberRecord.create(0, kind, getRound().index(), body);
   }
 
+  void commitTimerRecord() {
+    executor.applyTimerRecord(createEntry(), executor.getTimerSubject(), this);
+  }
+
   void commitTimeout() {
     commitRecord(createRecord(RecordHeader.Kind.TIMEOUT, new byte[0]));
   }
