@@ -94,3 +94,6 @@ spare: 13 JVMs for 12 groups, where separate replicas had 24. A preloaded second
 Random seeds now have 1 to 3 groups in a shard, and half have offsets. The first 100 direct and 200 verified seeds passed. Of 200 with `--restore`, 2 did not converge.
 In seed 48 the recovery answered `IMPOSSIBLE`, apparently because rollouts had pinned an image without the backups' application version. In seed 166 one
 joiner never reported the missing checkpoint, so the recovery waited. The transfer's retry timer had assumed a positive clock, which is fixed.
+
+Seeds 1 to 900 pass since later changes shifted their schedules, so the cause in seed 48 was not traced. `RolloutScenarioTest.backupOfADroppedVersionIsRecoveredOnceThePinnedImageKeepsIt` builds the suspected
+case: the refusal truncates nothing, and the recovery succeeds once an image with that version is pinned. The runbook now says so. The random seeds' operator does not pin such an image.

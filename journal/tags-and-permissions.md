@@ -19,6 +19,8 @@ have operated. The first version missed one case: after a rollback that the cell
 gave it `failed` where the gateway's spool says `unknown`. A gateway's claim now only returns the refusal, and the gateway reports the result after
 looking at its spool. That claim is fenced by the lease, so a standby cannot report first. Reading the command before the claim was rejected, since a tag can come between the two.
 `command --wait` made the same guess from the refusal alone, and now waits for the result.
+`tag set` still cannot name such a command, and another program that claims it again gets `failed`. The group's state is the same as for a command that was never claimed, so
+only the substation can tell them apart, and the threat model excludes that rollback. `ControlRoomTest.substationsOwnResultPrecedesTheRefusalOfAnUnclaimedCommand` checks the manual's remedy.
 
 An equal `tag set` could have been idempotent, which suits a retry. Two crews that both write "maintenance" would then share one tag, so each adds its own.
 

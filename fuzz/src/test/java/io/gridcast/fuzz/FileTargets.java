@@ -17,6 +17,8 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.replica.GroupCounters;
+import io.gridcast.replica.process.GroupCountersFile;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.RosterFile;
 import io.gridcast.wormhole.CoreSettings;
@@ -42,7 +44,7 @@ import java.util.Properties;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The files that an operator writes or copies. */
+/** The files that an operator writes or copies, and those that a host reads from a replica. */
 final class FileTargets {
   private static final Path FILE = FuzzTarget.createScratchFile();
 
@@ -75,6 +77,7 @@ final class FileTargets {
         createWormholeConfigTarget(),
         createBundleTarget(),
         createRosterTarget(),
+        createCountersTarget(),
         createTomlTarget(
             "inventory",
             List.of(Path.of("../packaging/inventory.toml")),
@@ -97,6 +100,16 @@ final class FileTargets {
     return FuzzTarget.create("roster-file", List.of(seed), RosterFile::decodeUpdates)
         .withException(MalformedDataException.class)
         .withAllocationMib(1);
+  }
+
+  private static FuzzTarget createCountersTarget() {
+    byte[] seed =
+        GroupCountersFile.encodeCounters(
+            List.of(
+                new GroupCounters(0, 1, 2, 3, 4, 5, ""),
+                new GroupCounters(1, 6, 7, 8, 9, 10, "Permits.java:12")));
+    return FuzzTarget.create("counters-file", List.of(seed), GroupCountersFile::decodeCounters)
+        .withException(MalformedDataException.class);
   }
 
   /** Replaces the file, because ext4 flushes a file that was truncated and rewritten. */

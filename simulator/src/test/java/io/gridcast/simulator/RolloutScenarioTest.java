@@ -8,8 +8,12 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.ShardRecovery.Step;
 import io.gridcast.wormhole.api.LogEntry;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +86,59 @@ class RolloutScenarioTest {
     scenario.waitUntil("the same joiner's admission", () -> scenario.shard.isMember(joiner));
     scenario.sendMessages(20);
     scenario.waitForConvergence();
+  }
+
+  @Test
+  void backupOfADroppedVersionIsRecoveredOnceThePinnedImageKeepsIt() {
+    long backupIndex = commitCheckpoint();
+    Faults.ALL_HOSTS.forEach(scenario.faults::saveBackup);
+    pinVersion(1);
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+    waitForActivation(1);
+    commitCheckpoint();
+    commitCheckpoint();
+    // An image holds the 3 versions built last.
+    List.of(2, 3).forEach(version -> scenario.cell.getImages().buildImage(version, false));
+    pinVersion(1);
+    List<Fault> outages =
+        Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
+    outages.forEach(Fault::end);
+
+    repeatRecoveryUntil(Step.IMPOSSIBLE);
+    assertThat(scenario.shard.getTruncationIndexes()).isEmpty();
+
+    scenario.cell.getImages().buildImage(0, false);
+    pinVersion(1);
+    assertThat(repeatRecoveryUntil(Step.TRUNCATE_LOG).keptIndex())
+        .isGreaterThanOrEqualTo(backupIndex);
+    repeatRecoveryUntil(Step.NONE);
+    int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
+    scenario.workload.setRate(30);
+    scenario.waitUntil(
+        "results",
+        () -> scenario.group.getHistory().getAcknowledgedCount() > acknowledgedCount + 10);
+    scenario.waitForConvergence();
+  }
+
+  private long commitCheckpoint() {
+    long previousIndex = scenario.shard.getLog().getCheckpoint().index();
+    scenario.workload.setRate(30);
+    scenario.waitUntil(
+        "a checkpoint", () -> scenario.shard.getLog().getCheckpoint().index() > previousIndex);
+    scenario.waitForConvergence();
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    return scenario.shard.getLog().getCheckpoint().index();
+  }
+
+  private ShardRecovery repeatRecoveryUntil(Step expected) {
+    Map<Step, ShardRecovery> answers = new EnumMap<>(Step.class);
+    for (int orderCount = 0; orderCount < 480 && !answers.containsKey(expected); orderCount++) {
+      scenario.faults.recoverShard(0, 0, answer -> answers.put(answer.step(), answer));
+      scenario.cell.runFor(250 * Nanos.MILLISECOND);
+    }
+    assertThat(answers).containsKey(expected);
+    return answers.get(expected);
   }
 
   private void pinVersion(int number) {

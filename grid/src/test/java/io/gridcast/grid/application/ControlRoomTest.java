@@ -112,6 +112,23 @@ class ControlRoomTest extends ConnectionFixture {
         .endsWith(LONGEST_REASON);
   }
 
+  /** A rollback that loses a claim leaves the same state as a command that was never claimed. */
+  @Test
+  void substationsOwnResultPrecedesTheRefusalOfAnUnclaimedCommand() {
+    GridEvent.CommandIssued executed = sendCommand(POINT);
+    GridEvent.CommandIssued waiting = sendCommand(POINT);
+    assertThat(setTag(POINT).refusedCount()).isEqualTo(2);
+
+    group.applyUpdate(SUBSTATION, new CommandResult(executed, CommandResult.Status.UNKNOWN, ""));
+    group.applyUpdate(SUBSTATION, new CommandClaim(waiting));
+
+    assertThat(readHistory())
+        .map(HistoryEntry::event)
+        .filteredOn(GridEvent.CommandCompleted.class::isInstance)
+        .map(event -> ((GridEvent.CommandCompleted) event).result().status())
+        .containsExactly(CommandResult.Status.UNKNOWN, CommandResult.Status.FAILED);
+  }
+
   @Test
   void outageEndsShelvingAndOtherHistoryIsNotAcknowledged() {
     raiseAlarm(POINT);
