@@ -92,3 +92,11 @@ rebuilds, for 20 s, in the order of the runs:
 
 The medians follow the stolen cores, so these runs neither repeat the difference nor test the guess. With 6 groups on a busy machine, 0.3.0 took 8.1 and 8.5 ms a message,
 against 6.7 and 7.8. The pacer is gone, and no safety measure of 0.3.0 was removed for speed.
+
+## Full workloads
+
+`attack.toml` and `cell-host-failures.toml` ran once each at `aeccaf18`; [the manual](../docs/performance.md#shards) has the figures. Before shards, `58876d3` had a median of 21 ms,
+a p99 of 77 and 6.4 ms of CPU in `attack.toml`, with none late in one run and 394 in another.
+
+The late messages of `cell-host-failures.toml` spent a mean of 142 ms before the deciding voter read them, 50 in the wormholes and 72 on the way back, with 44 ms of waiting for cores.
+So the election is no longer the main cause. The next thing to try is the busiest shard, which has 4,000 messages/s.
