@@ -100,3 +100,7 @@ a p99 of 77 and 6.4 ms of CPU in `attack.toml`, with none late in one run and 39
 
 The late messages of `cell-host-failures.toml` spent a mean of 142 ms before the deciding voter read them, 50 in the wormholes and 72 on the way back, with 44 ms of waiting for cores.
 So the election is no longer the main cause. The next thing to try is the busiest shard, which has 4,000 messages/s.
+
+The alternated runs of `cell.toml` halve the CPU and cut the median to a quarter, but **in the quietest pair shards had more late messages than 0.3.0**: 9,056 against 3,108.
+That run's first late messages were at 20 and 25 s, and waited a mean of 265 ms before a voter read them. The run with 619 had its first at 21 s.
+The attacks begin at 10 s, so the guess is the first wave of reactive rebuilds, whose successors are cold. That has not been traced.
