@@ -64,6 +64,11 @@ public record ClientBundle(
     throw new IllegalArgumentException(getClient() + " has no credential for group=" + group);
   }
 
+  /** Returns the group that holds {@code substation}, whether or not this client may use it. */
+  public int getSubstationGroup(int substation) {
+    return ClientId.ofSubstation(substation).index() % groupCount;
+  }
+
   /**
    * Reads a bundle.
    *

@@ -20,6 +20,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordDeletion;
@@ -36,6 +37,10 @@ public final class GridStateMachine implements StateMachine {
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     GridUpdate<?> update = decodePayload(message, GridUpdate::decode);
+    if (update instanceof KeyedCommand keyed) {
+      return CommandKeys.applyOnce(
+          keyed, message, transaction, plain -> applyUpdate(plain, transaction));
+    }
     if (update instanceof DerivedUpdate) {
       throw new RejectedMessageException("only the group creates a derived update");
     }
@@ -101,6 +106,9 @@ public final class GridStateMachine implements StateMachine {
     }
     if (query instanceof GridQuery.ListPoints list) {
       return GridResults.encodeList(Telemetry.listPoints(list, message, state));
+    }
+    if (query instanceof GridQuery.ScanPoints scan) {
+      return new PointScanner(scan.filter(), message, state).readPage(scan.range()).encode();
     }
     if (query instanceof GridQuery.ReadFeedback read) {
       return GridResults.encodeOptional(Telemetry.readFeedback(read, message, state));

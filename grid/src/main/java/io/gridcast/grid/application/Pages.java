@@ -27,6 +27,15 @@ final class Pages {
 
   static <T extends Encodable> Page<T> readPage(
       Table table, PointRange range, StateReader state, Function<byte[], List<T>> rowReader) {
+    return readEntryPage(table, range, state, row -> rowReader.apply(row.getValue()));
+  }
+
+  /** Like {@link #readPage}, for a {@code rowReader} that needs the key. */
+  static <T extends Encodable> Page<T> readEntryPage(
+      Table table,
+      PointRange range,
+      StateReader state,
+      Function<Map.Entry<byte[], byte[]>, List<T>> rowReader) {
     List<T> entries = new ArrayList<>();
     int byteCount = 0;
     PointRange remainder = range;
@@ -36,7 +45,7 @@ final class Pages {
       byte[] fromKey = table.createKeyAfter(remainder.firstSubstation(), remainder.afterPoint());
       List<Map.Entry<byte[], byte[]>> rows = state.scan(fromKey, toKey, ROWS_PER_SCAN);
       for (Map.Entry<byte[], byte[]> row : rows) {
-        List<T> rowEntries = rowReader.apply(row.getValue());
+        List<T> rowEntries = rowReader.apply(row);
         for (T entry : rowEntries) {
           byteCount += entry.encode().length;
         }

@@ -29,7 +29,9 @@ enum Table {
   LEASE_TIMERS,
   COMMAND_ISSUERS,
   TAGS,
-  ALARM_ENTRIES;
+  ALARM_ENTRIES,
+  COMMAND_KEYS,
+  COMMAND_KEY_ORDER;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();

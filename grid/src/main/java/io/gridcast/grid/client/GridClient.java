@@ -19,6 +19,7 @@ import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.HistoryEntry;
+import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
@@ -59,6 +60,10 @@ public final class GridClient {
     return group;
   }
 
+  public SendOptions getSendOptions() {
+    return options;
+  }
+
   /**
    * Submits any update in one round trip. A command must commit within its lifetime and is then
    * valid for that long again, unless it has a deadline; {@link #sendCommand} sets one. A claim
@@ -68,7 +73,8 @@ public final class GridClient {
    */
   public <R> CompletableFuture<Committed<R>> submitUpdate(GridUpdate<R> update) {
     SendOptions updateOptions = options;
-    if (update instanceof Command command) {
+    GridUpdate<?> content = update instanceof KeyedCommand keyed ? keyed.command() : update;
+    if (content instanceof Command command) {
       Duration lifetime = Duration.ofMillis(command.lifetimeMillis());
       updateOptions =
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
@@ -148,6 +154,16 @@ public final class GridClient {
    * this method.
    */
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
+    return sendWithDeadline(command, timed -> timed);
+  }
+
+  /** Like {@link #sendCommand}, but any process of this console can safely repeat the call. */
+  public CompletableFuture<KeyedCommand.Receipt> sendKeyedCommand(KeyedCommand keyed) {
+    return sendWithDeadline(keyed.command(), timed -> new KeyedCommand(keyed.key(), timed));
+  }
+
+  private <R> CompletableFuture<R> sendWithDeadline(
+      Command command, Function<Command, GridUpdate<R>> wrapper) {
     long callNanos = BootClock.getNanos();
     Command copy = command.withAttachment(command.attachment().clone());
     CompletableFuture<Committed<Optional<CommandState>>> timeRead =
@@ -155,7 +171,8 @@ public final class GridClient {
             .submitQuery(new GridQuery.ReadCommand(copy.substation(), 0));
     // Futures complete in any order, and `on` must not overtake an earlier `off`.
     return commandSubmissions
-        .enqueueSubmission(timeRead, read -> submitWithDeadline(copy, read.position(), callNanos))
+        .enqueueSubmission(
+            timeRead, read -> submitWithDeadline(copy, wrapper, read.position(), callNanos))
         .thenApply(Committed::value);
   }
 
@@ -193,12 +210,15 @@ public final class GridClient {
     return group.consumeOutbox(StreamStart.OLDEST, listener);
   }
 
-  private CompletableFuture<Committed<Command.Receipt>> submitWithDeadline(
-      Command command, MessagePosition timeRead, long callNanos) {
+  private <R> CompletableFuture<Committed<R>> submitWithDeadline(
+      Command command,
+      Function<Command, GridUpdate<R>> wrapper,
+      MessagePosition timeRead,
+      long callNanos) {
     // The read was timestamped before now, so this is no later than the time of the call.
     long callMicros = timeRead.timestampMicros() - (BootClock.getNanos() - callNanos) / 1000;
     return new GridClient(group, options.withBasis(timeRead))
-        .submitUpdate(command.withDeadline(command.computeExpiry(callMicros)));
+        .submitUpdate(wrapper.apply(command.withDeadline(command.computeExpiry(callMicros))));
   }
 
   private <R> CompletableFuture<Committed<R>> sendUpdate(
@@ -276,6 +296,13 @@ public final class GridClient {
       receipt = (R) revalidateClaim(claim);
     } else if (receipt instanceof Command.Receipt issued && update instanceof Command command) {
       receipt = (R) issued.withChecksumOf(group.getClientId().index(), command);
+    } else if (receipt instanceof KeyedCommand.Receipt first
+        && update instanceof KeyedCommand keyed) {
+      int console = group.getClientId().index();
+      receipt =
+          (R)
+              new KeyedCommand.Receipt(
+                  first.command().withChecksumOf(console, keyed.command()), false);
     }
     return new Committed<>(receipt, result.position());
   }

@@ -36,7 +36,8 @@ public final class GridLists implements AutoCloseable {
         (group, client) -> {
           // The other groups would refuse a single substation as unknown.
           if (query.substation() != query.lastSubstation()
-              || group == bundle.getGroup(query.substation() % bundle.groupCount()).getGroup()) {
+              || group
+                  == bundle.getGroup(bundle.getSubstationGroup(query.substation())).getGroup()) {
             lists.put(group, client.readList(query));
           }
         });

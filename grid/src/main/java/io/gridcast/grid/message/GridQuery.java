@@ -164,6 +164,24 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Lists the points that {@code filter} accepts, by substation and point. */
+  record ScanPoints(PointRange range, PointFilter filter) implements RangeQuery<SubstationPoint> {
+    @Override
+    public ScanPoints withRange(PointRange newRange) {
+      return new ScanPoints(newRange, filter);
+    }
+
+    @Override
+    public Page<SubstationPoint> decodeResult(byte[] bytes) {
+      return Page.decode(bytes, SubstationPoint::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.SCAN_POINTS.writeHeader(encoder).put(range).put(filter);
+    }
+  }
+
   /** Lists tags by substation, point and number. */
   record ListTags(PointRange range) implements RangeQuery<Tag> {
     @Override
@@ -240,6 +258,8 @@ public sealed interface GridQuery<R> extends Encodable {
       case READ_FEEDBACK ->
           new ReadFeedback(
               substation, PointId.readFrom(decoder), decoder.getCounter(), decoder.getCounter());
+      case SCAN_POINTS ->
+          new ScanPoints(PointRange.readBody(substation, decoder), PointFilter.readFrom(decoder));
       case LIST_TAGS -> new ListTags(PointRange.readBody(substation, decoder));
       case LIST_ALARMS ->
           new ListAlarms(PointRange.readBody(substation, decoder), decoder.getBoolean());

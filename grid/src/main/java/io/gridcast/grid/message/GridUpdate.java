@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface GridUpdate<R> extends Encodable
     permits PointUpdate,
         Command,
+        KeyedCommand,
         CommandClaim,
         CommandResult,
         RecordWrite,
@@ -40,6 +41,7 @@ public sealed interface GridUpdate<R> extends Encodable
     return switch (type) {
       case POINT_UPDATE -> PointUpdate.readBody(decoder);
       case COMMAND -> Command.readBody(decoder);
+      case KEYED_COMMAND -> KeyedCommand.readBody(decoder);
       case COMMAND_CLAIM -> CommandClaim.readBody(decoder);
       case COMMAND_RESULT -> CommandResult.readBody(decoder);
       case RECORD_WRITE -> new RecordWrite(decoder.getCounter(), GridFormat.getAttachment(decoder));

@@ -31,7 +31,9 @@ enum RequestType {
   ALARM_ACKNOWLEDGEMENT,
   ALARM_SHELVING,
   LIST_TAGS,
-  READ_ALARM;
+  READ_ALARM,
+  SCAN_POINTS,
+  KEYED_COMMAND;
 
   private static final RequestType[] VALUES = values();
 
