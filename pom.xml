@@ -22,6 +22,7 @@
     <module>replica</module>
     <module>client</module>
     <module>grid</module>
+    <module>json</module>
     <module>gateway</module>
     <module>provisioning</module>
     <module>monitoring</module>
@@ -104,6 +105,11 @@
       <dependency>
         <groupId>io.gridcast</groupId>
         <artifactId>gridcast-worker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-json</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-json</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
       <artifactId>gridcast-gateway</artifactId>
     </dependency>
     <dependency>

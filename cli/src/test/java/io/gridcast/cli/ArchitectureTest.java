@@ -70,10 +70,11 @@ class ArchitectureTest {
     checkDependencies("client", PROTOCOL_MODULES);
     checkDependencies("grid", PROTOCOL_MODULES + " client");
     checkDependencies("gateway", PROTOCOL_MODULES + " client grid");
+    checkDependencies("json", PROTOCOL_MODULES + " client grid");
     checkDependencies("provisioning", PROVISIONING_MODULES);
     checkDependencies("monitoring", PROVISIONING_MODULES);
     checkDependencies("host", PROVISIONING_MODULES + " monitoring");
-    checkDependencies("cli", PROVISIONING_MODULES + " monitoring host gateway upgrade");
+    checkDependencies("cli", PROVISIONING_MODULES + " monitoring host gateway json http upgrade");
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.gridcast.grid.message.AlarmShelving;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.json.ControlRoomJson;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.gridcast.cli.grid;
 
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;

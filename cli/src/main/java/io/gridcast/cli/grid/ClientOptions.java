@@ -5,6 +5,7 @@ import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.json.Values;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import java.io.IOException;
@@ -156,7 +157,7 @@ final class ClientOptions {
     int defaultGroup =
         substation == null
             ? bundle.groups().get(0).getGroup()
-            : ClientId.ofSubstation(substation).index() % bundle.groupCount();
+            : bundle.getSubstationGroup(substation);
     if (group != null && substation != null && group != defaultGroup) {
       throw new IllegalArgumentException(
           "substation-"

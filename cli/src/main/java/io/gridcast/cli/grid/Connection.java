@@ -10,6 +10,7 @@ import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -8,6 +8,7 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.client.BranchPosition;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.StreamCursor;
+import io.gridcast.json.Values;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.provisioning.files.FileTrees;

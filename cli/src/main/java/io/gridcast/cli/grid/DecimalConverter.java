@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.json.Values;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

@@ -7,6 +7,8 @@ import io.gridcast.client.EventListener;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.json.GridJson;
+import io.gridcast.json.Values;
 import io.gridcast.protocol.Event;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;

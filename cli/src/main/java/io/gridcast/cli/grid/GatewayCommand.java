@@ -11,6 +11,7 @@ import io.gridcast.gateway.iec104.LinkParameters;
 import io.gridcast.gateway.process.ClientGroupPort;
 import io.gridcast.gateway.process.DirectorySpool;
 import io.gridcast.gateway.process.Gateway;
+import io.gridcast.json.Values;
 import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.net.InetSocketAddress;

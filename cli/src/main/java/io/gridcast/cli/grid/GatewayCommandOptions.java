@@ -3,6 +3,7 @@ package io.gridcast.cli.grid;
 import io.gridcast.gateway.CommandSettings;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.json.Values;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

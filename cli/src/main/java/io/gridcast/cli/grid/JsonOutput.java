@@ -1,16 +1,12 @@
 package io.gridcast.cli.grid;
 
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.json.JsonText;
 import java.io.IOException;
 import java.io.PrintWriter;
 
 /** Writes JSON Lines in ASCII, which is safe in any locale and on a terminal. */
 final class JsonOutput {
-  private final JsonMapper mapper =
-      JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
   private final PrintWriter writer;
 
   JsonOutput(PrintWriter writer) {
@@ -18,7 +14,7 @@ final class JsonOutput {
   }
 
   static ObjectNode createObject() {
-    return JsonNodeFactory.instance.objectNode();
+    return JsonText.createObject();
   }
 
   void writeLine(ObjectNode object) throws IOException {
@@ -26,7 +22,7 @@ final class JsonOutput {
   }
 
   String formatLine(ObjectNode object) throws IOException {
-    return mapper.writeValueAsString(object) + "\n";
+    return JsonText.formatJson(object) + "\n";
   }
 
   void writeText(String line) {

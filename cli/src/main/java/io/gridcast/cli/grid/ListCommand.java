@@ -7,6 +7,7 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.grid.client.GridLists;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.json.Values;
 import java.util.Map;
 import java.util.Stack;
 import picocli.CommandLine.IParameterPreprocessor;

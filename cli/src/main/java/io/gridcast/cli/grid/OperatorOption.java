@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.json.Values;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -7,6 +7,7 @@ import io.gridcast.gateway.outstation.OutstationVariant.Confirmations;
 import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
 import io.gridcast.gateway.outstation.OutstationVariant.EventBuffer;
 import io.gridcast.gateway.outstation.OutstationVariant.TimeTags;
+import io.gridcast.json.Values;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.protocol.transport.HostAddresses;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package io.gridcast.cli.grid;
 
 import io.gridcast.grid.message.PointId;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

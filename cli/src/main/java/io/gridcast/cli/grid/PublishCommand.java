@@ -1,6 +1,8 @@
 package io.gridcast.cli.grid;
 
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.json.Publication;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -57,7 +59,7 @@ public final class PublishCommand extends GridSubcommand {
     Publication publication = parseArguments();
     try (Connection connection = client.connectAsNamedClient()) {
       if (publication != null) {
-        connection.awaitResult(publication.submitTo(connection));
+        connection.awaitResult(publication.submitTo(connection.getGridClient()));
         return 0;
       }
       if (System.console() != null) {

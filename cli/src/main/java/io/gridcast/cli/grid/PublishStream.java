@@ -2,6 +2,8 @@ package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.client.RejectedException;
+import io.gridcast.json.Publication;
+import io.gridcast.json.PublicationParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -101,7 +103,11 @@ final class PublishStream {
           String text = lines.decodeLine();
           if (!text.isBlank()) {
             Publication publication = parser.parseLine(text);
-            running = submitLine(lineNumber, text.length(), () -> publication.submitTo(connection));
+            running =
+                submitLine(
+                    lineNumber,
+                    text.length(),
+                    () -> publication.submitTo(connection.getGridClient()));
           }
         } catch (IllegalArgumentException e) {
           running = submitLine(lineNumber, 0, () -> CompletableFuture.failedFuture(e));

@@ -5,6 +5,8 @@ import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.json.GridJson;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;

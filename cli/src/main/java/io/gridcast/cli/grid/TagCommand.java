@@ -7,6 +7,8 @@ import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import io.gridcast.json.ControlRoomJson;
+import io.gridcast.json.Values;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

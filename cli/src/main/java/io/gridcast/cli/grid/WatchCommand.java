@@ -8,6 +8,7 @@ import io.gridcast.client.InvalidCursorException;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
+import io.gridcast.json.Values;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;

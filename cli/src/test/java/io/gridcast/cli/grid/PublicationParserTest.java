@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.json.Publication;
+import io.gridcast.json.PublicationParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

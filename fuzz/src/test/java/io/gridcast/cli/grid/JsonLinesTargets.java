@@ -2,6 +2,8 @@ package io.gridcast.cli.grid;
 
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.json.Publication;
+import io.gridcast.json.PublicationParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.gridcast.cli.grid;
+package io.gridcast.json;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.grid.message.Actor;
@@ -12,16 +12,16 @@ import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
 
 /** Adds the fields of tags, alarm entries and operator actions to a JSON object, and returns it. */
-final class ControlRoomJson {
+public final class ControlRoomJson {
   private ControlRoomJson() {}
 
-  static ObjectNode putTag(ObjectNode json, Tag tag) {
+  public static ObjectNode putTag(ObjectNode json, Tag tag) {
     GridJson.putPoint(json.put("substation", tag.substation()), tag.point());
     json.put("tag", tag.number()).put("reason", tag.reason());
     return putActor(json, tag.setBy()).put("time", Values.formatTime(tag.timestampMicros()));
   }
 
-  static ObjectNode putAlarmEntry(ObjectNode json, AlarmEntry entry) {
+  public static ObjectNode putAlarmEntry(ObjectNode json, AlarmEntry entry) {
     AlarmEntry.Occurrence last = entry.lastOccurrence();
     json.put("substation", entry.substation());
     GridJson.putMeasurement(
@@ -42,7 +42,7 @@ final class ControlRoomJson {
     return json;
   }
 
-  static ObjectNode putUpdate(ObjectNode json, OperatorUpdate<?> update) {
+  public static ObjectNode putUpdate(ObjectNode json, OperatorUpdate<?> update) {
     if (update instanceof TagSet set) {
       json.put("type", "tag_set").put("reason", set.reason());
     } else if (update instanceof TagClear clear) {
@@ -60,7 +60,7 @@ final class ControlRoomJson {
     return putOperator(json, update.operator());
   }
 
-  static ObjectNode putOperator(ObjectNode json, String operator) {
+  public static ObjectNode putOperator(ObjectNode json, String operator) {
     return operator.isEmpty() ? json : json.put("operator", operator);
   }
 

@@ -1,4 +1,4 @@
-package io.gridcast.cli.grid;
+package io.gridcast.json;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,17 +28,17 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the fields of the grid application's messages to a JSON object, and returns that object. */
-final class GridJson {
+public final class GridJson {
   private GridJson() {}
 
-  static ObjectNode putPointState(ObjectNode json, PointState state) {
+  public static ObjectNode putPointState(ObjectNode json, PointState state) {
     putMeasurement(json, state.point(), state.value(), state.quality(), state.sourceTimeMicros());
     putPointType(json, state.type(), state.value());
     return json.put("time", Values.formatTime(state.timestampMicros()))
         .put("version", state.version());
   }
 
-  static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {
+  public static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {
     if (event instanceof GridEvent.Alarm alarm) {
       putPointUpdate(json, alarm.update());
       putAlarmLabels(json, alarm.disconnectCause(), alarm.possibleRepeat());
@@ -63,7 +63,7 @@ final class GridJson {
         .put("checksum", issued.computeChecksum());
   }
 
-  static ObjectNode putUpdate(ObjectNode json, GridUpdate<?> update) {
+  public static ObjectNode putUpdate(ObjectNode json, GridUpdate<?> update) {
     // A gateway that is killed or cut off sends nothing, so a follower needs topical_for_ms.
     if (update instanceof PointUpdate point) {
       putPointUpdate(json, point);
@@ -111,7 +111,7 @@ final class GridJson {
   }
 
   /** Adds opaque bytes as text if they are UTF-8, and otherwise in Base64. */
-  static ObjectNode putMessage(ObjectNode json, byte[] payload) {
+  public static ObjectNode putMessage(ObjectNode json, byte[] payload) {
     try {
       return json.put(
           "message",
@@ -121,7 +121,7 @@ final class GridJson {
     }
   }
 
-  static ObjectNode putNumber(ObjectNode json, String key, double value) {
+  public static ObjectNode putNumber(ObjectNode json, String key, double value) {
     return json.putRawValue(key, new RawValue(Values.formatNumber(value)));
   }
 
@@ -156,7 +156,7 @@ final class GridJson {
     return putAttachment(json, command.attachment());
   }
 
-  static void putAlarmLabels(
+  public static void putAlarmLabels(
       ObjectNode json, @Nullable DisconnectCause cause, boolean possibleRepeat) {
     if (cause != null) {
       json.put("cause", Values.formatEnum(cause));
@@ -166,7 +166,7 @@ final class GridJson {
     }
   }
 
-  static void putMeasurement(
+  public static void putMeasurement(
       ObjectNode json, PointId point, double value, Quality quality, long sourceTimeMicros) {
     ArrayNode flags = putNumber(putPoint(json, point), "value", value).putArray("quality");
     quality.getFlags().forEach(flag -> flags.add(Values.formatEnum(flag)));
@@ -175,7 +175,7 @@ final class GridJson {
     }
   }
 
-  static void putPointType(ObjectNode json, PointType type, double value) {
+  public static void putPointType(ObjectNode json, PointType type, double value) {
     if (type != PointType.UNSPECIFIED) {
       json.put("point_type", Values.formatEnum(type));
     }
@@ -185,7 +185,7 @@ final class GridJson {
     }
   }
 
-  static ObjectNode putPoint(ObjectNode json, PointId point) {
+  public static ObjectNode putPoint(ObjectNode json, PointId point) {
     return point.hasNumber() ? json.put("point", point.number()) : json.put("point", point.name());
   }
 

@@ -1,4 +1,4 @@
-package io.gridcast.cli.grid;
+package io.gridcast.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,10 +72,10 @@ class GridJsonTest {
   }
 
   private static String formatUpdate(GridUpdate<?> update) {
-    return GridJson.putUpdate(JsonOutput.createObject(), update).toString();
+    return GridJson.putUpdate(JsonText.createObject(), update).toString();
   }
 
   private static String formatEvent(GridEvent event) {
-    return GridJson.putGridEvent(JsonOutput.createObject(), event).toString();
+    return GridJson.putGridEvent(JsonText.createObject(), event).toString();
   }
 }

@@ -1,4 +1,4 @@
-package io.gridcast.cli.grid;
+package io.gridcast.json;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.api.StateMachine;
@@ -12,21 +12,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A message that {@code publish} can send. */
-sealed interface Publication {
+public sealed interface Publication {
   /** Submits the message. The result is described when it is printed, since a grant expires. */
-  CompletableFuture<Supplier<ObjectNode>> submitTo(Connection connection);
+  CompletableFuture<Supplier<ObjectNode>> submitTo(GridClient grid);
 
   /** A message for the grid application. */
   record Update(GridUpdate<?> update) implements Publication {
     @Override
-    public CompletableFuture<Supplier<ObjectNode>> submitTo(Connection connection) {
-      GridClient grid = connection.getGridClient();
+    public CompletableFuture<Supplier<ObjectNode>> submitTo(GridClient grid) {
+
       return grid.submitUpdate(update)
           .thenApply(committed -> () -> describeResult(grid, committed));
     }
 
     private static ObjectNode describeResult(GridClient grid, Committed<?> committed) {
-      ObjectNode json = JsonOutput.createObject().put("log_index", committed.position().logIndex());
+      ObjectNode json = JsonText.createObject().put("log_index", committed.position().logIndex());
       if (committed.value() instanceof PointUpdate.Receipt receipt) {
         json.put("version", receipt.version());
       } else if (committed.value() instanceof CommandClaim.Receipt receipt) {
@@ -51,11 +51,10 @@ sealed interface Publication {
     }
 
     @Override
-    public CompletableFuture<Supplier<ObjectNode>> submitTo(Connection connection) {
-      return connection
-          .getGroupClient()
-          .multicast(payload, connection.getSendOptions())
-          .thenApply(result -> () -> JsonOutput.createObject().put("log_index", result.logIndex()));
+    public CompletableFuture<Supplier<ObjectNode>> submitTo(GridClient grid) {
+      return grid.getGroupClient()
+          .multicast(payload, grid.getSendOptions())
+          .thenApply(result -> () -> JsonText.createObject().put("log_index", result.logIndex()));
     }
   }
 }

@@ -1,4 +1,4 @@
-package io.gridcast.cli.grid;
+package io.gridcast.json;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.gridcast.grid.message.InputText;
@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Parses and formats the values that users type and read. */
-final class Values {
+public final class Values {
 
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,9})?");
@@ -45,12 +45,12 @@ final class Values {
   private Values() {}
 
   /** Removes what a spreadsheet or a web page adds to a value, such as a byte order mark. */
-  static String cleanText(String text) {
+  public static String cleanText(String text) {
     return InputText.normalizeText(text);
   }
 
   /** Parses a decimal number, and refuses one that a 64-bit float would silently change. */
-  static double parseNumber(String text) {
+  public static double parseNumber(String text) {
     String stripped = cleanText(text);
     if (stripped.length() > MAX_NUMBER_LENGTH || !DECIMAL.matcher(stripped).matches()) {
       throw new IllegalArgumentException(
@@ -87,7 +87,7 @@ final class Values {
    * Formats an integer below 1e21 exactly, and any other value as the shortest decimal that parses
    * to it. The result is also a JSON number.
    */
-  static String formatNumber(double value) {
+  public static String formatNumber(double value) {
     double magnitude = Math.abs(value);
     if (magnitude < 1e21 && value == Math.rint(value)) {
       return new BigDecimal(value).toPlainString();
@@ -104,12 +104,12 @@ final class Values {
     return new BigDecimal(NumberOutput.toString(value, true)).stripTrailingZeros();
   }
 
-  static PointId parsePoint(String text) {
+  public static PointId parsePoint(String text) {
     return PointId.parse(checkDecoded("point", text));
   }
 
   /** Parses a name or a reason, which must not be empty. */
-  static String parseText(String option, String text) {
+  public static String parseText(String option, String text) {
     String cleaned = cleanText(checkDecoded(option, text));
     if (cleaned.isEmpty()) {
       throw new IllegalArgumentException(option + " is empty");
@@ -118,7 +118,7 @@ final class Values {
   }
 
   /** The JVM replaces the bytes of an argument that are invalid in the locale's character set. */
-  static String checkDecoded(String name, String text) {
+  public static String checkDecoded(String name, String text) {
     if (text.indexOf(0xfffd) >= 0) {
       throw new IllegalArgumentException(
           name
@@ -130,7 +130,7 @@ final class Values {
   }
 
   /** Parses flag names; {@code good} stands for none. */
-  static Quality parseQuality(List<String> names) {
+  public static Quality parseQuality(List<String> names) {
     Quality quality = Quality.GOOD;
     for (String name : names) {
       if (!cleanText(name).equalsIgnoreCase("good")) {
@@ -140,7 +140,7 @@ final class Values {
     return quality;
   }
 
-  static long parseTimeMicros(String text) {
+  public static long parseTimeMicros(String text) {
     try {
       Instant time =
           OffsetDateTime.parse(cleanText(text).replace(' ', 'T'), TIME_FORMAT).toInstant();
@@ -155,20 +155,20 @@ final class Values {
   }
 
   /** Replaces the characters by which stored text could reorder or break a line on a terminal. */
-  static String formatText(String text) {
+  public static String formatText(String text) {
     return LAYOUT_CONTROL.matcher(text).replaceAll("?");
   }
 
-  static String formatColumns(List<Object> columns) {
+  public static String formatColumns(List<Object> columns) {
     return formatText(columns.stream().map(Object::toString).collect(Collectors.joining("\t")));
   }
 
-  static String formatTime(long micros) {
+  public static String formatTime(long micros) {
     return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
   }
 
   /** Parses a constant's name in either case, with '-' or '_'. */
-  static <E extends Enum<E>> E parseEnum(String name, String text, E[] constants) {
+  public static <E extends Enum<E>> E parseEnum(String name, String text, E[] constants) {
     for (E constant : constants) {
       if (constant.name().equalsIgnoreCase(cleanText(text).replace('-', '_'))) {
         return constant;
@@ -182,11 +182,11 @@ final class Values {
             + Arrays.stream(constants).map(Values::formatEnum).toList());
   }
 
-  static String formatEnum(Enum<?> constant) {
+  public static String formatEnum(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  static Duration parseSeconds(String option, double seconds, double maxSeconds) {
+  public static Duration parseSeconds(String option, double seconds, double maxSeconds) {
     if (!(seconds >= 0.001 && seconds <= maxSeconds)) {
       throw new IllegalArgumentException(
           option
@@ -200,7 +200,7 @@ final class Values {
   }
 
   /** Quotes user input for a message, truncated and without control characters. */
-  static String quoteText(String text) {
+  public static String quoteText(String text) {
     String prefix =
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
     return "'" + prefix.replaceAll("[\\p{Cc}\\p{Cf}]", "?") + "'";
