@@ -9,7 +9,6 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,7 +16,6 @@ import java.util.stream.Stream;
 /** Saves the ends of a host's process logs, which explain a failed run, in one bounded file. */
 public final class HostLogs {
   private static final int MAX_TOTAL_BYTES = 256 * 1024;
-  private static final int MAX_TRACES_PER_FILE = 300;
 
   private HostLogs() {}
 
@@ -38,18 +36,11 @@ public final class HostLogs {
     }
   }
 
-  /** Journals the slowest commits in each replica's log. */
+  /** Journals the slow commits in each replica's log, whose size the wormhole bounds. */
   static void journalSlowCommits(HostContext context) throws IOException {
     for (Path file : listLogFiles(context.control().getHost())) {
       List<String> lines =
-          readLines(file)
-              .flatMap(line -> CommitTrace.parseLine(line).stream())
-              .sorted(
-                  Comparator.comparingLong(
-                      trace -> Math.min(0, trace.readMicros()) - trace.appliedMicros()))
-              .limit(MAX_TRACES_PER_FILE)
-              .map(CommitTrace::formatLine)
-              .toList();
+          readLines(file).filter(line -> CommitTrace.parseLine(line).isPresent()).toList();
       if (!lines.isEmpty()) {
         context.journal().append(new HostRecord.SlowCommits(context.index(), lines));
       }

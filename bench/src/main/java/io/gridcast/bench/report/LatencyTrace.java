@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -46,7 +49,7 @@ public record LatencyTrace(
 
   /** One host's trace of a commit. */
   record HostTrace(int host, CommitTrace trace) {
-    static final HostTrace NONE = new HostTrace(-1, new CommitTrace(0, 0, true, 0, 0, 0, 0, 0));
+    static final HostTrace NONE = new HostTrace(-1, new CommitTrace(0, 0, 0, true, 0, 0, 0, 0, 0));
   }
 
   static LatencyTrace create(
@@ -54,23 +57,36 @@ public record LatencyTrace(
       List<GroupSummary> groups,
       List<SlowCommits> commits,
       double deadlineMillis) {
-    Map<List<Number>, List<HostTrace>> traces = new HashMap<>();
-    for (SlowCommits host : commits) {
-      for (String line : host.lines()) {
-        CommitTrace.parseLine(line)
-            .ifPresent(
-                trace ->
-                    traces
-                        .computeIfAbsent(
-                            List.of(trace.group(), trace.index()), key -> new ArrayList<>())
-                        .add(new HostTrace(host.host(), trace)));
+    Map<Integer, NavigableMap<Long, List<HostTrace>>> traces = new HashMap<>();
+    IntFunction<NavigableMap<Long, List<HostTrace>>> shardTraces =
+        shard -> traces.computeIfAbsent(shard, key -> new TreeMap<>());
+    for (GroupSummary group : groups) {
+      for (SlowMessage message : group.slowMessages()) {
+        shardTraces
+            .apply(shards.getShard(group.group()))
+            .put(message.logIndex(), new ArrayList<>());
       }
+    }
+    for (SlowCommits host : commits) {
+      host.lines().stream()
+          .flatMap(line -> CommitTrace.parseLine(line).stream())
+          .filter(trace -> trace.index() <= trace.lastIndex())
+          .forEach(
+              trace ->
+                  shardTraces
+                      .apply(trace.shard())
+                      .subMap(trace.index(), true, trace.lastIndex(), true)
+                      .values()
+                      .forEach(list -> list.add(new HostTrace(host.host(), trace))));
     }
     List<Message> messages = new ArrayList<>();
     for (GroupSummary group : groups) {
       for (SlowMessage message : group.slowMessages()) {
-        List<Number> key = List.of(shards.getShard(group.group()), message.logIndex());
-        messages.add(attributeLatency(group.group(), message, traces.getOrDefault(key, List.of())));
+        List<HostTrace> found =
+            shardTraces
+                .apply(shards.getShard(group.group()))
+                .getOrDefault(message.logIndex(), List.of());
+        messages.add(attributeLatency(group.group(), message, found));
       }
     }
     messages.sort(Comparator.comparingDouble(Message::latencyMs).reversed());
@@ -90,11 +106,14 @@ public record LatencyTrace(
         findLatest(traces.stream(), CommitTrace::appliedMicros, message.answeredMicros())
             .orElse(HostTrace.NONE);
     long applyMicros = replier.trace.appliedMicros() - replier.trace.noticeMicros();
+    // The trace may be that of an older request with the same timestamp.
+    long readMicros = Math.max(message.sentMicros(), voter.trace.readMicros());
+    long voteMicros = Math.max(readMicros, voter.trace.voteMicros());
     Map<String, Double> stages = new LinkedHashMap<>();
     stages.put("client", (message.sentMicros() - message.scheduledMicros()) / 1e3);
-    stages.put("network_in", (voter.trace.readMicros() - message.sentMicros()) / 1e3);
-    stages.put("sync", (voter.trace.voteMicros() - voter.trace.readMicros()) / 1e3);
-    stages.put("tally", -voter.trace.voteMicros() / 1e3);
+    stages.put("network_in", (readMicros - message.sentMicros()) / 1e3);
+    stages.put("sync", (voteMicros - readMicros) / 1e3);
+    stages.put("tally", -voteMicros / 1e3);
     stages.put("cell_log", replier.trace.noticeMicros() / 1e3);
     stages.put("fetch", (replier.trace.voted() ? 0 : applyMicros) / 1e3);
     stages.put("apply", (replier.trace.voted() ? applyMicros : 0) / 1e3);

@@ -39,6 +39,6 @@ class LatencyTraceTest {
   }
 
   private static HostTrace parseTrace(int host, String fields) {
-    return new HostTrace(host, CommitTrace.parseLine("trace-v1 0 9 " + fields).orElseThrow());
+    return new HostTrace(host, CommitTrace.parseLine("trace-v1 0 9 9 " + fields).orElseThrow());
   }
 }

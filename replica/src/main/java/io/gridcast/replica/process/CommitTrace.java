@@ -5,16 +5,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The stages of one slow commit at one replica. Times are microseconds after the commit's agreed
- * timestamp, so those before the commit are negative.
+ * The stages, at one replica, of the slow commits from {@code index} to {@code lastIndex}, which
+ * share a timestamp. Times are microseconds after that timestamp, and are those of the first
+ * commit.
  *
  * @param readMicros when the round that led to the vote began; 0 without a vote
  * @param voteMicros when the vote left for the wormhole; 0 without a vote
  * @param coreWaitMicros about how long the ordering thread was runnable without a core meanwhile
  */
 public record CommitTrace(
-    int group,
+    int shard,
     long index,
+    long lastIndex,
     boolean voted,
     long readMicros,
     long voteMicros,
@@ -22,7 +24,8 @@ public record CommitTrace(
     long appliedMicros,
     long coreWaitMicros) {
   private static final Pattern LINE =
-      Pattern.compile("trace-v1 (\\d{1,9}) (\\d{1,18}) (true|false)" + " (-?\\d{1,18})".repeat(5));
+      Pattern.compile(
+          "trace-v1 (\\d{1,9}) (\\d{1,18}) (\\d{1,18}) (true|false)" + " (-?\\d{1,18})".repeat(5));
 
   public static Optional<CommitTrace> parseLine(String line) {
     Matcher fields = LINE.matcher(line);
@@ -32,17 +35,19 @@ public record CommitTrace(
             new CommitTrace(
                 Integer.parseInt(fields.group(1)),
                 Long.parseLong(fields.group(2)),
-                Boolean.parseBoolean(fields.group(3)),
-                Long.parseLong(fields.group(4)),
+                Long.parseLong(fields.group(3)),
+                Boolean.parseBoolean(fields.group(4)),
                 Long.parseLong(fields.group(5)),
                 Long.parseLong(fields.group(6)),
                 Long.parseLong(fields.group(7)),
-                Long.parseLong(fields.group(8))));
+                Long.parseLong(fields.group(8)),
+                Long.parseLong(fields.group(9))));
   }
 
   public String formatLine() {
     StringBuilder output = new StringBuilder();
-    output.append("trace-v1 ").append(group).append(' ').append(index).append(' ').append(voted);
+    output.append("trace-v1 ").append(shard).append(' ').append(index);
+    output.append(' ').append(lastIndex).append(' ').append(voted);
     for (long micros :
         new long[] {readMicros, voteMicros, noticeMicros, appliedMicros, coreWaitMicros}) {
       output.append(' ').append(micros);

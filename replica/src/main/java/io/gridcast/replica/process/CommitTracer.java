@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class CommitTracer {
   public static final String THRESHOLD_PROPERTY = "gridcast.traceMicros";
 
-  private static final int MAX_RETAINED_COUNT = 1024;
-  private static final int MAX_OUTPUT_CHARS = 8192;
+  private static final int MAX_RETAINED_COUNT = 8192;
+  private static final int MAX_OUTPUT_CHARS = 65_536;
   private static final long OUTPUT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CORE_WAIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -33,9 +33,14 @@ public final class CommitTracer {
       LogEntry.BatchCommitted entry,
       @Nullable SentVote vote,
       long noticeNanos,
-      long coreWaitNanos) {}
+      long coreWaitNanos) {
+    boolean sharesTraceWith(Commit other) {
+      return entry.timestampMicros() == other.entry.timestampMicros()
+          && (vote == null) == (other.vote == null);
+    }
+  }
 
-  private final int group;
+  private final int shard;
   private final long thresholdNanos;
   private final LongSupplier coreWaitSource;
   private final Consumer<String> sink;
@@ -57,8 +62,8 @@ public final class CommitTracer {
   private long lastNoticeNanos;
 
   /** {@code coreWaitSource} returns the thread's total wait for a core, in nanoseconds. */
-  CommitTracer(int group, long thresholdNanos, LongSupplier coreWaitSource, Consumer<String> sink) {
-    this.group = group;
+  CommitTracer(int shard, long thresholdNanos, LongSupplier coreWaitSource, Consumer<String> sink) {
+    this.shard = shard;
     this.thresholdNanos = thresholdNanos;
     this.coreWaitSource = coreWaitSource;
     this.sink = sink;
@@ -92,7 +97,14 @@ public final class CommitTracer {
   /** Follows each poll of the core. */
   void finishRound(long appliedIndex, long nowNanos) {
     while (!commits.isEmpty() && commits.element().entry.index() <= appliedIndex) {
-      traceIfSlow(commits.remove(), nowNanos);
+      Commit first = commits.remove();
+      long lastIndex = first.entry.index();
+      while (!commits.isEmpty()
+          && commits.element().entry.index() <= appliedIndex
+          && commits.element().sharesTraceWith(first)) {
+        lastIndex = commits.remove().entry.index();
+      }
+      traceIfSlow(first, lastIndex, nowNanos);
     }
     sampleCoreWait(nowNanos, CORE_WAIT_INTERVAL_NANOS);
     if (nowNanos >= nextOutputNanos && !output.isEmpty()) {
@@ -102,7 +114,7 @@ public final class CommitTracer {
     }
   }
 
-  private void traceIfSlow(Commit commit, long nowNanos) {
+  private void traceIfSlow(Commit commit, long lastIndex, long nowNanos) {
     long originNanos = commit.entry.timestampMicros() * 1000 + offsetNanos;
     SentVote vote = commit.vote;
     long readNanos = vote == null ? originNanos : vote.readNanos;
@@ -111,8 +123,9 @@ public final class CommitTracer {
       sampleCoreWait(nowNanos, 1);
       CommitTrace trace =
           new CommitTrace(
-              group,
+              shard,
               commit.entry.index(),
+              lastIndex,
               vote != null,
               (readNanos - originNanos) / 1000,
               vote == null ? 0 : (vote.sentNanos - originNanos) / 1000,

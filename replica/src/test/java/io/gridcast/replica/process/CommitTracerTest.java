@@ -25,7 +25,21 @@ class CommitTracerTest {
     runCommit(2, 950, 990, 992, 1002);
 
     // The offset of the clocks may have drifted by 0.5 ms in that second.
-    assertThat(lines).containsExactly("trace-v1 3 2 true -42500 -2500 9500 9500 4000\n");
+    assertThat(lines).containsExactly("trace-v1 3 2 2 true -42500 -2500 9500 9500 4000\n");
+  }
+
+  @Test
+  void printsOneLineForCommitsWithOneTimestamp() {
+    for (long index = 1; index <= 2000; index++) {
+      tracer.recordVote(new Digest(index, 0, 0, 0), 0);
+    }
+    for (long index = 1; index <= 2000; index++) {
+      tracer.recordCommit(
+          new BatchCommitted(index, 1, new Digest(index, 0, 0, 0)), 90 * MILLISECOND);
+    }
+    tracer.finishRound(2000, 91 * MILLISECOND);
+
+    assertThat(lines).containsExactly("trace-v1 3 1 2000 true -90000 -90000 0 1000 0\n");
   }
 
   private void runCommit(
