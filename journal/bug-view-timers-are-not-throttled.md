@@ -1,4 +1,4 @@
-# Hanging timers that a view has set are never throttled (open)
+# Hanging timers that a view has set are never throttled (fixed)
 
 **Found by.** A developer (a model), while applying throttles to [timers](timers.md). A unit test reproduced it.
 
@@ -7,7 +7,7 @@ and every request waits behind them. Nothing is lost, and each rejected timer is
 
 **Cause.** Throttles are keyed by client, and a view has no sender.
 
-**Options, not built.** One more throttle for all timers without an owner needs an optional client in the replicated throttles, and a distinction
-between a view's own call, which must never be skipped, and its timers in the queue. A reserved client id would appear in `DueTimer.owner()` and as the sender of events.
+**Fix.** All timers without an owner share one more throttle, whose key in the replicated throttles is the absent client. A view's own call is neither
+charged nor skipped. A reserved client id was the other option; it would appear in `DueTimer.owner()` and as the sender of events.
 
-**Test.** `TimerThrottleTest.throttlesHangingTimersOfAView` is expected to fail.
+**Test.** `TimerThrottleTest.throttlesHangingTimersOfAView` now takes 7 timeouts, as for a client.

@@ -222,7 +222,7 @@ final class QueueApplier {
         return null;
       }
       payload = operation.payload();
-    } else if (sender != null && isThrottled(item, sender, index)) {
+    } else if (item.isTimer() && isThrottled(item, sender, index)) {
       return null;
     }
     // A call that has waited through an outage runs as if it had committed at the outage's end.
@@ -247,7 +247,7 @@ final class QueueApplier {
     return isThrottled(item, request.getClient(), index) ? RequestRunner.OVER_BUDGET : null;
   }
 
-  private boolean isThrottled(RequestQueue.Item item, ClientId sender, int index) {
+  private boolean isThrottled(RequestQueue.Item item, @Nullable ClientId sender, int index) {
     return !expiry.isReplayed(item.firstNumber())
         && throttles.refusesCall(sender, item.firstNumber() + index, item.timestampMicros());
   }

@@ -176,8 +176,7 @@ public final class Rounds {
 
   /** Returns {@code timer.orderMicros()}, or the end of its owner's throttle if that is later. */
   long getFiringMicros(PendingTimer timer) {
-    ClientId owner = timer.owner();
-    return Math.max(timer.orderMicros(), owner == null ? 0 : throttles.getEndMicros(owner));
+    return Math.max(timer.orderMicros(), throttles.getEndMicros(timer.owner()));
   }
 
   boolean hasQueuedTimer() {
@@ -380,7 +379,7 @@ public final class Rounds {
 
   private void finishRejection(Call rejected, LogEntry entry) {
     ClientId sender = rejected.origin().sender();
-    if (sender != null) {
+    if (rejected.kind() != Call.Kind.VIEW) {
       throttles.chargeTimeout(sender, entry.timestampMicros());
     }
     decisionListeners.forEach(observer -> observer.onCallTimedOut(rejected));

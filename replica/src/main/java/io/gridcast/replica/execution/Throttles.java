@@ -8,10 +8,13 @@ import io.gridcast.protocol.ClientIds;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The senders whose calls the group refuses for a while, as replicated state. A call is judged by
  * the time of its commit, so only a decision changes the answer for it.
+ *
+ * <p>The sender null stands for all timers that views have set.
  */
 final class Throttles implements Encodable {
   private static final long THROTTLE_MICROS = TimeUnit.SECONDS.toMicros(1);
@@ -30,17 +33,17 @@ final class Throttles implements Encodable {
    */
   private record Throttle(long endMicros, long exemptNumber, long debtEndMicros) {}
 
-  private final Map<ClientId, Throttle> throttles = new LinkedHashMap<>();
+  private final Map<@Nullable ClientId, Throttle> throttles = new LinkedHashMap<>();
 
   boolean isThrottled(ClientId sender, long commitMicros) {
     return commitMicros < getEndMicros(sender);
   }
 
-  long getEndMicros(ClientId sender) {
+  long getEndMicros(@Nullable ClientId sender) {
     return throttles.getOrDefault(sender, NONE).endMicros;
   }
 
-  boolean refusesCall(ClientId sender, long callNumber, long commitMicros) {
+  boolean refusesCall(@Nullable ClientId sender, long callNumber, long commitMicros) {
     Throttle throttle = throttles.getOrDefault(sender, NONE);
     return commitMicros < throttle.endMicros && callNumber != throttle.exemptNumber;
   }
@@ -66,7 +69,7 @@ final class Throttles implements Encodable {
   }
 
   /** One timeout refuses nothing, so a single faulty message costs its sender no other. */
-  void chargeTimeout(ClientId sender, long nowMicros) {
+  void chargeTimeout(@Nullable ClientId sender, long nowMicros) {
     Throttle previous = throttles.getOrDefault(sender, NONE);
     long debtStartMicros = Math.max(previous.debtEndMicros, nowMicros);
     long endMicros =
@@ -85,7 +88,7 @@ final class Throttles implements Encodable {
   void restoreFrom(Decoder decoder) {
     for (int count = decoder.getInt(); count > 0; count--) {
       throttles.put(
-          ClientIds.read(decoder),
+          decoder.getBoolean() ? ClientIds.read(decoder) : null,
           new Throttle(decoder.getLong(), decoder.getLong(), decoder.getLong()));
     }
   }
@@ -94,10 +97,15 @@ final class Throttles implements Encodable {
   public void writeTo(Encoder encoder) {
     encoder.putInt(throttles.size());
     throttles.forEach(
-        (sender, throttle) ->
-            ClientIds.write(encoder, sender)
-                .putLong(throttle.endMicros)
-                .putLong(throttle.exemptNumber)
-                .putLong(throttle.debtEndMicros));
+        (sender, throttle) -> {
+          encoder.putBoolean(sender != null);
+          if (sender != null) {
+            ClientIds.write(encoder, sender);
+          }
+          encoder
+              .putLong(throttle.endMicros)
+              .putLong(throttle.exemptNumber)
+              .putLong(throttle.debtEndMicros);
+        });
   }
 }

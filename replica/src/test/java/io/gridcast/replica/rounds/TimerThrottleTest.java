@@ -10,7 +10,7 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
-import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.replica.execution.Call;
 import org.junit.jupiter.api.Test;
 
 /** One call sets 32 timers, and every round of their calls times out. */
@@ -47,11 +47,20 @@ class TimerThrottleTest {
   }
 
   @Test
-  @ExpectedFailure("view-timers-are-not-throttled")
   void throttlesHangingTimersOfAView() {
     member.commitView(0, GroupLimits.DEFAULT);
 
     assertThat(commitTimeoutsUntilQueueIsEmpty()).isEqualTo(EXPECTED_TIMEOUT_COUNT);
+  }
+
+  @Test
+  void callsTheApplicationForAViewWhileItsTimersAreThrottled() {
+    member.commitView(0, GroupLimits.DEFAULT);
+    commitTimeoutsUntilQueueIsEmpty();
+
+    member.commitView(0, GroupLimits.DEFAULT);
+
+    assertThat(member.getRound().calls()).extracting(Call::kind).containsExactly(Call.Kind.VIEW);
   }
 
   private static void setTimers(Transaction transaction) {
