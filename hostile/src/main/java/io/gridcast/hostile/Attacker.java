@@ -10,7 +10,9 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,8 @@ final class Attacker {
   /** The first entry of the current second of agreed time, on which accomplices agree. */
   @Nullable LogEntry anchorEntry;
 
-  /** The product's own, from which an attacker learns the open round. */
-  @Nullable Rounds rounds;
+  /** The product's own, from which an attacker learns each group's open round. */
+  final Map<Integer, Rounds> roundsByGroup = new LinkedHashMap<>();
 
   private @Nullable Interceptor interceptor;
 

@@ -39,7 +39,7 @@ final class Equivocate implements Behaviour {
 
   @Override
   public long poll(long nowNanos) {
-    records.attackOpenRound();
+    records.attackOpenRounds();
     HostileProposer proposer = attacker.proposer;
     int quorumMask =
         attacker.coalition.selectBareQuorum(attacker.view) | attacker.coalition.slotMask();

@@ -63,10 +63,11 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.coreWait(),
                 ports.random(),
                 ports.host()));
-    attacker.rounds =
-        core instanceof ReplicaCore product
-            ? product.getExecutor(attacker.settings.listGroups().get(0)).getRounds()
-            : null;
+    if (core instanceof ReplicaCore product) {
+      for (int group : attacker.settings.listGroups()) {
+        attacker.roundsByGroup.put(group, product.getExecutor(group).getRounds());
+      }
+    }
     this.acceptedLinkListener = interceptor.wrapListener(core);
   }
 

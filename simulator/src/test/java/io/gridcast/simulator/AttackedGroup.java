@@ -71,9 +71,13 @@ final class AttackedGroup {
   }
 
   AttackedGroup(CellSettings settings, int clientCount, long seed, FirstProposers proposers) {
+    this(new Scenario(settings, seed), clientCount, seed, proposers);
+  }
+
+  AttackedGroup(Scenario scenario, int clientCount, long seed, FirstProposers proposers) {
     this.seed = seed;
+    this.scenario = scenario;
     random = new SplittableRandom(seed);
-    scenario = new Scenario(settings, seed);
     scenario.shard.setWrapperFactory(this::createHostileWrapper);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
