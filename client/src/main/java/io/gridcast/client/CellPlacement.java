@@ -68,6 +68,7 @@ final class CellPlacement {
       return;
     }
     if (candidate.findShardOfGroup(group) == null
+        || (placement != null && !candidate.supersedes(placement))
         || !candidate.isIssuedBy(authorityKey, verifier)) {
       throw new MalformedDataException(
           "invalid placement with version=" + candidate.version() + " for group=" + group);

@@ -28,7 +28,7 @@ public record ClientBundle(
     String privateKey, int groupCount, long hedgeDelayNanos, List<GroupAccess> groups) {
   private static final byte[] MAGIC =
       "gridcast client bundle\n".getBytes(StandardCharsets.US_ASCII);
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_FILE_BYTES = 64 << 20;
 
@@ -128,19 +128,21 @@ public record ClientBundle(
         || !Arrays.equals(decoder.getFixedBytes(MAGIC.length), MAGIC)) {
       throw new MalformedDataException("not a client bundle, or it was copied in text mode");
     }
-    decoder.expectVersion("client bundle", VERSION);
+    // No upgrade reaches the bundles that clients hold, so version 1 stays readable.
+    int version = bytes[MAGIC.length] == 1 ? 1 : VERSION;
+    decoder.expectVersion("client bundle", version);
     byte[] fields = decoder.getFixedBytes(decoder.getRemaining() - Digest.BYTES);
     if (!Digest.readFrom(decoder).equals(Digest.compute(bytes, 0, bytes.length - Digest.BYTES))) {
       throw new MalformedDataException("the client bundle is damaged: its digest does not match");
     }
-    return Decoder.decode(fields, ClientBundle::readFields);
+    return Decoder.decode(fields, input -> readFields(input, version));
   }
 
-  private static ClientBundle readFields(Decoder decoder) {
+  private static ClientBundle readFields(Decoder decoder, int version) {
     return new ClientBundle(
         new String(decoder.getBytes(MAX_KEY_BYTES), StandardCharsets.UTF_8),
         decoder.getInt(),
         decoder.getCounter(),
-        decoder.getList(Integer.MAX_VALUE, GroupAccess::readFrom));
+        decoder.getList(Integer.MAX_VALUE, input -> GroupAccess.readFrom(input, version)));
   }
 }

@@ -4,6 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.wormhole.api.Thresholds;
@@ -39,7 +40,7 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
     return descriptor.group();
   }
 
-  /** Returns 16 hexadecimal digits that identify the deployment by its authority's key. */
+  /** Returns 16 hexadecimal digits that identify the deployment by its authority's initial key. */
   public String getDeploymentId() {
     return Digest.compute(descriptor.authorityKey().encode()).toString().substring(0, 16);
   }
@@ -56,7 +57,7 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
         && descriptor.authorityKey().equals(other.descriptor.authorityKey());
   }
 
-  static GroupAccess readFrom(Decoder decoder) {
+  static GroupAccess readFrom(Decoder decoder, int bundleVersion) {
     Credential credential = Credential.readFrom(decoder);
     return new GroupAccess(
         credential,
@@ -64,7 +65,8 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
             credential.group(),
             decoder.getList(Thresholds.SLOT_COUNT, GroupAccess::readAddress),
             decoder.getList(Thresholds.SLOT_COUNT, VerificationKey::readFrom),
-            VerificationKey.readFrom(decoder)));
+            VerificationKey.readFrom(decoder),
+            bundleVersion == 1 ? CellKeys.INITIAL : CellKeys.readFrom(decoder)));
   }
 
   @Override
@@ -74,7 +76,10 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
       encoder.putBytes(address.getHostString().getBytes(StandardCharsets.UTF_8));
       encoder.putInt(address.getPort());
     }
-    encoder.putList(descriptor.wormholeKeys()).put(descriptor.authorityKey());
+    encoder
+        .putList(descriptor.wormholeKeys())
+        .put(descriptor.authorityKey())
+        .put(descriptor.rotatedKeys());
   }
 
   private static InetSocketAddress readAddress(Decoder decoder) {

@@ -14,7 +14,9 @@ import io.gridcast.wormhole.api.Verifier;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,10 @@ final class Lease {
   private final CellClock clock = new CellClock();
   private final ArrayDeque<Nonce> nonces = new ArrayDeque<>();
   private GroupLog groupLog = new GroupLog();
+  private List<VerificationKey> signerKeys;
+
+  /** By slot. A correct wormhole signs with such a key until its host has the new one. */
+  private final Map<Integer, VerificationKey> replacedKeys = new HashMap<>();
 
   /** Whether 3 members of the shard's present branch have sent the origin of {@code groupLog}. */
   private boolean hasOrigin;
@@ -62,6 +68,17 @@ final class Lease {
     this.descriptor = descriptor;
     this.verifier = verifier;
     this.random = random;
+    signerKeys = descriptor.getCurrentWormholeKeys();
+  }
+
+  /** Accepts only the certificates of {@code keys}, which are in slot order. */
+  void setSignerKeys(List<VerificationKey> keys) {
+    for (int slot = 0; slot < keys.size(); slot++) {
+      if (!keys.get(slot).equals(signerKeys.get(slot))) {
+        replacedKeys.put(slot, signerKeys.get(slot));
+      }
+    }
+    signerKeys = keys;
   }
 
   /** Returns the history of the view, or null before the first grant. */
@@ -209,7 +226,9 @@ final class Lease {
       throw new MalformedDataException(
           "the certificate's root does not cover nonce=" + nonce.value);
     }
-    verifyCertificate(certificate);
+    if (!verifyCertificate(certificate)) {
+      return;
+    }
     if (!continuesHistory(certificate, nonce)) {
       beginHistory(certificate);
     } else if (!certificate.forks().equals(forks)) {
@@ -236,8 +255,8 @@ final class Lease {
     if (certificate.historyId().equals(historyId)
         && certificate.forks().equals(forks)
         && certificate.timestampMicros() >= restoredMicros
-        && certificate.view().number() > view.number()) {
-      verifyCertificate(certificate);
+        && certificate.view().number() > view.number()
+        && verifyCertificate(certificate)) {
       adoptCertificate(certificate);
     }
   }
@@ -343,13 +362,21 @@ final class Lease {
     groupView = new View(number, view.slots(), view.successors());
   }
 
-  private void verifyCertificate(ViewCertificate certificate) {
-    VerificationKey signerKey = descriptor.wormholeKeys().get(certificate.signerHost());
-    if (certificate.shard() != shardId
-        || !verifier.verify(signerKey, certificate.getSignedBytes(), certificate.signature())) {
-      throw new MalformedDataException(
-          "invalid certificate for view=" + certificate.view().number());
+  /** Returns false for a certificate of a replaced key, and throws for a forged one. */
+  private boolean verifyCertificate(ViewCertificate certificate) {
+    if (certificate.shard() == shardId) {
+      byte[] signedBytes = certificate.getSignedBytes();
+      if (verifier.verify(
+          signerKeys.get(certificate.signerHost()), signedBytes, certificate.signature())) {
+        return true;
+      }
+      VerificationKey replacedKey = replacedKeys.get(certificate.signerHost());
+      if (replacedKey != null
+          && verifier.verify(replacedKey, signedBytes, certificate.signature())) {
+        return false;
+      }
     }
+    throw new MalformedDataException("invalid certificate for view=" + certificate.view().number());
   }
 
   private void adoptCertificate(ViewCertificate certificate) {

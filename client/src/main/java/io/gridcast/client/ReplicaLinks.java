@@ -386,6 +386,7 @@ final class ReplicaLinks implements LinkListener {
       return false;
     }
     int changedMask = route.followPlacement();
+    lease.setSignerKeys(route.getWormholeKeys());
     boolean hasMoved = lease.enterShard(route.getShardId());
     for (int slot = 0; slot < links.length; slot++) {
       if (hasMoved || Slots.contains(changedMask, slot)) {

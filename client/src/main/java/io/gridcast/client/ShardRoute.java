@@ -1,8 +1,10 @@
 package io.gridcast.client;
 
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,12 +36,23 @@ final class ShardRoute {
     return shardId;
   }
 
+  List<VerificationKey> getWormholeKeys() {
+    return descriptor.getCurrentWormholeKeys();
+  }
+
   long getPlacementVersion() {
     return cell.getVersion();
   }
 
   /** See {@link CellPlacement#acceptPlacement}. */
   void acceptPlacement(Placement placement) {
+    if (!placement.keys().includesAuthorities(descriptor.rotatedKeys())
+        && placement.version() > cell.getVersion()) {
+      throw new MalformedDataException(
+          "placement with version="
+              + placement.version()
+              + " is signed by a replaced authority key");
+    }
     cell.acceptPlacement(placement, descriptor.group());
   }
 
@@ -80,8 +93,9 @@ final class ShardRoute {
       }
     }
     descriptor =
-        new GroupDescriptor(
-            descriptor.group(), addresses, descriptor.wormholeKeys(), descriptor.authorityKey());
+        descriptor
+            .withAddresses(addresses)
+            .withRotatedKeys(descriptor.rotatedKeys().selectNewer(placement.keys()));
     network.setAddresses(descriptor.listEndpointAddresses());
     return changedMask;
   }

@@ -8,6 +8,7 @@ import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
@@ -70,7 +71,15 @@ public final class Samples {
                   1,
                   ADDRESSES,
                   List.of(new Placement.Shard(1, List.of(1), List.of(0))),
+                  CellKeys.INITIAL,
                   new byte[Signer.SIGNATURE_BYTES])),
+          Map.entry(
+              CellKeys.class,
+              new CellKeys(
+                  2,
+                  List.of(new CellKeys.Succession(KEY, 1, new byte[Signer.SIGNATURE_BYTES])),
+                  1,
+                  Collections.nCopies(Thresholds.SLOT_COUNT, KEY))),
           Map.entry(
               GroupDescriptor.class,
               new GroupDescriptor(

@@ -11,6 +11,7 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The deployment authority's statement that {@code key} acts as {@code client} in {@code group}.
@@ -19,6 +20,7 @@ import java.util.Arrays;
  *
  * @param generation a revocation refuses all of the client's generations below a number
  * @param isReadOnly whether the replicas refuse its updates and multicasts; only for a console
+ * @param authorityNumber which of the authority's keys has signed it; see {@link CellKeys}
  */
 public record Credential(
     int group,
@@ -26,8 +28,13 @@ public record Credential(
     long generation,
     VerificationKey key,
     byte[] signature,
-    boolean isReadOnly)
+    boolean isReadOnly,
+    int authorityNumber)
     implements Encodable {
+  /** The number has 5 bits of the role's byte. */
+  public static final int MAX_AUTHORITY_NUMBER = 31;
+
+  private static final int ROLE_BITS = 2;
   private static final byte[] CONTEXT = "gridcast credential 1".getBytes(StandardCharsets.US_ASCII);
 
   /** Set in the byte of the role, so that the signature covers it. */
@@ -36,6 +43,7 @@ public record Credential(
   private static final Role[] ROLES = Role.values();
 
   public Credential {
+    Objects.checkIndex(authorityNumber, MAX_AUTHORITY_NUMBER + 1);
     if (isReadOnly && client.role() != Role.CONSOLE) {
       throw new IllegalArgumentException(
           "client=" + client + " is not a console, so it cannot be read-only");
@@ -45,7 +53,7 @@ public record Credential(
   /** Creates a credential that is not read-only. */
   public Credential(
       int group, ClientId client, long generation, VerificationKey key, byte[] signature) {
-    this(group, client, generation, key, signature, false);
+    this(group, client, generation, key, signature, false, 0);
   }
 
   public static Credential issue(
@@ -60,9 +68,19 @@ public record Credential(
       long generation,
       VerificationKey key,
       boolean isReadOnly) {
-    byte[] signedBytes =
-        new Credential(group, client, generation, key, new byte[0], isReadOnly).getSignedBytes();
-    return new Credential(group, client, generation, key, authority.sign(signedBytes), isReadOnly);
+    return new Credential(group, client, generation, key, new byte[0], isReadOnly, 0)
+        .signWith(authority);
+  }
+
+  public Credential signWith(Signer authority) {
+    return new Credential(
+        group,
+        client,
+        generation,
+        key,
+        authority.sign(getSignedBytes()),
+        isReadOnly,
+        authorityNumber);
   }
 
   /** A read-only console may acknowledge its own outbox, which is a part of reading it. */
@@ -81,7 +99,8 @@ public record Credential(
 
   public static Credential readFrom(Decoder decoder) {
     int group = decoder.getInt();
-    int roleCode = decoder.getByte();
+    int roleByte = decoder.getByte();
+    int roleCode = roleByte & ~(MAX_AUTHORITY_NUMBER << ROLE_BITS);
     boolean isReadOnly = roleCode == (Role.CONSOLE.ordinal() | READ_ONLY_FLAG);
     if (!isReadOnly && roleCode >= ROLES.length) {
       throw new MalformedDataException("roleCode=" + roleCode + " is undefined");
@@ -94,7 +113,8 @@ public record Credential(
         decoder.getCounter(),
         VerificationKey.readFrom(decoder),
         decoder.getFixedBytes(Signer.SIGNATURE_BYTES),
-        isReadOnly);
+        isReadOnly,
+        (roleByte >> ROLE_BITS) & MAX_AUTHORITY_NUMBER);
   }
 
   @Override
@@ -112,6 +132,7 @@ public record Credential(
         && client.equals(that.client)
         && generation == that.generation
         && isReadOnly == that.isReadOnly
+        && authorityNumber == that.authorityNumber
         && key.equals(that.key)
         && Arrays.equals(signature, that.signature);
   }
@@ -126,7 +147,12 @@ public record Credential(
   }
 
   private Encoder writeFields(Encoder encoder) {
-    encoder.putInt(group).putByte(client.role().ordinal() | (isReadOnly ? READ_ONLY_FLAG : 0));
+    encoder
+        .putInt(group)
+        .putByte(
+            client.role().ordinal()
+                | (authorityNumber << ROLE_BITS)
+                | (isReadOnly ? READ_ONLY_FLAG : 0));
     return encoder.putInt(client.index()).putLong(generation).put(key);
   }
 }

@@ -10,14 +10,16 @@ import java.util.List;
  * The public facts of a group that its clients and replicas need.
  *
  * @param addresses for each slot, the unresolved address of its endpoint 0
- * @param wormholeKeys for each host, the key that signs views
- * @param authorityKey the key that issues credentials
+ * @param wormholeKeys for each host, the initial key that signs views
+ * @param authorityKey the initial key that issues credentials
+ * @param rotatedKeys those that have replaced the initial ones
  */
 public record GroupDescriptor(
     int group,
     List<InetSocketAddress> addresses,
     List<VerificationKey> wormholeKeys,
-    VerificationKey authorityKey) {
+    VerificationKey authorityKey,
+    CellKeys rotatedKeys) {
   /** Exceeds the ports of the largest cell on one machine, so that no two endpoints overlap. */
   private static final int ENDPOINT_PORT_OFFSET = 8000;
 
@@ -26,6 +28,31 @@ public record GroupDescriptor(
   public GroupDescriptor {
     addresses = List.copyOf(addresses);
     wormholeKeys = List.copyOf(wormholeKeys);
+  }
+
+  /** Describes a group whose cell has its initial keys. */
+  public GroupDescriptor(
+      int group,
+      List<InetSocketAddress> addresses,
+      List<VerificationKey> wormholeKeys,
+      VerificationKey authorityKey) {
+    this(group, addresses, wormholeKeys, authorityKey, CellKeys.INITIAL);
+  }
+
+  public GroupDescriptor withAddresses(List<InetSocketAddress> newAddresses) {
+    return new GroupDescriptor(group, newAddresses, wormholeKeys, authorityKey, rotatedKeys);
+  }
+
+  public GroupDescriptor withRotatedKeys(CellKeys keys) {
+    return new GroupDescriptor(group, addresses, wormholeKeys, authorityKey, keys);
+  }
+
+  public List<VerificationKey> getCurrentWormholeKeys() {
+    return rotatedKeys.selectWormholeKeys(wormholeKeys);
+  }
+
+  public VerificationKey getCurrentAuthorityKey() {
+    return rotatedKeys.getAuthorityKey(rotatedKeys.getAuthorityNumber(), authorityKey);
   }
 
   /** Returns the first port of {@code endpoint} in a slot whose endpoint 0 has {@code port}. */

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param hosts for each slot, the host's unresolved address with its base port
  */
 public record Placement(
-    long version, List<InetSocketAddress> hosts, List<Shard> shards, byte[] signature)
+    long version,
+    List<InetSocketAddress> hosts,
+    List<Shard> shards,
+    CellKeys keys,
+    byte[] signature)
     implements Encodable {
   public static final int MAX_GROUPS = 500;
 
@@ -78,10 +82,20 @@ public record Placement(
     shards = List.copyOf(shards);
   }
 
+  /** Issues the placement of a cell that has its initial keys. */
   public static Placement issue(
       Signer authority, long version, List<InetSocketAddress> hosts, List<Shard> shards) {
-    byte[] signedBytes = new Placement(version, hosts, shards, new byte[0]).getSignedBytes();
-    return new Placement(version, hosts, shards, authority.sign(signedBytes));
+    return issue(authority, version, hosts, shards, CellKeys.INITIAL);
+  }
+
+  public static Placement issue(
+      Signer authority,
+      long version,
+      List<InetSocketAddress> hosts,
+      List<Shard> shards,
+      CellKeys keys) {
+    byte[] signedBytes = new Placement(version, hosts, shards, keys, new byte[0]).getSignedBytes();
+    return new Placement(version, hosts, shards, keys, authority.sign(signedBytes));
   }
 
   /** Returns the first version of a cell whose only shard listens at {@code hosts}. */
@@ -90,8 +104,18 @@ public record Placement(
     return issue(authority, 1, hosts, List.of(new Shard(groups.get(0), groups, List.of(0))));
   }
 
-  public boolean isIssuedBy(VerificationKey authorityKey, Verifier verifier) {
-    return verifier.verify(authorityKey, getSignedBytes(), signature);
+  /** Returns whether its signer is the newest of its keys, and that follows {@code initialKey}. */
+  public boolean isIssuedBy(VerificationKey initialKey, Verifier verifier) {
+    return keys.descendsFrom(initialKey, verifier)
+        && verifier.verify(
+            keys.getAuthorityKey(keys.getAuthorityNumber(), initialKey),
+            getSignedBytes(),
+            signature);
+  }
+
+  /** A higher version is not enough, since a replaced authority key can sign one. */
+  public boolean supersedes(Placement other) {
+    return version > other.version && keys.continuesFrom(other.keys);
   }
 
   /** Returns the shard that holds {@code group}, or null if the group is in another cell. */
@@ -135,6 +159,7 @@ public record Placement(
         version,
         hosts,
         Varint.readList(decoder, MAX_GROUPS, input -> Shard.readFrom(input, maxPortOffset)),
+        CellKeys.readFrom(decoder),
         decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
   }
 
@@ -164,6 +189,6 @@ public record Placement(
       Varint.write(encoder, host.getPort());
     }
     Varint.writeList(encoder, shards);
-    return encoder;
+    return encoder.put(keys);
   }
 }

@@ -7,7 +7,6 @@ import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
-import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,10 +83,11 @@ public final class RosterUpdate implements Encodable {
     return entries;
   }
 
-  public boolean isAuthentic(int group, VerificationKey authorityKey, Verifier verifier) {
+  /** Returns whether an administrator has signed it, possibly under a retired authority key. */
+  public boolean isAuthentic(GroupDescriptor descriptor, Verifier verifier) {
     Credential credential = signed.request().credential();
-    return credential.group() == group
-        && credential.isIssuedBy(authorityKey, verifier)
+    return credential.group() == descriptor.group()
+        && descriptor.rotatedKeys().hasIssued(credential, descriptor.authorityKey(), verifier)
         && signed.hasValidSignature(ANY_HISTORY, verifier);
   }
 

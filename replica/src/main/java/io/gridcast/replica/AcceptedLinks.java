@@ -84,7 +84,10 @@ final class AcceptedLinks {
       if (settings.listGroups().contains(credential.group())
           || settings.placement().findShardOfGroup(credential.group()) == null
           || !credential.key().equals(link.getRemoteKey())
-          || !credential.isIssuedBy(settings.authorityKey(), context.getPorts().verifier())) {
+          || !settings
+              .placement()
+              .keys()
+              .hasIssued(credential, settings.authorityKey(), context.getPorts().verifier())) {
         return false;
       }
       // Closing a socket with unread input resets it, which could discard the placement.

@@ -121,8 +121,9 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
       ShardGroups shard, Disk disk, Function<ShardConnection, T> factory) {
     GroupDescriptor keys = bundle.getGroup(shard.groups.get(0)).descriptor();
     List<InetSocketAddress> addresses =
-        new GroupDescriptor(keys.group(), shard.addresses, keys.wormholeKeys(), keys.authorityKey())
-            .listEndpointAddresses().stream().map(GroupDescriptor::getTransferAddress).toList();
+        keys.withAddresses(shard.addresses).listEndpointAddresses().stream()
+            .map(GroupDescriptor::getTransferAddress)
+            .toList();
     TlsContext tls = new TlsContext(Identity.parsePrivateKey(bundle.privateKey()));
     EventLoop loop = EventLoop.start("state-transfer");
     try (loop) {

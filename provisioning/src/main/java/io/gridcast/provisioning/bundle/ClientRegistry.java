@@ -13,6 +13,7 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.TomlSection;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,13 +143,7 @@ public final class ClientRegistry {
     for (Map.Entry<GroupDescriptor, Long> entry : generations.entrySet()) {
       GroupDescriptor descriptor = entry.getKey();
       Credential credential =
-          Credential.issue(
-              getAuthority(descriptor),
-              descriptor.group(),
-              client,
-              entry.getValue(),
-              identity.getKey(),
-              isReadOnly);
+          issueCredential(descriptor, client, entry.getValue(), identity.getKey(), isReadOnly);
       groups.add(new GroupAccess(credential, descriptor));
     }
     ClientBundle bundle =
@@ -192,14 +187,26 @@ public final class ClientRegistry {
       throws IOException {
     Identity signer = getAuthority(descriptor);
     Credential credential =
-        Credential.issue(
-            signer, descriptor.group(), RosterEntry.AUTHORITY.client(), 0, signer.getKey());
+        issueCredential(descriptor, RosterEntry.AUTHORITY.client(), 0, signer.getKey(), false);
     return RosterUpdate.signEntries(entries, credential, signer);
+  }
+
+  private Credential issueCredential(
+      GroupDescriptor descriptor,
+      ClientId client,
+      long generation,
+      VerificationKey key,
+      boolean isReadOnly)
+      throws IOException {
+    int authorityNumber = descriptor.rotatedKeys().getAuthorityNumber();
+    return new Credential(
+            descriptor.group(), client, generation, key, new byte[0], isReadOnly, authorityNumber)
+        .signWith(getAuthority(descriptor));
   }
 
   private synchronized Identity getAuthority(GroupDescriptor descriptor) throws IOException {
     if (authority == null) {
-      authority = Deployment.readAuthority(deploymentDirectory, descriptor.authorityKey());
+      authority = Deployment.readAuthority(deploymentDirectory, descriptor);
     }
     return authority;
   }

@@ -106,7 +106,7 @@ public final class Deployment {
    * that are here, and returns the reopened deployment.
    */
   public Deployment writePlacements() throws IOException {
-    Identity authority = readAuthority(directory, getGroupDescriptor(0).authorityKey());
+    Identity authority = readAuthority(directory, getGroupDescriptor(0));
     for (Map.Entry<Integer, Placement> entry :
         PlacementFile.signPlacements(inventory, authority).placements().entrySet()) {
       InheritedOwnership.createDirectories(getCellDirectory(directory, entry.getKey()));
@@ -421,7 +421,8 @@ public final class Deployment {
     return directory.resolve("cells").resolve(Integer.toString(cell));
   }
 
-  static Identity readAuthority(Path directory, VerificationKey expectedKey) throws IOException {
+  static Identity readAuthority(Path directory, GroupDescriptor descriptor) throws IOException {
+    VerificationKey expectedKey = descriptor.getCurrentAuthorityKey();
     Path file = directory.resolve(AUTHORITY_FILE);
     Identity authority;
     try {

@@ -56,7 +56,7 @@ final class DeploymentWriter {
     Identity authority =
         existing == null
             ? generateAuthority()
-            : Deployment.readAuthority(directory, existing.getGroupDescriptor(0).authorityKey());
+            : Deployment.readAuthority(directory, existing.getGroupDescriptor(0));
     Inventory signed = PlacementFile.signPlacements(planned, authority);
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     if (existing != null) {

@@ -1,6 +1,7 @@
 package io.gridcast.provisioning.bundle;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
@@ -33,7 +34,7 @@ import java.util.stream.IntStream;
  * keys and the replica images. The host keeps all that it writes in the subdirectory {@code state}.
  *
  * @param image the image that replicas run until another is pinned in the cell log
- * @param wormholeKeys the public keys of the cell's wormholes, in slot order
+ * @param wormholeKeys the initial public keys of the cell's wormholes, in slot order
  */
 public record HostBundle(
     Path directory,
@@ -163,7 +164,15 @@ public record HostBundle(
   public GroupDescriptor getGroupDescriptor(int group) {
     requireGroup(group);
     return new GroupDescriptor(
-        group, inventory.getReplicaAddresses(group), wormholeKeys, authorityKey);
+        group, inventory.getReplicaAddresses(group), wormholeKeys, authorityKey, getRotatedKeys());
+  }
+
+  public CellKeys getRotatedKeys() {
+    return findPlacement().map(Placement::keys).orElse(CellKeys.INITIAL);
+  }
+
+  public List<VerificationKey> getCurrentWormholeKeys() {
+    return getRotatedKeys().selectWormholeKeys(wormholeKeys);
   }
 
   /** Throws {@link ConfigurationException} unless this host carries {@code group}. */
@@ -237,7 +246,7 @@ public record HostBundle(
   /** With another key the host would run, but clients would reject its view certificates. */
   public void checkKeyFile() throws IOException {
     WormholeKeys keys = WormholeKeys.read(getKeyFile());
-    int keySlot = wormholeKeys.indexOf(keys.getKey());
+    int keySlot = getCurrentWormholeKeys().indexOf(keys.getKey());
     if (keySlot != getSlot()) {
       String owner =
           keySlot < 0

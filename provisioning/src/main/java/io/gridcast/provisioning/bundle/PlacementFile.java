@@ -3,6 +3,7 @@ package io.gridcast.provisioning.bundle;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
@@ -71,8 +72,15 @@ final class PlacementFile {
         // The time also supersedes the versions that a restored directory no longer knows.
         version = Math.max(version + 1, System.currentTimeMillis());
       }
+      CellKeys keys =
+          previous != null
+              ? previous.keys()
+              : inventory.placements().values().stream()
+                  .findFirst()
+                  .map(other -> other.keys().forNewCell())
+                  .orElse(CellKeys.INITIAL);
       placements.put(
-          cell, Placement.issue(authority, version, hosts, inventory.getCellShards(cell)));
+          cell, Placement.issue(authority, version, hosts, inventory.getCellShards(cell), keys));
     }
     return inventory.withPlacements(placements);
   }

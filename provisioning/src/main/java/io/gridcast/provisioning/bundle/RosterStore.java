@@ -122,6 +122,6 @@ public final class RosterStore {
   }
 
   private boolean isAuthentic(RosterUpdate update) {
-    return update.isAuthentic(descriptor.group(), descriptor.authorityKey(), verifier);
+    return update.isAuthentic(descriptor, verifier);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
@@ -69,7 +70,7 @@ class BackupContinuityTest {
             GroupOrigin.INITIAL,
             List.of(EARLIER_FORK, laterFork),
             View.INITIAL,
-            new Placement(1, List.of(), List.of(), new byte[0]));
+            new Placement(1, List.of(), List.of(), CellKeys.INITIAL, new byte[0]));
     Backup.checkContinuity(
         new BackupIndex(1, List.of(snapshot)), 1, Map.of(0, reply), Path.of("backup"));
   }

@@ -57,7 +57,9 @@ public final class Clients {
 
   /** Adopts an accepted link if {@code credential} is valid for its key. */
   public boolean adoptLink(Link link, Credential credential, long nowNanos) {
-    if (!credential.key().equals(link.getRemoteKey()) || !authenticator.isValid(credential)) {
+    if (!credential.key().equals(link.getRemoteKey())
+        || !authenticator.acceptsIssuer(credential)
+        || !authenticator.isValid(credential)) {
       return false;
     }
     GroupClients group = getGroup(credential);

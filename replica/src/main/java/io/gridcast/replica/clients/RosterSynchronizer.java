@@ -44,7 +44,8 @@ final class RosterSynchronizer {
     }
     while (!pendingUpdates.isEmpty()) {
       SignedRequest signed = pendingUpdates.getFirst().getSignedRequest();
-      if (sessions.getSequenceStatus(signed.request()).canApply()) {
+      if (sessions.getSequenceStatus(signed.request()).canApply()
+          && !ordering.isIssuerRetired(signed)) {
         if (context.isDue(submitAtNanos, nowNanos)) {
           ordering.addRequest(signed, false, nowNanos);
           submitAtNanos = nowNanos + RETRY_NANOS;

@@ -1,5 +1,6 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
@@ -20,10 +21,25 @@ public final class Authenticator {
   private final Set<Credential> validCredentials = new HashSet<>();
   private final Set<Integer> groups = new HashSet<>();
   private @Nullable HistoryId historyId;
+  private CellKeys keys;
 
   public Authenticator(ReplicaSettings settings, Verifier verifier) {
     this.settings = settings;
     this.verifier = verifier;
+    keys = settings.placement().keys();
+  }
+
+  public void setKeys(CellKeys newKeys) {
+    keys = keys.selectNewer(newKeys);
+  }
+
+  /** Members learn of a rotation at different times, so this verdict proves no peer faulty. */
+  public boolean acceptsIssuer(Credential credential) {
+    return keys.acceptsIssuer(credential);
+  }
+
+  boolean isIssuerRetired(Credential credential) {
+    return credential.authorityNumber() < keys.minAuthorityNumber();
   }
 
   public void setHistoryId(HistoryId historyId) {
@@ -40,7 +56,7 @@ public final class Authenticator {
       return true;
     }
     if (!groups.contains(credential.group())
-        || !credential.isIssuedBy(settings.authorityKey(), verifier)) {
+        || !keys.hasIssued(credential, settings.authorityKey(), verifier)) {
       return false;
     }
     if (validCredentials.size() == MAX_CACHED_CREDENTIALS) {

@@ -68,6 +68,10 @@ public final class GroupOrdering {
     }
   }
 
+  public boolean isIssuerRetired(SignedRequest signed) {
+    return shard.authenticator.isIssuerRetired(signed.request().credential());
+  }
+
   public boolean isRevokedByHost(Credential credential) {
     return hostRevocations.isRevoked(credential);
   }
@@ -188,7 +192,8 @@ public final class GroupOrdering {
 
   boolean hasRevokedKey(SignedRequest signed) {
     return status.getSessions().isRevoked(signed.request().credential())
-        || hostRevocations.rejectsRequest(signed);
+        || hostRevocations.rejectsRequest(signed)
+        || isIssuerRetired(signed);
   }
 
   /** Serves the requests whose timers have expired. */
@@ -314,7 +319,7 @@ public final class GroupOrdering {
           pending,
           State.SCHEDULED,
           nowNanos + context.getSettings().hedgeDelayNanos() + (nowNanos - turnNanos) / 2);
-    } else if (!canApply(pending.signed)) {
+    } else if (!canApply(pending.signed) || isIssuerRetired(pending.signed)) {
       removeRequest(pending); // Its client's next retry gets the refusal.
     } else if (shard.authenticator.isAuthentic(pending.signed)) {
       selector.addRequest(pending, nowNanos);

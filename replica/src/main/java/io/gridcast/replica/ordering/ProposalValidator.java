@@ -3,6 +3,7 @@ package io.gridcast.replica.ordering;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import java.util.List;
@@ -33,11 +34,23 @@ final class ProposalValidator {
     }
     RequestCosts costs = new RequestCosts();
     for (SignedRequest signed : batch.requests()) {
-      if (!costs.tryAddRequest(signed) || !authenticator.isValid(signed.request().credential())) {
+      Credential credential = signed.request().credential();
+      if (!costs.tryAddRequest(signed)
+          || (authenticator.acceptsIssuer(credential) && !authenticator.isValid(credential))) {
         return null;
       }
     }
     return batch.proposer() == slot && !batch.requests().isEmpty() ? batch : null;
+  }
+
+  /** If not, {@link #decodeProposal} has left a credential unchecked, so the batch is unusable. */
+  boolean acceptsIssuers(Batch batch) {
+    for (SignedRequest signed : batch.requests()) {
+      if (!authenticator.acceptsIssuer(signed.request().credential())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A correct member may have proposed it just before the revocation, so it proves no fault. */

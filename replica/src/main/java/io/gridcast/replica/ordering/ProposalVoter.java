@@ -81,7 +81,7 @@ final class ProposalVoter {
       Batch batch = validator.decodeProposal(slot, bytes);
       if (batch == null) {
         peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
-      } else if (!voter.isVoided(batch)) {
+      } else if (!voter.isVoided(batch) && validator.acceptsIssuers(batch)) {
         Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest), nowNanos);
         proposals.put(digest, proposal);
         source.proposals.add(proposal);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Placement;
@@ -37,6 +38,7 @@ class ReplicaConfigTest {
             1,
             addresses,
             List.of(new Placement.Shard(3, List.of(3, 4), List.of(0, 14))),
+            CellKeys.INITIAL,
             new byte[Signer.SIGNATURE_BYTES]),
         5,
         6,
