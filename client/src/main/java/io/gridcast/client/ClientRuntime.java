@@ -68,6 +68,7 @@ public final class ClientRuntime implements AutoCloseable {
     this.random = new SecureRandom();
     for (int index = 0; index < threadCount; index++) {
       EventLoop loop = EventLoop.start("gridcast-client-" + index);
+      loop.pauseWhileBusy();
       loops.add(loop);
       loop.getTermination().whenComplete((result, failure) -> onLoopEnded(loop));
     }

@@ -12,7 +12,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +24,22 @@ public final class EventLoop implements Executor, AutoCloseable {
   private static final int MAX_TASKS_PER_ROUND = 1024;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
+  /** With fewer channels, the loop may serve one caller that waits for each reply. */
+  private static final int MIN_BUSY_CHANNELS = 64;
+
+  private static final int MIN_BUSY_POLLS_PER_SECOND = 800;
+
   private final Selector selector;
   private final Consumer<SelectionKey> keyDispatcher = EventLoop::dispatchKey;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<CoreHandle> readyCores = new ArrayDeque<>();
+  private final LoopPause pause = new LoopPause();
   private final DeadlineHeap timers = new DeadlineHeap();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private @Nullable LinkScheduler linkScheduler;
   private volatile @Nullable Thread thread;
   private volatile boolean closed;
-  private long pausedUntilNanos = Long.MIN_VALUE;
+  private @Nullable BusyMeter pollMeter;
 
   /** Set after a task is added, so that a round without tasks does not touch their queue. */
   private volatile boolean hasTasks;
@@ -94,8 +99,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
     tasks.add(task);
     hasTasks = true;
-    if (!isLoopThread()) {
-      LockSupport.unpark(thread);
+    if (!isLoopThread() && !pause.tryWake()) {
       selector.wakeup();
     }
   }
@@ -116,7 +120,20 @@ public final class EventLoop implements Executor, AutoCloseable {
    * task ends the pause. Loop thread only.
    */
   public void pauseUntil(long untilNanos) {
-    pausedUntilNanos = untilNanos;
+    pause.setEnd(untilNanos);
+  }
+
+  /** Lets input on a registered {@code channel} end each pause. Loop thread only. */
+  public void endPausesOnInput(SelectableChannel channel) throws IOException {
+    pause.addEndingChannel(channel);
+  }
+
+  /**
+   * Pauses for a millisecond after each round while many channels are busy, so that their frames
+   * share a wake-up. Thread-safe.
+   */
+  public void pauseWhileBusy() {
+    dispatch(() -> pollMeter = new BusyMeter(MIN_BUSY_POLLS_PER_SECOND));
   }
 
   public boolean isLoopThread() {
@@ -168,6 +185,10 @@ public final class EventLoop implements Executor, AutoCloseable {
     while (timers.getFirstDeadline() <= nowNanos) {
       ((CoreHandle) timers.removeFirst()).requestPoll();
     }
+    if (pollMeter != null && selector.keys().size() >= MIN_BUSY_CHANNELS) {
+      pollMeter.addEvents(readyCores.size(), nowNanos);
+      pause.setEnd(pollMeter.isBusy(nowNanos) ? nowNanos + NANOS_PER_MILLI : nowNanos);
+    }
     for (int count = readyCores.size(); count > 0; count--) {
       readyCores.remove().poll();
       flushLinks();
@@ -199,18 +220,22 @@ public final class EventLoop implements Executor, AutoCloseable {
       long deadlineNanos = timers.getFirstDeadline();
       if (deadlineNanos <= nowNanos || hasTasks || !readyCores.isEmpty()) {
         selector.selectNow(keyDispatcher);
-      } else if (nowNanos < pausedUntilNanos) {
-        LockSupport.parkNanos(pausedUntilNanos - nowNanos);
-        pausedUntilNanos = Long.MIN_VALUE;
+      } else if (pause.isActive(nowNanos)) {
+        pause.awaitEnd(() -> hasTasks);
         serveChannels();
       } else if (deadlineNanos == Long.MAX_VALUE) {
         selector.select(keyDispatcher);
       } else {
-        selector.select(keyDispatcher, (deadlineNanos - nowNanos - 1) / NANOS_PER_MILLI + 1);
+        selector.select(keyDispatcher, toTimeoutMillis(deadlineNanos - nowNanos));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("select failed: " + e.getMessage(), e);
     }
+  }
+
+  /** Rounds up, since a selector takes 0 for no timeout. */
+  static long toTimeoutMillis(long nanos) {
+    return (nanos - 1) / NANOS_PER_MILLI + 1;
   }
 
   private static void dispatchKey(SelectionKey key) {
@@ -224,6 +249,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       Sockets.closeQuietly(key.channel());
     }
     Sockets.closeQuietly(selector);
+    pause.close();
     if (linkScheduler != null) {
       linkScheduler.close();
     }

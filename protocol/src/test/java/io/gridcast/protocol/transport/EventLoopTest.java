@@ -4,10 +4,12 @@ import static io.gridcast.protocol.transport.RecordingListener.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.nio.channels.SelectionKey;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +24,38 @@ class EventLoopTest {
   @AfterEach
   void closeLoop() {
     loop.close();
+  }
+
+  @Test
+  void endsAPauseForATaskAndForInputOnAnEndingChannel() throws Exception {
+    Pipe pipe = Pipe.open();
+    pipe.source().configureBlocking(false);
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    ChannelHandler handler =
+        key -> {
+          key.cancel();
+          events.add("input");
+        };
+    FutureTask<?> registration =
+        new FutureTask<>(
+            () -> {
+              loop.endPausesOnInput(pipe.source());
+              return loop.register(pipe.source(), SelectionKey.OP_READ, handler);
+            });
+    loop.execute(registration);
+    registration.get();
+    for (int count = 0; count < 2000; count++) {
+      loop.execute(
+          () -> {
+            loop.pauseUntil(Long.MAX_VALUE / 2);
+            events.add("task");
+          });
+      assertThat(takeNext(events)).isEqualTo("task");
+    }
+    try (Pipe.SinkChannel sink = pipe.sink()) {
+      sink.write(ByteBuffer.allocate(1));
+      assertThat(takeNext(events)).isEqualTo("input");
+    }
   }
 
   @Test

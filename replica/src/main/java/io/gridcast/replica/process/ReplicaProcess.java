@@ -83,6 +83,7 @@ public final class ReplicaProcess {
         new WriteQueue(loop -> DaemonThreads.startThread("batch-log", loop), orderingHandle::wake);
     WormholeSocket wormhole =
         new WormholeSocket(connection, orderingLoop, writeQueue, this::deliverNotice);
+    orderingLoop.endPausesOnInput(connection.selectable());
     WorkerPool workers =
         new WorkerPool(
             orderingHandle,
@@ -135,9 +136,11 @@ public final class ReplicaProcess {
     orderingHandle.start(
         nowNanos -> {
           long deadlineNanos = core.poll(nowNanos);
+          long pauseEndNanos =
+              roundSchedule.finishRound(
+                  !writeQueue.isEmpty() || wormhole.getQueuedCallCount() > 0, nowNanos);
           // A pause would delay each of a worker's reads.
-          orderingLoop.pauseUntil(
-              workers.isExecuting() ? nowNanos : roundSchedule.getNextRoundNanos(nowNanos));
+          orderingLoop.pauseUntil(workers.isExecuting() ? nowNanos : pauseEndNanos);
           runPeriodicTasks(counters, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           demultiplexer.serveLinks(nowNanos);

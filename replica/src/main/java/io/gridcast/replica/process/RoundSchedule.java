@@ -1,35 +1,32 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.protocol.transport.BusyMeter;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces the rounds of a busy shard, so that several requests share a round's wake-up, log write
- * and flush. An idle shard runs each round at once. See journal/shared-rounds.md.
+ * A busy shard that has voted lets requests gather until its next commit. So the rounds of a host's
+ * shards follow those of the cell log, and share one flush. See journal/shared-rounds.md.
  */
 final class RoundSchedule {
-  static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  /** Longer than a round of the cell log, so that it expires only while commits are delayed. */
+  static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(9);
 
-  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** With fewer log entries, most rounds would still serve one request. */
+  private static final int MIN_BUSY_ENTRIES_PER_SECOND = 300;
 
-  /** With fewer log entries in a sample, most rounds would still serve one request. */
-  private static final int MIN_BUSY_ENTRY_COUNT = 30;
-
-  private long sampleEndNanos = Long.MIN_VALUE;
-  private long busyEndNanos = Long.MIN_VALUE;
-  private int entryCount;
+  private final BusyMeter entryMeter = new BusyMeter(MIN_BUSY_ENTRIES_PER_SECOND);
+  private long pauseEndNanos = Long.MIN_VALUE;
 
   void countEntry(long nowNanos) {
-    if (nowNanos >= sampleEndNanos) {
-      sampleEndNanos = nowNanos + SAMPLE_NANOS;
-      entryCount = 0;
-    }
-    if (++entryCount >= MIN_BUSY_ENTRY_COUNT) {
-      busyEndNanos = sampleEndNanos + SAMPLE_NANOS;
-    }
+    entryMeter.addEvents(1, nowNanos);
+    pauseEndNanos = Long.MIN_VALUE;
   }
 
-  /** Returns when the round after the one that began at {@code startNanos} may begin. */
-  long getNextRoundNanos(long startNanos) {
-    return startNanos < busyEndNanos ? startNanos + BUSY_INTERVAL_NANOS : startNanos;
+  /** Returns the time until which the next round waits for a log entry. */
+  long finishRound(boolean hasVoted, long startNanos) {
+    if (hasVoted && entryMeter.isBusy(startNanos)) {
+      pauseEndNanos = startNanos + MAX_PAUSE_NANOS;
+    }
+    return Math.max(startNanos, pauseEndNanos);
   }
 }

@@ -10,17 +10,21 @@ class RoundScheduleTest {
   private final RoundSchedule schedule = new RoundSchedule();
 
   @Test
-  void spacesRoundsOnlyWhileTheShardIsBusy() {
+  void pausesOnlyBetweenVotesAndTheNextEntryOfABusyShard() {
     for (long nowNanos = 0; nowNanos < SECOND; nowNanos += SECOND / 200) {
       schedule.countEntry(nowNanos);
-      assertThat(schedule.getNextRoundNanos(nowNanos)).isEqualTo(nowNanos);
+      assertThat(schedule.finishRound(true, nowNanos)).isEqualTo(nowNanos);
     }
     for (long nowNanos = SECOND; nowNanos < 2 * SECOND; nowNanos += SECOND / 1000) {
       schedule.countEntry(nowNanos);
     }
-
-    assertThat(schedule.getNextRoundNanos(2 * SECOND))
-        .isEqualTo(2 * SECOND + RoundSchedule.BUSY_INTERVAL_NANOS);
-    assertThat(schedule.getNextRoundNanos(9 * SECOND / 4)).isEqualTo(9 * SECOND / 4);
+    long busyNanos = 2 * SECOND;
+    long pauseEndNanos = busyNanos + RoundSchedule.MAX_PAUSE_NANOS;
+    assertThat(schedule.finishRound(false, busyNanos)).isEqualTo(busyNanos);
+    assertThat(schedule.finishRound(true, busyNanos)).isEqualTo(pauseEndNanos);
+    assertThat(schedule.finishRound(false, busyNanos + 1)).isEqualTo(pauseEndNanos);
+    schedule.countEntry(busyNanos + 2);
+    assertThat(schedule.finishRound(false, busyNanos + 2)).isEqualTo(busyNanos + 2);
+    assertThat(schedule.finishRound(true, 9 * SECOND / 4)).isEqualTo(9 * SECOND / 4);
   }
 }

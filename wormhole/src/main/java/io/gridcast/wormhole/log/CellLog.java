@@ -39,7 +39,9 @@ public final class CellLog {
   /** A round costs 7 syncs and 18 frames whatever it holds, so a busy log collects commands. */
   private static final int ROUNDS_PER_SECOND = 500;
 
-  /** About 4 commands. Such a round counts twice: the hosts are busy, and many shards share it. */
+  /**
+   * About 4 commands. The hosts are busy, so such a round counts twice, and one of 12 three times.
+   */
   private static final int SHARED_ROUND_BYTES = 180;
 
   private static final int ROUND_BURST = 4;
@@ -406,7 +408,7 @@ public final class CellLog {
       byteCount += payload.length;
       consensus.appendRecord(List.of(), payload, getCellMicros());
     }
-    roundBudget.take(byteCount >= SHARED_ROUND_BYTES ? 1 : 0, nowNanos);
+    roundBudget.take(Math.min(2, (byteCount / SHARED_ROUND_BYTES + 1) / 2), nowNanos);
     return Long.MAX_VALUE;
   }
 
