@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link ClientCore} on an event loop, and passes work to it from other threads. */
@@ -146,6 +147,11 @@ final class CoreDriver {
   /** Runs {@code task} on the loop's thread, in order. Returns false once the client is closing. */
   boolean postTask(Consumer<ClientCore> task) {
     return postTask(task, false);
+  }
+
+  /** The core gets all messages of {@code poster} in one poll, so that they can share a request. */
+  synchronized <T> T postTogether(Supplier<T> poster) {
+    return poster.get();
   }
 
   /** Posts a message whose budget is reserved. A wake-up costs more than a small message does. */

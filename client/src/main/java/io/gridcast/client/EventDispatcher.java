@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ final class EventDispatcher implements Subscription, EventListener {
   private final CoreDriver driver;
   private final StreamId stream;
   private final EventListener listener;
+  private final StreamFilter filter;
   private final StreamStart start;
   private final boolean isAcknowledging;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -54,6 +56,10 @@ final class EventDispatcher implements Subscription, EventListener {
     this.driver = driver;
     this.stream = stream;
     this.listener = listener;
+    this.filter = listener.getFilter();
+    if (binding != null && !filter.conditions().isEmpty()) {
+      throw new IllegalArgumentException("stream=" + stream + " takes no filter");
+    }
     this.start = start;
     this.isAcknowledging = isAcknowledging;
   }
@@ -145,6 +151,21 @@ final class EventDispatcher implements Subscription, EventListener {
   @Override
   public void onView(Event event, View view) {
     addEventCall(event, () -> listener.onView(event, view));
+  }
+
+  @Override
+  public StreamFilter getFilter() {
+    return filter;
+  }
+
+  @Override
+  public void onExcluded(Event event) {
+    addEventCall(event, () -> listener.onExcluded(event));
+  }
+
+  @Override
+  public void onSkip(long nextSequence) {
+    addCall(() -> listener.onSkip(nextSequence));
   }
 
   /** Returns the history's number. */

@@ -1,6 +1,7 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamFilter;
 import io.gridcast.wormhole.api.View;
 
 /**
@@ -43,4 +44,18 @@ public interface EventListener {
 
   /** A view, at its position in the group stream. */
   default void onView(Event event, View view) {}
+
+  /** Returns what the replicas apply to a shared stream. It is read once, by {@code subscribe}. */
+  default StreamFilter getFilter() {
+    return StreamFilter.ALL;
+  }
+
+  /** One of the few events that the filter excludes and the replicas send, to advance a cursor. */
+  default void onExcluded(Event event) {}
+
+  /**
+   * The filter excludes the events up to {@code nextSequence - 1}. That is no position to save, and
+   * after a reconnection later calls may cover these numbers again.
+   */
+  default void onSkip(long nextSequence) {}
 }

@@ -4,7 +4,6 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.Thresholds;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,11 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class EventTally {
   private final Map<Long, Ballot<Event>> ballots = new HashMap<>();
   private final TreeMap<Long, Event> matched = new TreeMap<>();
-  private final long[] gapEnds = new long[Thresholds.SLOT_COUNT];
-
-  /** For each first missing sequence number after the next one, each slot's end of that gap. */
-  private final TreeMap<Long, long[]> laterGapEnds = new TreeMap<>();
-
+  private final RangeVotes gaps = new RangeVotes();
+  private final RangeVotes skips = new RangeVotes();
   private final long[] streamEnds = new long[Thresholds.SLOT_COUNT];
   private int deniedMask;
   private long nextSequence;
@@ -69,13 +65,12 @@ final class EventTally {
 
   void addGap(int slot, long firstMissing, long endSequence) {
     streamEnds[slot] = Math.max(streamEnds[slot], endSequence);
-    if (firstMissing < nextSequence + Limits.SUBSCRIPTION_WINDOW) {
-      long[] ends =
-          firstMissing <= nextSequence
-              ? gapEnds
-              : laterGapEnds.computeIfAbsent(firstMissing, unused -> new long[gapEnds.length]);
-      ends[slot] = Math.max(ends[slot], endSequence);
-    }
+    gaps.addRange(slot, firstMissing, endSequence, nextSequence);
+  }
+
+  void addSkip(int slot, long firstSkipped, long endSequence) {
+    streamEnds[slot] = Math.max(streamEnds[slot], endSequence);
+    skips.addRange(slot, firstSkipped, endSequence, nextSequence);
   }
 
   void addDenial(int slot) {
@@ -84,8 +79,8 @@ final class EventTally {
 
   void discardSlot(int slot) {
     ballots.values().forEach(ballot -> ballot.discardVote(slot));
-    gapEnds[slot] = 0;
-    laterGapEnds.values().forEach(ends -> ends[slot] = 0);
+    gaps.discardSlot(slot);
+    skips.discardSlot(slot);
     streamEnds[slot] = 0;
     deniedMask &= ~(1 << slot);
   }
@@ -115,15 +110,20 @@ final class EventTally {
 
   /** Skips the events that a correct member has dropped, and returns whether there were any. */
   boolean skipGap() {
-    while (!laterGapEnds.isEmpty() && laterGapEnds.firstKey() <= nextSequence) {
-      long[] ends = laterGapEnds.pollFirstEntry().getValue();
-      Arrays.setAll(gapEnds, slot -> Math.max(gapEnds[slot], ends[slot]));
-    }
-    long gapEnd = Slots.getThirdHighest(gapEnds);
-    if (gapEnd <= nextSequence) {
+    return skipRange(gaps);
+  }
+
+  /** Like {@link #skipGap}, for the events that a correct member's filter has excluded. */
+  boolean skipExcluded() {
+    return skipRange(skips);
+  }
+
+  private boolean skipRange(RangeVotes votes) {
+    long endSequence = votes.findAgreedEnd(nextSequence);
+    if (endSequence <= nextSequence) {
       return false;
     }
-    nextSequence = matched.isEmpty() ? gapEnd : Math.min(gapEnd, matched.firstKey());
+    nextSequence = matched.isEmpty() ? endSequence : Math.min(endSequence, matched.firstKey());
     ballots.keySet().removeIf(sequence -> sequence < nextSequence);
     return true;
   }

@@ -222,6 +222,28 @@ public final class GroupClient implements AutoCloseable {
         .thenApply(result -> ByteBuffer.wrap(result.value()).getLong(Long.BYTES));
   }
 
+  /**
+   * Sends a query between two reads of the end of {@code stream}, and repeats that until no event
+   * has come between them. They usually share a request, so the first attempt succeeds.
+   */
+  public CompletableFuture<LocatedResult> queryAndLocate(
+      byte[] payload, StreamId stream, SendOptions options) {
+    byte[] copy = payload.clone();
+    return driver.postTogether(
+        () -> {
+          CompletableFuture<Long> before = readNextSequence(stream, options);
+          CompletableFuture<Result> result = query(copy, options);
+          CompletableFuture<Long> after = readNextSequence(stream, options);
+          return CompletableFuture.allOf(before, result, after)
+              .thenCompose(
+                  unused ->
+                      before.join().equals(after.join())
+                          ? CompletableFuture.completedFuture(
+                              new LocatedResult(result.join(), after.join()))
+                          : queryAndLocate(copy, stream, options));
+        });
+  }
+
   /** Returns the numbers of this client's outbox events through {@code lastSequence}. */
   public CompletableFuture<List<Long>> readOutboxSequences(long lastSequence, SendOptions options) {
     byte[] range = Acknowledgement.createCumulative(lastSequence).encode();

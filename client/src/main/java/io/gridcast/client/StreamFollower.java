@@ -6,6 +6,8 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.View;
@@ -32,7 +34,12 @@ final class StreamFollower {
   private final SourceLagDetector lagDetector;
   private final StreamWindow window;
 
+  private final StreamFilter filter;
+  private final long filterId;
   private EventTally tally;
+
+  /** The position after the last event or gap. A skip names no log entry, so it does not count. */
+  private long confirmedSequence;
 
   /** See {@link StreamCursor#maxPreviousMicros}. */
   private long maxPreviousMicros;
@@ -81,16 +88,18 @@ final class StreamFollower {
     this.lagDetector = new SourceLagDetector(estimate, nowNanos);
     this.tally = new EventTally(cursor.nextSequence());
     this.statedSequence = cursor.nextSequence();
+    this.confirmedSequence = cursor.nextSequence();
+    this.filter = listener.getFilter();
+    this.filterId = filter.computeId();
     this.maxPreviousMicros = cursor.maxPreviousMicros();
   }
 
   /** Delivers no further event before the previous one was read again. A restart must follow. */
   void verifyPosition() {
-    if (!isVerifying
-        && maxPreviousMicros != StreamCursor.NO_TIMESTAMP
-        && tally.getNextSequence() > 1) {
-      isVerifying = true;
-      statedSequence = tally.getNextSequence() - 1;
+    boolean hasPrevious = maxPreviousMicros != StreamCursor.NO_TIMESTAMP && confirmedSequence > 1;
+    if (!isVerifying && (hasPrevious || confirmedSequence < tally.getNextSequence())) {
+      isVerifying = hasPrevious;
+      statedSequence = hasPrevious ? confirmedSequence - 1 : confirmedSequence;
       statedMask = 0;
       tally = new EventTally(statedSequence);
     }
@@ -129,6 +138,13 @@ final class StreamFollower {
     return tally;
   }
 
+  /** Ignores the frames of an earlier subscription with another filter. */
+  void addSkip(int slot, ReplicaFrame.Skip skip) {
+    if (filterId != 0 && skip.filterId() == filterId) {
+      editTally().addSkip(slot, skip.firstSkipped(), skip.nextSequence());
+    }
+  }
+
   boolean isDenied() {
     return tally.isDenied();
   }
@@ -157,8 +173,10 @@ final class StreamFollower {
   }
 
   private void sendPosition(int slotMask, boolean restarts, long nowNanos) {
+    StreamFilter newFilter = restarts || (slotMask & ~startedMask) != 0 ? filter : null;
     byte[] frame =
-        new ClientFrame.Subscribe(stream, tally.getNextSequence(), restarts, window.getBytes())
+        new ClientFrame.Subscribe(
+                stream, tally.getNextSequence(), restarts, window.getBytes(), newFilter)
             .encode();
     statedMask |= slotMask;
     // The primary is last: only digests that precede a long copy show that it is worth the wait.
@@ -233,12 +251,19 @@ final class StreamFollower {
       }
       long sequence = tally.getNextSequence();
       Event event = tally.takeEvent();
-      if (event == null && !tally.skipGap()) {
+      boolean isSkip = event == null && filterId != 0 && tally.skipExcluded();
+      if (event == null && !isSkip && !tally.skipGap()) {
         break;
       }
       restartDelayNanos = MIN_RESTART_NANOS;
       stalledRestartNanos = Long.MAX_VALUE;
       fetcher.stopWaiting(nowNanos);
+      if (isSkip) {
+        finishVerification(BranchPosition.START);
+        listener.onSkip(tally.getNextSequence());
+        continue;
+      }
+      confirmedSequence = tally.getNextSequence();
       if (event != null) {
         window.consumeEvent(event);
         lagDetector.recordEvent(event);
@@ -300,7 +325,9 @@ final class StreamFollower {
   private void deliverEvent(Event event, long nowNanos) {
     lease.observeEntry(event.logIndex(), event.timestampMicros());
     View view = decodeView(event);
-    if (view != null) {
+    if (!filter.acceptsEvent(event)) {
+      listener.onExcluded(event);
+    } else if (view != null) {
       listener.onView(event, view);
     } else if (lease
         .getClock()

@@ -250,6 +250,11 @@ final class Subscriptions {
                   slot, digest.sequence(), digest::fingerprint, null, links.getPrimarySlot()));
     } else if (frame instanceof ReplicaFrame.Gap gap) {
       editTally(gap.stream(), tally -> tally.addGap(slot, gap.firstMissing(), gap.nextSequence()));
+    } else if (frame instanceof ReplicaFrame.Skip skip) {
+      StreamFollower follower = getFollower(skip.stream());
+      if (follower != null) {
+        follower.addSkip(slot, skip);
+      }
     } else if (frame instanceof ReplicaFrame.SubscriptionDenied denied) {
       editTally(denied.stream(), tally -> tally.addDenial(slot));
     }

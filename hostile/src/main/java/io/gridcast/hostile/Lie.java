@@ -10,6 +10,7 @@ import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
@@ -83,6 +84,17 @@ final class Lie implements Behaviour {
             client,
             new ReplicaFrame.Gap(delivery.stream(), event.sequence(), event.sequence() + 3));
       }
+      return false;
+    }
+    if (frame
+        instanceof ReplicaFrame.Skip skip) { // It claims that the next events are excluded too.
+      sendFrame(
+          client,
+          new ReplicaFrame.Skip(
+              skip.stream(),
+              skip.filterId(),
+              skip.firstSkipped(),
+              skip.nextSequence() + Limits.SUBSCRIPTION_WINDOW));
       return false;
     }
     if (frame instanceof ReplicaFrame.ReplyDigest reply) {

@@ -8,6 +8,7 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A frame from a client to a replica. Its types differ from those of {@link PeerFrame}. */
 public sealed interface ClientFrame extends Encodable {
@@ -56,14 +57,24 @@ public sealed interface ClientFrame extends Encodable {
    * @param restart whether to send again what was already sent
    * @param windowBytes the replica also stops once the events from {@code nextSequence} on cost
    *     this much
+   * @param filter null keeps the subscription's filter
    */
-  record Subscribe(StreamId stream, long nextSequence, boolean restart, int windowBytes)
+  record Subscribe(
+      StreamId stream,
+      long nextSequence,
+      boolean restart,
+      int windowBytes,
+      @Nullable StreamFilter filter)
       implements ClientFrame {
     /** The headers of an event's 7 copies or digests, with a share of their packets. */
     private static final int EVENT_OVERHEAD_BYTES = 900;
 
     public Subscribe(StreamId stream, long nextSequence, boolean restart) {
       this(stream, nextSequence, restart, Integer.MAX_VALUE);
+    }
+
+    public Subscribe(StreamId stream, long nextSequence, boolean restart, int windowBytes) {
+      this(stream, nextSequence, restart, windowBytes, null);
     }
 
     /** Returns what {@code event} takes of the window. */
@@ -80,7 +91,11 @@ public sealed interface ClientFrame extends Encodable {
           .putEnum(stream)
           .putLong(nextSequence)
           .putBoolean(restart)
-          .putInt(windowBytes);
+          .putInt(windowBytes)
+          .putBoolean(filter != null);
+      if (filter != null) {
+        encoder.put(filter);
+      }
     }
   }
 
@@ -224,7 +239,8 @@ public sealed interface ClientFrame extends Encodable {
               decoder.getEnum(StreamId.values()),
               decoder.getCounter(),
               decoder.getBoolean(),
-              decoder.getInt());
+              decoder.getInt(),
+              decoder.getBoolean() ? StreamFilter.readFrom(decoder) : null);
       case 4 -> new Unsubscribe(decoder.getEnum(StreamId.values()));
       case OpenSession.TYPE -> new OpenSession(decoder.getCounter(), decoder.getCounter());
       case 6 -> CompactSubmit.readBody(decoder);

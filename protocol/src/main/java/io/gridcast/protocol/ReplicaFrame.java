@@ -216,6 +216,21 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /**
+   * The filter with {@code filterId} excludes the events from {@code firstSkipped} to {@code
+   * nextSequence - 1}. Correct replicas may divide a run of such events differently.
+   */
+  record Skip(StreamId stream, long filterId, long firstSkipped, long nextSequence)
+      implements ReplicaFrame {
+    private static final int TYPE = 20;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).putEnum(stream).putLong(filterId);
+      Varint.write(Varint.write(encoder, firstSkipped), nextSequence);
+    }
+  }
+
   /** The client may not subscribe to the stream. */
   record SubscriptionDenied(StreamId stream) implements ReplicaFrame {
     @Override
@@ -304,6 +319,12 @@ public sealed interface ReplicaFrame extends Encodable {
       case 3 -> new Delivery(decoder.getEnum(StreamId.values()), Event.readFrom(decoder));
       case 4 ->
           new Gap(decoder.getEnum(StreamId.values()), decoder.getCounter(), decoder.getCounter());
+      case Skip.TYPE ->
+          new Skip(
+              decoder.getEnum(StreamId.values()),
+              decoder.getLong(),
+              Varint.readCounter(decoder),
+              Varint.readCounter(decoder));
       case 5 -> new SubscriptionDenied(decoder.getEnum(StreamId.values()));
       case 6 -> new ReplyDigest(decoder.getLong(), Fingerprint.readFrom(decoder));
       case 7 ->

@@ -11,13 +11,13 @@ import java.util.function.Function;
 /**
  * Unsigned LEB128 numbers, for the frames on a client's link. Only the shortest form is accepted.
  */
-final class Varint {
+public final class Varint {
   /** As for {@link Decoder#getCounter}. */
   private static final long MAX_COUNTER = 1L << 62;
 
   private Varint() {}
 
-  static Encoder write(Encoder encoder, long value) {
+  public static Encoder write(Encoder encoder, long value) {
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
       encoder.putByte((int) (rest & 0x7f) | 0x80);
@@ -38,7 +38,7 @@ final class Varint {
     }
   }
 
-  static long readCounter(Decoder decoder) {
+  public static long readCounter(Decoder decoder) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {
       int octet = decoder.getByte();

@@ -15,8 +15,10 @@ import io.gridcast.replica.rounds.SubscriptionAccess;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
@@ -40,12 +42,16 @@ final class Subscriptions {
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** How long a run of excluded events at the stream's end may grow before it is reported. */
+  private static final long SKIP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private record SentEvent(long sequence, int costBytes) {}
 
   /** One link's position in one stream. */
   private static final class Subscription {
     final ClientLink link;
     final StreamKey stream;
+    final SkippedEvents skipped;
     long nextSequence;
     long endSequence;
 
@@ -60,6 +66,7 @@ final class Subscriptions {
     Subscription(ClientLink link, StreamKey stream) {
       this.link = link;
       this.stream = stream;
+      skipped = new SkippedEvents(link.link, stream.id());
     }
   }
 
@@ -71,6 +78,11 @@ final class Subscriptions {
 
   /** Subscriptions that may have something to send. */
   private final ArrayDeque<Subscription> ready = new ArrayDeque<>();
+
+  /** Subscriptions that may have an unreported run, which is due at {@code skipDeadlineNanos}. */
+  private final Set<Subscription> skipping = new LinkedHashSet<>();
+
+  private long skipDeadlineNanos;
 
   private final UpdateCoalescer coalescer = new UpdateCoalescer();
 
@@ -99,6 +111,9 @@ final class Subscriptions {
         request.restart() ? nextSequence : Math.max(subscription.nextSequence, nextSequence);
     subscription.endSequence = nextSequence + Limits.SUBSCRIPTION_WINDOW;
     subscription.windowBytes = request.windowBytes();
+    if (request.filter() != null) {
+      subscription.skipped.setFilter(request.filter());
+    }
     ArrayDeque<SentEvent> unconsumed = subscription.unconsumed;
     while (!unconsumed.isEmpty()
         && (request.restart() || unconsumed.element().sequence() < nextSequence)) {
@@ -112,6 +127,7 @@ final class Subscriptions {
     Map<ClientLink, Subscription> links = subscribers.get(stream);
     if (links != null) {
       Subscription removed = links.remove(link);
+      skipping.remove(removed);
       if (removed != null && removed.isReady) {
         ready.remove(removed);
       }
@@ -166,9 +182,35 @@ final class Subscriptions {
         pollScheduler.accept(nowNanos);
         markReady(subscription);
       }
+      if (access == SubscriptionAccess.ALLOWED && subscription.skipped.hasRun()) {
+        scheduleSkip(subscription, nowNanos);
+      }
       byteCount += Math.max(0, link.link.getQueuedBytes() - queuedBytes);
     }
+    if (!skipping.isEmpty()) {
+      sendDueSkips(nowNanos);
+    }
     return byteCount;
+  }
+
+  private void scheduleSkip(Subscription subscription, long nowNanos) {
+    if (subscription.nextSequence >= subscription.endSequence) {
+      subscription.skipped.sendRun(); // The subscriber must move its window.
+      return;
+    }
+    if (skipping.isEmpty()) {
+      skipDeadlineNanos = nowNanos + SKIP_DELAY_NANOS;
+    }
+    skipping.add(subscription);
+  }
+
+  private void sendDueSkips(long nowNanos) {
+    if (nowNanos < skipDeadlineNanos) {
+      pollScheduler.accept(skipDeadlineNanos);
+    } else {
+      skipping.forEach(subscription -> subscription.skipped.sendRun());
+      skipping.clear();
+    }
   }
 
   private void markReady(Subscription subscription) {
@@ -222,6 +264,12 @@ final class Subscriptions {
       if (event.sequence() >= endSequence) {
         break;
       }
+      if (subscription.skipped.trySkip(event)) {
+        subscription.link.account.byteBudget.take(
+            event.payload().length + EVENT_COST_BYTES, nowNanos);
+        subscription.nextSequence++;
+        continue;
+      }
       byte[] frame = new ReplicaFrame.Delivery(stream.id(), event).encode();
       link.send(
           frame.length < subscription.link.digestThreshold
@@ -245,6 +293,7 @@ final class Subscriptions {
   private static void sendGap(Subscription subscription, long retainedSequence) {
     long firstMissing = subscription.nextSequence;
     if (firstMissing < Math.min(retainedSequence, subscription.endSequence)) {
+      subscription.skipped.sendRun();
       subscription.link.link.send(
           new ReplicaFrame.Gap(subscription.stream.id(), firstMissing, retainedSequence).encode());
       subscription.nextSequence = retainedSequence;

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.execution.ExecutorFixture;
@@ -16,6 +18,7 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +79,25 @@ class SubscriptionsTest {
     subscribeConsole();
 
     assertThat(link.queuedBytes).isBetween(16 * 1024, 20 * 1024);
+  }
+
+  @Test
+  void sendsOnlySamplesAndRunsOfExcludedEvents() {
+    StreamFilter.Field sender =
+        new StreamFilter.Field(Event.Kind.UPDATE, "", new byte[0], StreamFilter.Field.SENDER);
+    StreamFilter filter =
+        new StreamFilter(
+            List.of(new StreamFilter.Condition(List.of(sender), List.of(new byte[] {0, 0, 0, 9}))));
+    subscriptions.subscribe(
+        createClientLink(),
+        new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE, filter));
+    subscriptions.sendEvents(0);
+
+    commitUpdates(600, 200);
+
+    assertThat(link.frameCount).as("1 accepted event and 2 samples, each after a run").isEqualTo(6);
+    subscriptions.sendEvents(TimeUnit.MILLISECONDS.toNanos(500));
+    assertThat(link.frameCount).as("with the run at the stream's end").isEqualTo(7);
   }
 
   @Test
