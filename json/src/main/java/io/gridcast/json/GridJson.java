@@ -21,6 +21,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.grid.message.SwitchState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -36,6 +37,10 @@ public final class GridJson {
     putPointType(json, state.type(), state.value());
     return json.put("time", Values.formatTime(state.timestampMicros()))
         .put("version", state.version());
+  }
+
+  public static ObjectNode putSubstationPoint(ObjectNode json, SubstationPoint point) {
+    return putPointState(json.put("substation", point.substation()), point.state());
   }
 
   public static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {

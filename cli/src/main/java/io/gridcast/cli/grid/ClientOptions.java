@@ -3,6 +3,7 @@ package io.gridcast.cli.grid;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.json.Values;
@@ -85,12 +86,20 @@ final class ClientOptions {
       return bundle;
     }
     try (Connection connection = openConnection(bundle)) {
-      return new ClientBundle(
-          bundle.privateKey(),
-          bundle.groupCount(),
-          bundle.hedgeDelayNanos(),
-          List.of(connection.getAccess()));
+      return reduceBundle(bundle, List.of(connection.getAccess()));
     }
+  }
+
+  /** Like {@link #loadListBundle()}, with only {@code groups} unless that is empty. */
+  ClientBundle loadListBundle(Set<Integer> groups) throws IOException {
+    ClientBundle bundle = loadListBundle();
+    return groups.isEmpty()
+        ? bundle
+        : reduceBundle(bundle, groups.stream().sorted().map(bundle::getGroup).toList());
+  }
+
+  @Nullable Integer findSubstation() {
+    return substation;
   }
 
   /** A substation's bundle can list only that substation. */
@@ -123,6 +132,11 @@ final class ClientOptions {
   /** Returns --substation, unless that is the connected client itself. */
   @Nullable Integer findTargetSubstation(Connection connection) {
     return connection.getGroupClient().getClientId().role() == Role.SUBSTATION ? null : substation;
+  }
+
+  private static ClientBundle reduceBundle(ClientBundle bundle, List<GroupAccess> groups) {
+    return new ClientBundle(
+        bundle.privateKey(), bundle.groupCount(), bundle.hedgeDelayNanos(), groups);
   }
 
   private ClientId getConsole() {

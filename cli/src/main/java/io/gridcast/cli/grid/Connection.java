@@ -3,9 +3,9 @@ package io.gridcast.cli.grid;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.ExpiredException;
+import io.gridcast.client.GridcastException;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.GroupClient;
-import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
@@ -74,9 +74,7 @@ final class Connection implements AutoCloseable {
 
   /** Returns whether a call that is idempotent can succeed when it is repeated. */
   static boolean isTransient(@Nullable Throwable failure) {
-    return failure instanceof ExpiredException
-        || failure instanceof OutcomeUnknownException
-        || (failure instanceof RejectedException rejection && rejection.isTemporary());
+    return failure instanceof GridcastException cause && cause.isTransient();
   }
 
   String describeFailure(Throwable failure) {

@@ -10,7 +10,6 @@ import io.gridcast.client.StreamCursor;
 import io.gridcast.json.Values;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -71,10 +70,7 @@ final class CursorFile {
 
   /** Returns the saved position, or nothing if the file is absent or empty. */
   Optional<StreamCursor> readCursor() throws IOException {
-    if (!Files.isDirectory(file.toAbsolutePath().resolveSibling("."))) {
-      throw new IOException("cursor file " + file + ": its directory does not exist");
-    }
-    if (!Files.exists(file) || (Files.isRegularFile(file) && Files.size(file) == 0)) {
+    if (CursorStorage.isEmpty(file)) {
       return Optional.empty();
     }
     JsonNode json = parseFile();
@@ -150,31 +146,11 @@ final class CursorFile {
           .add(range.firstSequence())
           .add(range.nextSequence());
     }
-    replaceContent((json + "\n").getBytes(StandardCharsets.UTF_8));
+    CursorStorage.replaceContent(file, (json + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Fails before any event is printed, since each restart would otherwise print it again. */
   void checkReplaceable() throws IOException {
-    if (Files.exists(file)) {
-      replaceContent(Files.readAllBytes(file));
-    } else if (Files.isSymbolicLink(file)) {
-      replaceContent(new byte[0]);
-    } else if (!Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
-      throw new IOException("cursor file " + file + ": its directory is not writable");
-    }
-  }
-
-  private void replaceContent(byte[] content) throws IOException {
-    try {
-      FileTrees.replaceContent(file, content);
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot replace cursor file "
-              + file
-              + ", which needs a writable directory with free space, and must not be a mount point: "
-              + e.getMessage(),
-          e);
-    }
+    CursorStorage.checkReplaceable(file);
   }
 
   private HistoryId parseHistoryId(JsonNode json) throws IOException {
@@ -193,6 +169,9 @@ final class CursorFile {
   }
 
   private JsonNode parseFile() throws IOException {
+    if (FleetCursorFile.hasFleetCursor(file)) {
+      throw new IOException("cursor file " + file + " needs --groups, with which it was saved");
+    }
     String problem = file + " is not a cursor file of `gridcast watch`";
     if (!Files.isRegularFile(file) || Files.size(file) > MAX_FILE_BYTES) {
       throw new IOException(problem);

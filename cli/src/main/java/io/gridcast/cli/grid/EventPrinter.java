@@ -1,16 +1,10 @@
 package io.gridcast.cli.grid;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridcast.base.MalformedDataException;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.StreamCursor;
-import io.gridcast.grid.message.GridEvent;
-import io.gridcast.grid.message.GridUpdate;
-import io.gridcast.json.GridJson;
-import io.gridcast.json.Values;
+import io.gridcast.json.EventJson;
 import io.gridcast.protocol.Event;
-import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,16 +14,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a stream as JSON Lines, and tracks the position after the last line that it wrote. */
-final class EventPrinter implements EventListener {
+final class EventPrinter implements EventListener, WatchShutdown.Printer {
   /**
    * A position, and since the previous one, if events are kept: those that were printed, and the
    * runs of handled events that a skipped event has ended, which the position no longer names.
    */
   record Progress(
       StreamCursor position, List<Event> printedEvents, List<CursorFile.Range> closedRanges) {}
-
-  /** Linux's PIPE_BUF: a pipe takes a write of this size whole or not at all. */
-  private static final int MAX_ATOMIC_WRITE_BYTES = 4096;
 
   private final JsonOutput output;
   private final EventFilter filter;
@@ -78,13 +69,12 @@ final class EventPrinter implements EventListener {
 
   @Override
   public void onEvent(Event event) {
-    printEvent(putPayload(describeHeader(event), event), event);
+    printEvent(EventJson.putEvent(JsonOutput.createObject(), event, false), event);
   }
 
-  /** The content is left out, so that a consumer cannot act on it by mistake. */
   @Override
   public void onExpired(Event event) {
-    printEvent(describeHeader(event).put("type", "expired"), event);
+    printEvent(EventJson.putEvent(JsonOutput.createObject(), event, true), event);
   }
 
   /** Prints a line for each run of missing events that were not removed before the start. */
@@ -118,20 +108,12 @@ final class EventPrinter implements EventListener {
       skipEvent(next);
       return;
     }
-    ObjectNode json = JsonOutput.createObject().put("sequence", firstMissing).put("type", "gap");
-    printLine(json.put("missing_count", endSequence - firstMissing), next, null);
+    printLine(EventJson.putGap(JsonOutput.createObject(), firstMissing, endSequence), next, null);
   }
 
   @Override
   public void onView(Event event, View view) {
-    ObjectNode json = describeHeader(event).put("type", "view").put("view", view.number());
-    ArrayNode slots = json.putArray("slots");
-    for (Member member : view.slots()) {
-      slots
-          .addObject()
-          .put("state", Values.formatEnum(member.state()))
-          .put("incarnation", member.incarnation());
-    }
+    ObjectNode json = EventJson.putView(JsonOutput.createObject(), event, view);
     printLine(json, getPosition().advancePast(event), event);
   }
 
@@ -139,8 +121,8 @@ final class EventPrinter implements EventListener {
     return Objects.requireNonNull(position);
   }
 
-  /** Writes no further line. */
-  synchronized void stopPrinting() {
+  @Override
+  public synchronized void stopPrinting() {
     stopped = true;
     notifyAll();
   }
@@ -163,12 +145,13 @@ final class EventPrinter implements EventListener {
     return progress;
   }
 
-  /** Returns whether a part of the line that is being written may already be in a pipe. */
-  synchronized boolean isWritingLongLine() {
+  @Override
+  public synchronized boolean isWritingLongLine() {
     return isWritingLongLine;
   }
 
-  synchronized void awaitLongLine() throws InterruptedException {
+  @Override
+  public synchronized void awaitLongLine() throws InterruptedException {
     while (isWritingLongLine) {
       wait();
     }
@@ -211,7 +194,7 @@ final class EventPrinter implements EventListener {
           return;
         }
         isWriting = true;
-        isWritingLongLine = line.length() > MAX_ATOMIC_WRITE_BYTES;
+        isWritingLongLine = line.length() > WatchShutdown.MAX_ATOMIC_WRITE_BYTES;
       }
       output.writeText(line);
       output.flushLines();
@@ -232,36 +215,6 @@ final class EventPrinter implements EventListener {
     stopped |= --remainingCount == 0;
     if (event != null && keepsEvents) {
       printedEvents.add(event);
-    }
-  }
-
-  private static ObjectNode describeHeader(Event event) {
-    ObjectNode json =
-        JsonOutput.createObject()
-            .put("sequence", event.sequence())
-            .put("log_index", event.logIndex());
-    json.put("time", Values.formatTime(event.timestampMicros()));
-    if (!event.topic().isEmpty()) {
-      json.put("topic", event.topic());
-    }
-    return event.sender() == null ? json : json.put("sender", event.sender().toString());
-  }
-
-  private static ObjectNode putPayload(ObjectNode json, Event event) {
-    try {
-      return switch (event.kind()) {
-        case UPDATE -> GridJson.putUpdate(json, GridUpdate.decode(event.payload()));
-        case APPLICATION -> {
-          GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload());
-          yield content != null
-              ? GridJson.putGridEvent(json, content)
-              : GridJson.putMessage(json.put("type", "application_event"), event.payload());
-        }
-        case MULTICAST, VIEW -> GridJson.putMessage(json.put("type", "message"), event.payload());
-      };
-    } catch (MalformedDataException e) { // The group runs another application.
-      String type = event.kind() == Event.Kind.UPDATE ? "application_update" : "application_event";
-      return GridJson.putMessage(json.put("type", type), event.payload());
     }
   }
 }

@@ -3,22 +3,16 @@ package io.gridcast.cli.grid;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.base.Encodable;
 import io.gridcast.client.ClientBundle;
-import io.gridcast.client.ClientRuntime;
-import io.gridcast.grid.client.GridLists;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.json.JsonText;
 import io.gridcast.json.Values;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Option;
 
 /**
- * Prints a list of all of a client's groups. A group that fails is reported, and hides no other.
+ * Prints a list of all of a client's groups.
  *
  * @param <T> the type of the entries
  */
@@ -29,25 +23,8 @@ abstract class ListCommand<T extends Encodable> extends GridSubcommand {
   @Override
   public Integer call() throws IOException {
     ClientBundle bundle = client.loadListBundle();
-    JsonOutput output = new JsonOutput(getOutput());
-    List<Integer> failedGroups = new ArrayList<>();
-    try (ClientRuntime runtime = ClientRuntime.start();
-        GridLists lists = new GridLists(runtime, bundle, client.getSendOptions())) {
-      for (Map.Entry<Integer, CompletableFuture<List<T>>> list :
-          lists.readLists(createQuery(client.getListRange(bundle))).entrySet()) {
-        int group = list.getKey();
-        try {
-          printEntries(group, list.getValue().join(), output);
-        } catch (CompletionException e) {
-          printNotice(
-              Connection.describeFailure(group, Objects.requireNonNullElse(e.getCause(), e)));
-          failedGroups.add(group);
-        }
-      }
-    }
-    if (!failedGroups.isEmpty()) {
-      throw new IOException("the list is incomplete: it lacks groups=" + failedGroups);
-    }
+    new ListPrinter(this)
+        .printLists(bundle, createQuery(client.getListRange(bundle)), this::formatEntry);
     return 0;
   }
 
@@ -57,14 +34,9 @@ abstract class ListCommand<T extends Encodable> extends GridSubcommand {
 
   abstract List<Object> listColumns(T entry);
 
-  private void printEntries(int group, List<T> entries, JsonOutput output) throws IOException {
-    for (T entry : entries) {
-      if (json) {
-        output.writeLine(putEntry(JsonOutput.createObject().put("group", group), entry));
-      } else {
-        output.writeText(Values.formatColumns(listColumns(entry)) + "\n");
-      }
-    }
-    output.flushLines();
+  private String formatEntry(int group, T entry) {
+    return json
+        ? JsonText.formatJson(putEntry(JsonText.createObject().put("group", group), entry))
+        : Values.formatColumns(listColumns(entry));
   }
 }

@@ -1,11 +1,18 @@
 package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.api.ClientId;
+import io.gridcast.client.ClientBundle;
 import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.HistoryEntry;
+import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.json.GridJson;
+import io.gridcast.json.JsonText;
+import io.gridcast.json.SelectionParser;
 import io.gridcast.json.Values;
 import java.io.IOException;
 import java.text.Normalizer;
@@ -36,8 +43,18 @@ public final class ReadCommand extends GridSubcommand {
       description = "Print the recent alarms, commands and results as JSON Lines.")
   private boolean history;
 
+  @Option(
+      names = "--groups",
+      paramLabel = "GROUPS",
+      description = "As a console, list the points of these groups: all, or numbers such as 0,3.")
+  private @Nullable String groups;
+
   @Override
   public Integer call() throws IOException {
+    if (groups != null) {
+      listFleetPoints(groups);
+      return 0;
+    }
     if (history && point != null) {
       throw new IllegalArgumentException("--history cannot be combined with POINT");
     }
@@ -60,6 +77,41 @@ public final class ReadCommand extends GridSubcommand {
       }
       return 0;
     }
+  }
+
+  private void listFleetPoints(String groupNames) throws IOException {
+    if (history) {
+      throw new IllegalArgumentException("--history cannot be combined with --groups");
+    }
+    PointFilter filter =
+        new PointFilter(List.of(), point == null ? List.of() : listSpellings(point));
+    ClientBundle bundle = client.loadListBundle(SelectionParser.parseGroups(groupNames));
+    new ListPrinter(this)
+        .printLists(
+            bundle,
+            new GridQuery.ScanPoints(client.getListRange(bundle), filter),
+            this::formatFleetPoint);
+  }
+
+  private String formatFleetPoint(int group, SubstationPoint entry) {
+    return json
+        ? JsonText.formatJson(
+            GridJson.putSubstationPoint(JsonText.createObject().put("group", group), entry))
+        : Values.formatColumns(
+            List.of(ClientId.ofSubstation(entry.substation()), formatRow(entry.state())));
+  }
+
+  private static String formatRow(PointState state) {
+    String flags = formatFlags(state);
+    return state.point()
+        + "\t"
+        + Values.formatNumber(state.value())
+        + "\t"
+        + (flags.isEmpty() ? "good" : flags);
+  }
+
+  private static String formatFlags(PointState state) {
+    return String.join(",", state.quality().getFlags().stream().map(Values::formatEnum).toList());
   }
 
   /** Also returns the exact name, since a stored one can contain invisible characters. */
@@ -90,14 +142,11 @@ public final class ReadCommand extends GridSubcommand {
       return;
     }
     for (PointState state : states) {
-      String value = Values.formatNumber(state.value());
-      String flags =
-          String.join(",", state.quality().getFlags().stream().map(Values::formatEnum).toList());
       if (point == null) {
-        getOutput()
-            .println(state.point() + "\t" + value + "\t" + (flags.isEmpty() ? "good" : flags));
+        getOutput().print(formatRow(state) + "\n");
       } else {
-        getOutput().println(value);
+        String flags = formatFlags(state);
+        getOutput().println(Values.formatNumber(state.value()));
         if (!flags.isEmpty()) {
           printNotice("the value has quality=" + flags);
         }

@@ -8,6 +8,9 @@ import io.gridcast.client.InvalidCursorException;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
+import io.gridcast.grid.client.FleetSelection;
+import io.gridcast.json.SelectionParser;
+import io.gridcast.json.StreamName;
 import io.gridcast.json.Values;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Thresholds;
@@ -18,7 +21,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,23 +34,10 @@ import picocli.CommandLine.Option;
     description = {
       "Print a stream of a group as JSON Lines, until interrupted.",
       "A console (default: 0) follows all messages and views; a substation follows its commands.",
-      "A console with --substation S skips the events of other substations."
+      "A console with --substation S skips the events of other substations.",
+      "With --groups it follows many groups with one cursor, and each line names its group."
     })
 public final class WatchCommand extends GridSubcommand {
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
-
-  private enum Stream {
-    GROUP(StreamId.GROUP),
-    ALARMS(StreamId.ROLE),
-    OUTBOX(StreamId.OUTBOX);
-
-    private final StreamId id;
-
-    Stream(StreamId id) {
-      this.id = id;
-    }
-  }
-
   @Option(
       names = "--stream",
       paramLabel = "STREAM",
@@ -80,10 +69,36 @@ public final class WatchCommand extends GridSubcommand {
   @Option(names = "--acknowledge", description = "Remove each printed event from the outbox.")
   private boolean acknowledge;
 
+  @Option(
+      names = "--groups",
+      paramLabel = "GROUPS",
+      description =
+          "As a console, follow these groups: all, or numbers such as 0,3. --snapshot, --substations and --point imply all.")
+  private @Nullable String groups;
+
+  @Option(names = "--snapshot", description = "Print each point's state before its changes.")
+  private boolean hasSnapshot;
+
+  @Option(
+      names = "--substations",
+      paramLabel = "S,...",
+      description = "Have the replicas send only these substations' events.")
+  private List<String> substations = new ArrayList<>();
+
+  @Option(
+      names = "--point",
+      paramLabel = "POINT",
+      description = "Have the replicas omit the events of other points. It can be repeated.")
+  private List<String> points = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (maxLineCount != null && maxLineCount < 1) {
       throw new IllegalArgumentException("--count=" + maxLineCount + " must be at least 1");
+    }
+    if (groups != null || hasSnapshot || !substations.isEmpty() || !points.isEmpty()) {
+      followFleet();
+      return 0;
     }
     try (Connection connection = client.connectAsAnyClient()) {
       GroupClient group = connection.getGroupClient();
@@ -127,6 +142,20 @@ public final class WatchCommand extends GridSubcommand {
     }
   }
 
+  private void followFleet() throws IOException, InterruptedException {
+    if (acknowledge || topic != null) {
+      throw new IllegalArgumentException(
+          "--acknowledge and --topic cannot be combined with --groups, --snapshot, --substations or --point");
+    }
+    if (client.findSubstation() != null) {
+      substations.add(String.valueOf(client.findSubstation()));
+    }
+    FleetSelection selection =
+        SelectionParser.parseSelection(streamName, groups, substations, points, hasSnapshot, start);
+    new FleetPrinter(this, cursorPath, maxLineCount == null ? Long.MAX_VALUE : maxLineCount)
+        .followGroups(client.loadListBundle(), selection);
+  }
+
   private void awaitTermination(Connection connection, CompletableFuture<Void> termination)
       throws IOException {
     Throwable cause =
@@ -150,9 +179,7 @@ public final class WatchCommand extends GridSubcommand {
   private CompletableFuture<Void> followStream(
       Connection connection, EventPrinter printer, @Nullable CursorFile cursor)
       throws IOException, InterruptedException {
-    CountDownLatch finished = new CountDownLatch(1);
-    Thread shutdownHook = new Thread(() -> stopOnShutdown(printer, finished), "watch-shutdown");
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    WatchShutdown shutdown = new WatchShutdown(this, printer);
     WatchAcknowledger acknowledger =
         new WatchAcknowledger(
             connection.getGroupClient(),
@@ -184,7 +211,7 @@ public final class WatchCommand extends GridSubcommand {
       acknowledgements.exceptionally(failure -> null).join();
       return acknowledgements;
     } finally {
-      finished.countDown();
+      shutdown.close();
     }
   }
 
@@ -197,46 +224,24 @@ public final class WatchCommand extends GridSubcommand {
         + (substation == null ? "" : ", skipping all substations but substation-" + substation);
   }
 
-  /** Lets the last position be saved, so that a signal does not cause duplicates. */
-  private void stopOnShutdown(EventPrinter printer, CountDownLatch finished) {
-    printer.stopPrinting();
-    try {
-      if (finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        return;
-      }
-      if (printer.isWritingLongLine()) {
-        // Exiting would truncate it. This ends when the reader takes the rest, or exits.
-        printer.awaitLongLine();
-      } else if (getOutput() instanceof StandardOutput output) {
-        // The line must not enter a full pipe after the last position was saved.
-        output.abortWrites();
-      }
-      finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (IOException e) {
-      printNotice("cannot close standard output: " + e.getMessage());
-    }
-  }
-
   private StreamId chooseStream(ClientId clientId) {
     boolean isSubstation = clientId.role() == Role.SUBSTATION;
-    Stream defaultStream = isSubstation ? Stream.OUTBOX : Stream.GROUP;
-    Stream stream =
+    StreamName defaultStream = isSubstation ? StreamName.OUTBOX : StreamName.GROUP;
+    StreamName stream =
         streamName == null
             ? defaultStream
-            : Values.parseEnum("--stream", streamName, Stream.values());
-    if (stream == Stream.ALARMS && clientId.role() != Role.CONSOLE) {
+            : Values.parseEnum("--stream", streamName, StreamName.values());
+    if (stream == StreamName.ALARMS && clientId.role() != Role.CONSOLE) {
       throw new IllegalArgumentException(
           "--stream=alarms needs a console, not " + clientId + "; use --console C");
     }
-    if (acknowledge && stream != Stream.OUTBOX) {
+    if (acknowledge && stream != StreamName.OUTBOX) {
       throw new IllegalArgumentException("--acknowledge needs --stream outbox");
     }
-    if (topic != null && stream == Stream.GROUP) {
+    if (topic != null && stream == StreamName.GROUP) {
       throw new IllegalArgumentException("--topic needs --stream alarms or outbox");
     }
-    return stream.id;
+    return stream.getId();
   }
 
   private StreamStart parseStart(StreamId stream) {

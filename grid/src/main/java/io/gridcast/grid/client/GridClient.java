@@ -128,7 +128,7 @@ public final class GridClient {
 
   /**
    * Reads all pages of a list of tags or alarms in this group. Each is read at its own position in
-   * the order of one history. {@link GridLists} covers several groups.
+   * the order of one history. {@link FleetClient} covers several groups.
    */
   public <T extends Encodable> CompletableFuture<List<T>> readList(GridQuery.RangeQuery<T> query) {
     return new ListReader<T>(group, options).readList(query);

@@ -50,7 +50,7 @@ final class ListReader<T extends Encodable> {
     PointRange remainder = page.value().remainder();
     if (remainder == null) {
       result.complete(entries);
-    } else if (!result.isCancelled()) {
+    } else if (!result.isDone()) {
       options = options.withHistoryNumber(page.position().historyNumber());
       readPage(query.withRange(remainder), BootClock.getNanos());
     }

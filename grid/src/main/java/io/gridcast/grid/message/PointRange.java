@@ -27,6 +27,10 @@ public record PointRange(int firstSubstation, @Nullable PointId afterPoint, int 
     GridFormat.putOptional(encoder.putInt(firstSubstation), afterPoint).putInt(lastSubstation);
   }
 
+  public static PointRange readFrom(Decoder decoder) {
+    return readBody(GridFormat.getIndex(decoder), decoder);
+  }
+
   static PointRange readBody(int firstSubstation, Decoder decoder) {
     return new PointRange(
         firstSubstation,

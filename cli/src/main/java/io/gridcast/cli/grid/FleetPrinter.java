@@ -1,0 +1,121 @@
+package io.gridcast.cli.grid;
+
+import io.gridcast.api.Role;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.grid.client.FleetClient;
+import io.gridcast.grid.client.FleetCursor;
+import io.gridcast.grid.client.FleetSelection;
+import io.gridcast.json.FleetLines;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the events of several groups as JSON Lines, and saves the position after flushed lines.
+ */
+final class FleetPrinter implements WatchShutdown.Printer {
+  private static final int IO_THREAD_COUNT = 4;
+  private static final long POLL_TIMEOUT_MILLIS = 100;
+
+  private final GridSubcommand command;
+  private final JsonOutput output;
+  private final @Nullable Path cursorPath;
+  private long remainingCount;
+  private @Nullable FleetCursor unsavedCursor;
+  private volatile boolean isStopped;
+  private volatile CountDownLatch longLineEnd = new CountDownLatch(0);
+
+  FleetPrinter(GridSubcommand command, @Nullable Path cursorPath, long maxLineCount) {
+    this.command = command;
+    this.output = new JsonOutput(command.getOutput());
+    this.cursorPath = cursorPath;
+    this.remainingCount = maxLineCount;
+  }
+
+  void followGroups(ClientBundle bundle, FleetSelection selection)
+      throws IOException, InterruptedException {
+    if (bundle.getClient().role() != Role.CONSOLE) {
+      throw new IllegalArgumentException(
+          "the bundle is for " + bundle.getClient() + ", but only a console may follow the fleet");
+    }
+    FleetCursor start =
+        cursorPath == null
+            ? FleetCursor.START
+            : FleetCursorFile.openCursor(cursorPath, bundle, selection.stream());
+    WatchShutdown shutdown = new WatchShutdown(command, this);
+    try (shutdown;
+        ClientRuntime runtime = ClientRuntime.start(IO_THREAD_COUNT);
+        FleetClient fleet = new FleetClient(runtime, bundle, command.client.getSendOptions());
+        FleetLines lines = new FleetLines(fleet, selection, start)) {
+      command.printNotice("following as " + bundle.getClient());
+      while (!isStopped && remainingCount > 0 && !lines.isExhausted()) {
+        FleetLines.Batch batch = lines.pollBatch(POLL_TIMEOUT_MILLIS);
+        try {
+          if (batch != null) {
+            writeBatch(batch);
+          }
+        } finally {
+          saveCursor();
+        }
+      }
+      if (lines.isExhausted()) {
+        lines.getTermination().join();
+      }
+    }
+  }
+
+  @Override
+  public void stopPrinting() {
+    isStopped = true;
+  }
+
+  @Override
+  public boolean isWritingLongLine() {
+    return longLineEnd.getCount() > 0;
+  }
+
+  @Override
+  public void awaitLongLine() throws InterruptedException {
+    longLineEnd.await();
+  }
+
+  /** Each write has one line, or as many as a pipe takes whole or not at all. */
+  private void writeBatch(FleetLines.Batch batch) throws IOException {
+    List<FleetLines.Line> lines = batch.lines();
+    int index = 0;
+    while (index < lines.size() && remainingCount > 0 && !isStopped) {
+      StringBuilder text = new StringBuilder(WatchShutdown.MAX_ATOMIC_WRITE_BYTES);
+      do {
+        text.append(lines.get(index++).text()).append('\n');
+      } while (--remainingCount > 0
+          && index < lines.size()
+          && text.length() + lines.get(index).text().length()
+              < WatchShutdown.MAX_ATOMIC_WRITE_BYTES);
+      longLineEnd =
+          new CountDownLatch(text.length() > WatchShutdown.MAX_ATOMIC_WRITE_BYTES ? 1 : 0);
+      try {
+        output.writeText(text.toString());
+        output.flushLines();
+      } finally {
+        longLineEnd.countDown();
+      }
+      unsavedCursor = lines.get(index - 1).cursor();
+    }
+    if (index == lines.size()) {
+      unsavedCursor = batch.cursor();
+    }
+  }
+
+  private void saveCursor() throws IOException {
+    if (cursorPath != null && unsavedCursor != null) {
+      if (command.getOutput() instanceof StandardOutput standardOutput) {
+        standardOutput.syncFile();
+      }
+      FleetCursorFile.writeCursor(cursorPath, unsavedCursor);
+      unsavedCursor = null;
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.gridcast.grid.client;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Encodable;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.client.SendOptions;
+import io.gridcast.client.Subscription;
+import io.gridcast.grid.message.GridQuery;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** One client in all groups of its bundle. It is thread-safe, and never blocks. */
+public final class FleetClient implements AutoCloseable {
+  private record Connection(GridClient grid, long connectDeadlineNanos) {}
+
+  private final ClientRuntime runtime;
+  private final ClientBundle bundle;
+  private final SendOptions options;
+
+  // Guarded by this.
+  private final Map<Integer, Connection> connections = new HashMap<>();
+  private final List<FleetSubscription> subscriptions = new ArrayList<>();
+  private boolean isClosed;
+
+  /** Uses {@code options} for every message. The caller still owns {@code runtime}. */
+  public FleetClient(ClientRuntime runtime, ClientBundle bundle, SendOptions options) {
+    this.runtime = runtime;
+    this.bundle = bundle;
+    this.options = options;
+  }
+
+  public ClientId getClientId() {
+    return bundle.getClient();
+  }
+
+  /** Returns the bundle's groups in ascending order. */
+  public List<Integer> listGroups() {
+    return bundle.groups().stream().map(GroupAccess::getGroup).sorted().toList();
+  }
+
+  /**
+   * Returns the client of {@code group}, which connects at the first call.
+   *
+   * @throws IllegalArgumentException if the bundle has no credential for it
+   */
+  public GridClient getGridClient(int group) {
+    return getConnection(group).grid();
+  }
+
+  /** Like {@link #getGridClient}, for the group that holds {@code substation}. */
+  public GridClient getSubstationClient(int substation) {
+    return getGridClient(getSubstationGroup(substation));
+  }
+
+  /**
+   * Reads a list in all groups at once, and returns each one's future by its number. An unreachable
+   * group fails its own future, and delays no other.
+   */
+  public <T extends Encodable> SortedMap<Integer, CompletableFuture<List<T>>> readLists(
+      GridQuery.RangeQuery<T> query) {
+    // The other groups would refuse a single substation as unknown.
+    List<Integer> groups =
+        query.substation() == query.lastSubstation()
+            ? List.of(getSubstationGroup(query.substation()))
+            : listGroups();
+    SortedMap<Integer, CompletableFuture<List<T>>> lists = new TreeMap<>();
+    for (int group : groups) {
+      Connection connection = getConnection(group);
+      CompletableFuture<List<T>> list = connection.grid().readList(query);
+      failWhenUnreachable(
+          list,
+          new Reachability(connection.grid().getGroupClient(), connection.connectDeadlineNanos()));
+      lists.put(group, list);
+    }
+    return lists;
+  }
+
+  /**
+   * Follows the selected groups from {@code cursor}, on connections of its own. It ends when all of
+   * them have failed. The runtime's listeners must be allowed to block, as they are by default.
+   *
+   * @throws IllegalArgumentException if the cursor is of another deployment or stream, or the
+   *     bundle lacks a selected group
+   */
+  public synchronized Subscription subscribe(
+      FleetSelection selection, FleetCursor cursor, FleetListener listener) {
+    cursor.checkStream(bundle.groups().get(0).getDeploymentId(), getClientId(), selection.stream());
+    List<GridClient> groups = selectGroups(selection).stream().map(this::connectGroup).toList();
+    FleetSubscription subscription = new FleetSubscription(groups, selection, cursor, listener);
+    subscriptions.removeIf(FleetSubscription::isClosed);
+    subscriptions.add(subscription);
+    subscription.startFollowing();
+    return subscription;
+  }
+
+  /** Closes the groups' clients, and ends the subscriptions. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    subscriptions.forEach(FleetSubscription::close);
+    connections.values().forEach(connection -> connection.grid().getGroupClient().close());
+  }
+
+  private int getSubstationGroup(int substation) {
+    return bundle.getSubstationGroup(substation);
+  }
+
+  private Set<Integer> selectGroups(FleetSelection selection) {
+    Collection<Integer> named = selection.groups().isEmpty() ? listGroups() : selection.groups();
+    named.forEach(bundle::getGroup);
+    Set<Integer> groups = new TreeSet<>();
+    for (int substation : selection.filter().substations()) {
+      int group = getSubstationGroup(substation);
+      if (!named.contains(group)) {
+        throw new IllegalArgumentException(
+            "substation-"
+                + substation
+                + " is in group="
+                + group
+                + ", which the selection or the bundle lacks");
+      }
+      groups.add(group);
+    }
+    return groups.isEmpty() ? new TreeSet<>(named) : groups;
+  }
+
+  private synchronized Connection getConnection(int group) {
+    return connections.computeIfAbsent(
+        group,
+        unused ->
+            new Connection(
+                connectGroup(group), BootClock.getNanos() + options.timeout().toNanos()));
+  }
+
+  private GridClient connectGroup(int group) {
+    if (isClosed) {
+      throw new IllegalStateException("the FleetClient is closed");
+    }
+    return new GridClient(runtime.connect(bundle, group), options);
+  }
+
+  /** Saves a caller that needs all groups from waiting for a message's whole timeout. */
+  private static void failWhenUnreachable(CompletableFuture<?> list, Reachability reachability) {
+    String reason = reachability.pollReason();
+    if (reason != null) {
+      list.completeExceptionally(new TimeoutException("unreachable: " + reason));
+    } else if (!list.isDone()) {
+      CompletableFuture.delayedExecutor(Reachability.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(() -> failWhenUnreachable(list, reachability));
+    }
+  }
+}

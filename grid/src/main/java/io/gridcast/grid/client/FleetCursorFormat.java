@@ -1,0 +1,152 @@
+package io.gridcast.grid.client;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.client.BranchPosition;
+import io.gridcast.client.StreamCursor;
+import io.gridcast.grid.message.PointRange;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.Varint;
+import io.gridcast.wormhole.api.HistoryId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The text of a {@link FleetCursor}: a version, and Base64 with a checksum. It must fit an HTTP
+ * header, so each number is stored as its exclusive or with the previous group's.
+ */
+final class FleetCursorFormat {
+  private static final String PREFIX = "f1.";
+  private static final int MAX_GROUP_COUNT = 65_536;
+  private static final int NUMBER_COUNT = 6;
+  private static final int HISTORY_FLAG = 1;
+  private static final int UNLISTED_FLAG = 2;
+  private static final int FIRST_SNAPSHOT_FLAG = 4;
+
+  private FleetCursorFormat() {}
+
+  static String formatCursor(long snapshotId, List<GroupPosition> positions) {
+    Encoder encoder =
+        new Encoder(32 + 16 * positions.size()).putLong(snapshotId).putInt(positions.size());
+    long[] previous = new long[NUMBER_COUNT];
+    HistoryId history = null;
+    for (GroupPosition position : positions) {
+      StreamCursor stream = position.stream();
+      if (history == null) {
+        encoder.putLong(HexFormat.fromHexDigitsToLong(stream.deployment()));
+        encoder
+            .putEnum(stream.client().role())
+            .putInt(stream.client().index())
+            .putEnum(stream.stream());
+      }
+      boolean hasNewHistory = !stream.historyId().equals(history);
+      history = stream.historyId();
+      encoder.putByte(
+          (hasNewHistory ? HISTORY_FLAG : 0)
+              | (position.unlisted() == null ? 0 : UNLISTED_FLAG)
+              | (position.isFirstSnapshot() ? FIRST_SNAPSHOT_FLAG : 0));
+      if (hasNewHistory) {
+        encoder.put(history);
+      }
+      long[] numbers = listNumbers(stream);
+      for (int index = 0; index < NUMBER_COUNT; index++) {
+        Varint.write(encoder, numbers[index] ^ previous[index]);
+      }
+      previous = numbers;
+      if (position.unlisted() != null) {
+        encoder.put(position.unlisted());
+      }
+    }
+    encoder.putInt(computeChecksum(encoder.toBytes()));
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(encoder.toBytes());
+  }
+
+  static FleetCursor parseCursor(String text) {
+    if (!text.startsWith(PREFIX)) {
+      throw new IllegalArgumentException("the text is not a cursor: it lacks prefix=" + PREFIX);
+    }
+    try {
+      Decoder decoder = new Decoder(Base64.getUrlDecoder().decode(text.substring(PREFIX.length())));
+      byte[] content = decoder.getFixedBytes(Math.max(0, decoder.getRemaining() - Integer.BYTES));
+      if (decoder.getInt() != computeChecksum(content)) {
+        throw new MalformedDataException("its checksum does not match");
+      }
+      return Decoder.decode(
+          content, fields -> new FleetCursor(fields.getLong(), readPositions(fields)));
+    } catch (MalformedDataException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "the cursor is truncated or damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private static List<GroupPosition> readPositions(Decoder decoder) {
+    int groupCount = decoder.getBoundedInt("groupCount", MAX_GROUP_COUNT);
+    List<GroupPosition> positions = new ArrayList<>();
+    if (groupCount == 0) {
+      return positions;
+    }
+    String deployment = HexFormat.of().toHexDigits(decoder.getLong());
+    ClientId client = new ClientId(decoder.getEnum(Role.values()), decoder.getInt());
+    StreamId stream = decoder.getEnum(StreamId.values());
+    HistoryId history = HistoryId.UPGRADED;
+    long[] numbers = new long[NUMBER_COUNT];
+    while (positions.size() < groupCount) {
+      int flags = decoder.getByte();
+      history = (flags & HISTORY_FLAG) == 0 ? history : HistoryId.readFrom(decoder);
+      long previousGroup = positions.isEmpty() ? -1 : numbers[0];
+      Arrays.setAll(numbers, index -> numbers[index] ^ Varint.readCounter(decoder));
+      if (numbers[0] <= previousGroup) {
+        throw new MalformedDataException("group=" + numbers[0] + " is out of order");
+      }
+      // The text is the only way to construct a StreamCursor.
+      String text =
+          "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
+              .formatted(
+                  deployment,
+                  history,
+                  numbers[0],
+                  client,
+                  stream,
+                  numbers[1],
+                  numbers[5] == 1 ? StreamCursor.BEFORE_UPGRADE : ((numbers[5] / 2) ^ numbers[2]),
+                  numbers[1],
+                  numbers[3],
+                  numbers[4],
+                  numbers[2]);
+      PointRange unlisted = (flags & UNLISTED_FLAG) == 0 ? null : PointRange.readFrom(decoder);
+      positions.add(
+          new GroupPosition(
+              StreamCursor.parse(text), unlisted, (flags & FIRST_SNAPSHOT_FLAG) != 0));
+    }
+    return positions;
+  }
+
+  private static long[] listNumbers(StreamCursor stream) {
+    BranchPosition entry = stream.lastEntry();
+    long previousMicros = stream.maxPreviousMicros();
+    return new long[] {
+      stream.group(),
+      stream.nextSequence(),
+      entry.timestampMicros(),
+      entry.branchMicros(),
+      entry.logIndex(),
+      // The two times are usually equal. BEFORE_UPGRADE exceeds a varint, and is the only odd code.
+      previousMicros == StreamCursor.BEFORE_UPGRADE
+          ? 1
+          : 2 * (previousMicros ^ entry.timestampMicros())
+    };
+  }
+
+  private static int computeChecksum(byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+}

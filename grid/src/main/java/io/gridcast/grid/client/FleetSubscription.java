@@ -1,0 +1,189 @@
+package io.gridcast.grid.client;
+
+import io.gridcast.base.BootClock;
+import io.gridcast.client.ClientClosedException;
+import io.gridcast.client.GroupClient;
+import io.gridcast.client.Subscription;
+import io.gridcast.grid.message.StreamFilters;
+import io.gridcast.protocol.StreamFilter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the groups' events for one listener, and reports the groups that do not answer. */
+final class FleetSubscription implements Subscription {
+  /** With about 150 KiB for a decoded page, this bounds the read-ahead at 10 MiB. */
+  private static final int MAX_READ_AHEAD_PAGES = 64;
+
+  private static final int MAX_QUEUED_ITEMS = 1024;
+
+  private record Item(@Nullable FleetEvent event, @Nullable GroupPosition position) {}
+
+  private final FleetListener listener;
+  private final StreamFilter filter;
+  private final Map<GroupClient, Reachability> clients = new ConcurrentHashMap<>();
+  private final List<GroupFollower> followers = new ArrayList<>();
+
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private volatile boolean isClosed;
+  private volatile @Nullable Throwable lastFailure;
+
+  /** Its waiting producers take turns, so a group with a backlog cannot starve the others. */
+  private final BlockingQueue<Item> queue = new ArrayBlockingQueue<>(MAX_QUEUED_ITEMS);
+
+  /** Only the dispatch thread changes it. */
+  private FleetCursor cursor;
+
+  /** Takes ownership of {@code groups}. */
+  FleetSubscription(
+      List<GridClient> groups,
+      FleetSelection selection,
+      FleetCursor start,
+      FleetListener listener) {
+    this.listener = listener;
+    filter = StreamFilters.createFilter(selection.filter());
+    cursor =
+        start.withSnapshotId(
+            selection.hasSnapshot() ? (filter.computeId() | 1) : FleetCursor.NO_SNAPSHOT);
+    Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
+    for (GridClient grid : groups) {
+      GroupClient client = grid.getGroupClient();
+      long deadlineNanos = BootClock.getNanos() + grid.getSendOptions().timeout().toNanos();
+      clients.put(client, new Reachability(client, deadlineNanos));
+      SnapshotReader snapshot = new SnapshotReader(grid, selection.filter(), readAheadPermits);
+      followers.add(
+          new GroupFollower(
+              this, client, selection, snapshot, cursor.findPosition(client.getGroup())));
+    }
+  }
+
+  void startFollowing() {
+    Thread thread = new Thread(this::runDispatch, "gridcast-fleet-listener");
+    thread.setDaemon(true);
+    thread.start();
+    try {
+      followers.forEach(GroupFollower::startFollowing);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> getTermination() {
+    return termination.copy();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    clients.keySet().forEach(GroupClient::close);
+    queue.offer(new Item(null, null)); // Wakes the dispatch thread.
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  StreamFilter getFilter() {
+    return filter;
+  }
+
+  /** Blocks while the listener is behind, which pauses the group's stream. */
+  void emitEvent(@Nullable FleetEvent event, @Nullable GroupPosition position) {
+    Item item = new Item(event, position);
+    try {
+      boolean isQueued = false;
+      while (!isQueued && !isClosed) {
+        isQueued = queue.offer(item, Reachability.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      close(); // The next item would hide that this one is missing.
+    }
+  }
+
+  void failGroup(GroupClient client, Throwable cause) {
+    clients.remove(client);
+    client.close();
+    lastFailure = cause;
+    emitEvent(new FleetEvent.Failure(client.getGroup(), String.valueOf(cause.getMessage())), null);
+  }
+
+  private void runDispatch() {
+    Throwable failure;
+    try {
+      dispatchItems();
+      failure = isClosed ? null : lastFailure;
+    } catch (Throwable e) { // The listener's failure ends this subscription and nothing else.
+      failure = e;
+    }
+    close();
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      if (termination.getNumberOfDependents() == 0 && !(failure instanceof ClientClosedException)) {
+        // Nobody has asked for the termination, so the program would wait for events unawares.
+        System.getLogger("io.gridcast.client")
+            .log(System.Logger.Level.ERROR, "the fleet subscription ended", failure);
+      }
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  /** Returns once it is closed, or all groups have failed. */
+  private void dispatchItems() throws InterruptedException {
+    List<Item> items = new ArrayList<>();
+    Set<Integer> unreachableGroups = new HashSet<>();
+    long pollAtNanos = BootClock.getNanos();
+    for (int failedCount = 0; !isClosed && failedCount < followers.size(); items.clear()) {
+      Item first = queue.poll(Reachability.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      if (first != null) {
+        items.add(first);
+        queue.drainTo(items);
+      }
+      for (int index = 0; index < items.size() && !isClosed; index++) {
+        dispatchItem(items.get(index));
+        failedCount += items.get(index).event() instanceof FleetEvent.Failure ? 1 : 0;
+      }
+      if (!isClosed && BootClock.getNanos() >= pollAtNanos) {
+        reportReachability(unreachableGroups);
+        pollAtNanos =
+            BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(Reachability.POLL_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  private void dispatchItem(Item item) {
+    if (item.position() != null) {
+      cursor = cursor.withPosition(item.position());
+    }
+    if (item.event() == null) {
+      listener.onProgress(cursor);
+    } else {
+      listener.onEvent(item.event(), cursor);
+    }
+  }
+
+  private void reportReachability(Set<Integer> unreachableGroups) {
+    clients.forEach(
+        (client, reachability) -> {
+          int group = client.getGroup();
+          String reason = reachability.pollReason();
+          if (reason != null && unreachableGroups.add(group)) {
+            listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
+          } else if (reason == null && unreachableGroups.remove(group)) {
+            listener.onEvent(new FleetEvent.Reachable(group), cursor);
+          }
+        });
+  }
+}

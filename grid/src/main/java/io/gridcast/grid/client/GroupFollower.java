@@ -1,0 +1,180 @@
+package io.gridcast.grid.client;
+
+import io.gridcast.client.EventListener;
+import io.gridcast.client.GroupClient;
+import io.gridcast.client.InvalidCursorException;
+import io.gridcast.client.StreamCursor;
+import io.gridcast.client.StreamStart;
+import io.gridcast.grid.message.Page;
+import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.SubstationPoint;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamFilter;
+import io.gridcast.wormhole.api.View;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one group for a {@link FleetSubscription}. It inserts each page of a snapshot at its
+ * exact position in the stream, so the progress of a snapshot is a single point.
+ */
+final class GroupFollower implements EventListener {
+  private final FleetSubscription owner;
+  private final GroupClient client;
+  private final int group;
+  private final FleetSelection selection;
+  private final SnapshotReader snapshot;
+
+  // Only the calls of the group's listener use these, and those come one at a time.
+  private @Nullable GroupPosition position;
+  private long reachedSequence;
+  private boolean hasInvalidCursor;
+
+  GroupFollower(
+      FleetSubscription owner,
+      GroupClient client,
+      FleetSelection selection,
+      SnapshotReader snapshot,
+      @Nullable GroupPosition saved) {
+    this.owner = owner;
+    this.client = client;
+    this.group = client.getGroup();
+    this.selection = selection;
+    this.snapshot = snapshot;
+    this.position = saved;
+  }
+
+  void startFollowing() {
+    StreamStart first = selection.startsAtOldest() ? StreamStart.OLDEST : StreamStart.NOW;
+    subscribeAt(position == null ? first : StreamStart.at(position.stream()));
+  }
+
+  @Override
+  public StreamFilter getFilter() {
+    return owner.getFilter();
+  }
+
+  @Override
+  public void onStart(StreamCursor start) {
+    if (hasInvalidCursor) {
+      onHistoryChange(start);
+      return;
+    }
+    reachedSequence = start.nextSequence();
+    emitEvent(
+        null,
+        position == null
+            ? createPosition(start, selection.hasSnapshot())
+            : position.withStream(start));
+    emitPages();
+  }
+
+  @Override
+  public void onHistoryChange(StreamCursor start) {
+    snapshot.discardPages();
+    reachedSequence = start.nextSequence();
+    emitEvent(new FleetEvent.HistoryChange(group), createPosition(start, false));
+    emitPages();
+  }
+
+  @Override
+  public void onGap(long firstMissing, long nextSequence) {
+    // A stream can have many gaps in a row, which need only one snapshot.
+    if (!PointRange.ALL.equals(getPosition().unlisted()) || !snapshot.hasPageAfter(nextSequence)) {
+      snapshot.discardPages();
+    }
+    reachedSequence = nextSequence;
+    emitEvent(
+        new FleetEvent.Gap(group, firstMissing, nextSequence),
+        createPosition(getPosition().stream().withNextSequence(nextSequence), false));
+    emitPages();
+  }
+
+  @Override
+  public void onEvent(Event event) {
+    advancePast(
+        event,
+        getPosition().isIncludedInSnapshot(event)
+            ? null
+            : new FleetEvent.Change(group, event, false));
+  }
+
+  @Override
+  public void onExpired(Event event) {
+    advancePast(event, new FleetEvent.Change(group, event, true));
+  }
+
+  @Override
+  public void onView(Event event, View view) {
+    advancePast(event, new FleetEvent.ViewChange(group, event, view));
+  }
+
+  @Override
+  public void onExcluded(Event event) {
+    advancePast(event, null);
+  }
+
+  @Override
+  public void onSkip(long nextSequence) {
+    reachedSequence = nextSequence;
+    emitPages();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Each outcome reaches the owner.
+  private void subscribeAt(StreamStart start) {
+    client
+        .subscribe(selection.stream(), start, this)
+        .getTermination()
+        .whenComplete(
+            (result, failure) -> {
+              snapshot.discardPages();
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              if (cause instanceof InvalidCursorException && !hasInvalidCursor) {
+                hasInvalidCursor = true;
+                subscribeAt(StreamStart.OLDEST);
+              } else if (cause != null) {
+                owner.failGroup(client, cause);
+              }
+            });
+  }
+
+  private void advancePast(Event event, @Nullable FleetEvent output) {
+    reachedSequence = event.sequence() + 1;
+    emitEvent(output, getPosition().withStream(getPosition().stream().advancePast(event)));
+    emitPages();
+  }
+
+  private void emitPages() {
+    for (PointRange unlisted = getPosition().unlisted(); unlisted != null; ) {
+      Page<SubstationPoint> page = snapshot.pollPage(unlisted, reachedSequence);
+      if (page == null) {
+        return;
+      }
+      for (SubstationPoint point : page.entries()) {
+        PointRange rest =
+            new PointRange(point.substation(), point.state().point(), Integer.MAX_VALUE);
+        emitEvent(new FleetEvent.Point(group, point), getPosition().withUnlisted(rest));
+      }
+      unlisted = page.remainder();
+      emitEvent(
+          unlisted == null ? new FleetEvent.SnapshotEnd(group) : null,
+          getPosition().withUnlisted(unlisted));
+    }
+  }
+
+  private GroupPosition createPosition(StreamCursor start, boolean isFirstSnapshot) {
+    return new GroupPosition(
+        start, selection.hasSnapshot() ? PointRange.ALL : null, isFirstSnapshot);
+  }
+
+  private void emitEvent(@Nullable FleetEvent event, GroupPosition next) {
+    position = next;
+    owner.emitEvent(event, next);
+  }
+
+  private GroupPosition getPosition() {
+    return Objects.requireNonNull(position);
+  }
+}

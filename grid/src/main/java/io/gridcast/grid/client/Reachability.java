@@ -1,0 +1,46 @@
+package io.gridcast.grid.client;
+
+import io.gridcast.base.BootClock;
+import io.gridcast.client.ClientStatus;
+import io.gridcast.client.GroupClient;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from repeated polls whether a group counts as unreachable. */
+final class Reachability {
+  static final long POLL_INTERVAL_MILLIS = 250;
+
+  /** Outlasts a reconnection and an election of the wormholes. */
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final GroupClient client;
+  private final long connectDeadlineNanos;
+  private long readyAtNanos = BootClock.getNanos();
+  private boolean wasReady;
+
+  /** The first connection may take until {@code connectDeadlineNanos}. */
+  Reachability(GroupClient client, long connectDeadlineNanos) {
+    this.client = client;
+    this.connectDeadlineNanos = connectDeadlineNanos;
+  }
+
+  /** Returns why the group is unreachable, or null if it does not count as that. */
+  @Nullable String pollReason() {
+    ClientStatus status = client.getStatus();
+    long nowNanos = BootClock.getNanos();
+    if (status.isReady()) {
+      readyAtNanos = nowNanos;
+      wasReady = true;
+    }
+    if (nowNanos - readyAtNanos < GRACE_NANOS || (!wasReady && nowNanos < connectDeadlineNanos)) {
+      return null;
+    }
+    return status.connectedMemberCount()
+        + " members are connected"
+        + (status.leased() ? "" : " and none supplies a lease")
+        + "; "
+        + Thresholds.QUORUM
+        + " and a lease are needed";
+  }
+}

@@ -1,0 +1,68 @@
+package io.gridcast.grid.application;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.KeyedCommand;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.TagClear;
+import io.gridcast.grid.message.TagSet;
+import org.junit.jupiter.api.Test;
+
+class CommandKeysTest {
+  private static final ClientId CONSOLE = ClientId.ofConsole(0);
+  private static final Command COMMAND =
+      new Command(
+          3, PointId.ofNumber(7), Command.Action.DIRECT_OPERATE, Command.Type.SET_POINT, 1.0);
+
+  private final InMemoryGroup group = new InMemoryGroup();
+
+  @Test
+  void appliesOneCommandForEachKeyOfAConsole() {
+    KeyedCommand.Receipt first = group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND));
+    group.applyUpdate(CONSOLE, new TagSet(3, PointId.ofNumber(8), "crew", ""));
+
+    assertThat(group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND.withDeadline(1))))
+        .isEqualTo(new KeyedCommand.Receipt(first.command().withChecksumOf(0, COMMAND), true));
+    assertThatThrownBy(
+            () ->
+                group.applyUpdate(
+                    CONSOLE, new KeyedCommand("a", COMMAND.withAction(Command.Action.SELECT))))
+        .hasMessageContaining("a different command");
+    assertThat(
+            group.applyUpdate(ClientId.ofConsole(1), new KeyedCommand("a", COMMAND)).isDuplicate())
+        .isFalse();
+    assertThat(group.getOutbox(ClientId.ofSubstation(3))).hasSize(2);
+    assertThat(group.getGroupStream())
+        .hasExactlyElementsOfTypes(Command.class, TagSet.class, Command.class);
+  }
+
+  @Test
+  void refusedCommandDoesNotUseItsKey() {
+    group.applyUpdate(CONSOLE, new TagSet(3, COMMAND.point(), "crew", ""));
+    assertThatThrownBy(() -> group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND)))
+        .hasMessageContaining("crew");
+    group.applyUpdate(CONSOLE, new TagClear(3, COMMAND.point(), 0, "crew", ""));
+
+    assertThat(group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND)).isDuplicate()).isFalse();
+  }
+
+  @Test
+  void retainsOnlyTheLatestKeys() {
+    for (int index = 0; index <= KeyedCommand.RETAINED_KEY_COUNT; index++) {
+      group.applyUpdate(CONSOLE, createNumbered(index));
+    }
+
+    assertThat(group.applyUpdate(CONSOLE, createNumbered(1)).isDuplicate()).isTrue();
+    assertThat(group.applyUpdate(CONSOLE, createNumbered(0)).isDuplicate()).isFalse();
+  }
+
+  /** Spreads the commands, so that no outbox fills. */
+  private static KeyedCommand createNumbered(int index) {
+    return new KeyedCommand(
+        "key " + index,
+        new Command(index % 100, COMMAND.point(), COMMAND.action(), COMMAND.type(), 1.0));
+  }
+}

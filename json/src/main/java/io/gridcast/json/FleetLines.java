@@ -1,0 +1,115 @@
+package io.gridcast.json;
+
+import io.gridcast.client.Subscription;
+import io.gridcast.grid.client.FleetClient;
+import io.gridcast.grid.client.FleetCursor;
+import io.gridcast.grid.client.FleetEvent;
+import io.gridcast.grid.client.FleetListener;
+import io.gridcast.grid.client.FleetSelection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** A fleet subscription as lines of JSON, which one thread takes in batches. */
+public final class FleetLines implements AutoCloseable {
+  // A full batch blocks the subscription. Each line holds a cursor, so their number is bounded too.
+  private static final int MAX_BATCH_CHARS = 1 << 20;
+  private static final int MAX_BATCH_LINES = 4096;
+
+  /** One event's JSON without a line break, and the position after it. */
+  public record Line(String text, FleetCursor cursor) {}
+
+  /** It has no lines if only the position has moved. {@code cursor} follows all of them. */
+  public record Batch(List<Line> lines, FleetCursor cursor) {}
+
+  private final Subscription subscription;
+  private final CompletableFuture<Void> termination;
+
+  // Guarded by this.
+  private List<Line> lines = new ArrayList<>();
+  private int charCount;
+  private @Nullable FleetCursor newCursor;
+  private boolean hasEnded;
+
+  /** Subscribes; see {@link FleetClient#subscribe}. */
+  public FleetLines(FleetClient fleet, FleetSelection selection, FleetCursor start) {
+    subscription =
+        fleet.subscribe(
+            selection,
+            start,
+            new FleetListener() {
+              @Override
+              public void onEvent(FleetEvent event, FleetCursor cursor) {
+                addLine(
+                    JsonText.formatJson(EventJson.putFleetEvent(JsonText.createObject(), event)),
+                    cursor);
+              }
+
+              @Override
+              public void onProgress(FleetCursor cursor) {
+                addLine(null, cursor);
+              }
+            });
+    termination = subscription.getTermination().whenComplete((result, failure) -> markEnded());
+  }
+
+  /** Returns null after {@code timeoutMillis} without news, or once it {@link #isExhausted}. */
+  @SuppressWarnings("WaitNotInLoop") // The caller loops.
+  public synchronized @Nullable Batch pollBatch(long timeoutMillis) throws InterruptedException {
+    if (newCursor == null && !hasEnded) {
+      wait(timeoutMillis);
+    }
+    if (newCursor == null) {
+      return null;
+    }
+    Batch batch = new Batch(lines, newCursor);
+    lines = new ArrayList<>();
+    charCount = 0;
+    newCursor = null;
+    notifyAll();
+    return batch;
+  }
+
+  /** Returns whether the subscription has ended, and all of its lines were taken. */
+  public synchronized boolean isExhausted() {
+    return hasEnded && newCursor == null;
+  }
+
+  /** See {@link Subscription#getTermination}. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    markEnded();
+    subscription.close();
+  }
+
+  private synchronized void markEnded() {
+    hasEnded = true;
+    notifyAll();
+  }
+
+  private synchronized void addLine(@Nullable String text, FleetCursor cursor) {
+    try {
+      while (!hasEnded && (charCount >= MAX_BATCH_CHARS || lines.size() >= MAX_BATCH_LINES)) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    }
+    if (hasEnded) {
+      return;
+    }
+    if (text != null) {
+      lines.add(new Line(text, cursor));
+      charCount += text.length();
+    }
+    newCursor = cursor;
+    notifyAll();
+  }
+}
