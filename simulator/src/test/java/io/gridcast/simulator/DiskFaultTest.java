@@ -80,7 +80,7 @@ class DiskFaultTest {
         if (random.nextBoolean(0.005)) {
           neededDigests.removeAll(durableDigests);
           durableDigests.clear();
-          log.truncate(neededDigests::contains);
+          log.truncate(neededDigests::contains, Integer.MAX_VALUE);
         } else if (!flushes.isEmpty() && random.nextBoolean(0.45)) {
           flushes.remove().run();
           flushCount++;

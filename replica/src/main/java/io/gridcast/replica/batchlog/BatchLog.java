@@ -55,6 +55,8 @@ public interface BatchLog {
   /**
    * Allows the space of the batches that are not needed to be reused. It waits for the disk only if
    * it has to move needed ones.
+   *
+   * @return false if it has stopped after dropping {@code maxCount} batches
    */
-  void truncate(Predicate<Digest> isNeeded);
+  boolean truncate(Predicate<Digest> isNeeded, int maxCount);
 }

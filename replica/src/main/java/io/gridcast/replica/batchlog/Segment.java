@@ -7,6 +7,7 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.SequentialReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ final class Segment {
   final DiskFile file;
 
   /** The batches that are indexed in this file. */
-  final List<Digest> digests = new ArrayList<>();
+  final ArrayDeque<Digest> digests = new ArrayDeque<>();
 
   private long usedBytes;
   private long writePosition;

@@ -181,9 +181,18 @@ public final class SegmentedBatchLog implements BatchLog {
   }
 
   @Override
-  public void truncate(Predicate<Digest> isNeeded) {
+  public boolean truncate(Predicate<Digest> isNeeded, int maxCount) {
+    int droppedCount = 0;
     for (Segment segment : List.copyOf(fullSegments)) {
-      if (segment.digests.stream().noneMatch(isNeeded)) {
+      // A batch leaves the index with its check, so one that is needed again is appended again.
+      while (!segment.digests.isEmpty() && !isNeeded.test(segment.digests.getLast())) {
+        if (droppedCount++ == maxCount) {
+          return false;
+        }
+        Digest digest = segment.digests.removeLast();
+        index.remove(digest, findLocation(segment, digest));
+      }
+      if (segment.digests.isEmpty()) {
         releaseSegment(segment);
       }
     }
@@ -196,6 +205,7 @@ public final class SegmentedBatchLog implements BatchLog {
       surplus.file.close();
       disk.deleteFile(surplus.name);
     }
+    return true;
   }
 
   /**
@@ -205,7 +215,11 @@ public final class SegmentedBatchLog implements BatchLog {
   private void compactSegments(Predicate<Digest> isNeeded) {
     Map<Segment, Long> neededBytes = new HashMap<>();
     long excessBytes = (long) (fullSegments.size() - MAX_EXTRA_SEGMENTS) * segmentBytes;
-    for (Segment segment : fullSegments) {
+    // The newest segments are dense, so a few of them usually end the search.
+    for (int segmentIndex = fullSegments.size() - 1;
+        segmentIndex >= 0 && excessBytes > 0;
+        segmentIndex--) {
+      Segment segment = fullSegments.get(segmentIndex);
       long byteCount = 0;
       for (Digest digest : segment.digests) {
         Segment.Location location = findLocation(segment, digest);

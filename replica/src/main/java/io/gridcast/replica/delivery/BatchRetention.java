@@ -42,8 +42,9 @@ final class BatchRetention {
     lastIndexes.remove(entry.digest(), entry.index());
   }
 
-  /** Releases batches that no restart needs. */
-  void releaseThrough(long obsoleteIndex, long nowMicros) {
+  /** Releases batches that no restart needs. Returns false if over {@code maxCount} were due. */
+  boolean releaseThrough(long obsoleteIndex, long nowMicros, int maxCount) {
+    int releasedCount = 0;
     for (Applied oldest; (oldest = applied.peek()) != null; applied.remove()) {
       long ageMicros = nowMicros - oldest.entry.timestampMicros();
       int factor = ageMicros < RECENT_MICROS ? RECENT_FACTOR : 1;
@@ -52,11 +53,15 @@ final class BatchRetention {
               || applied.size() > factor * MAX_COUNT
               || ageMicros > MAX_AGE_MICROS;
       if (oldest.entry.index() > obsoleteIndex || !isOverLimit) {
-        return;
+        return true;
+      }
+      if (releasedCount++ == maxCount) {
+        return false;
       }
       lastIndexes.remove(oldest.entry.digest(), oldest.entry.index());
       appliedBytes -= oldest.byteCount;
     }
+    return true;
   }
 
   boolean isKept(Digest digest) {

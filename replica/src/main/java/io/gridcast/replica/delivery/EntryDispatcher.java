@@ -10,6 +10,7 @@ import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,10 @@ final class EntryDispatcher {
 
   // The work of one poll, so that a backlog does not hold up votes.
   private static final int MAX_ENTRIES_PER_POLL = 256;
+  private static final int MAX_RELEASES_PER_POLL = 256;
   private static final int MAX_READ_BYTES_PER_POLL = 1 << 20;
+
+  private static final long RELEASE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private record Queued(LogEntry entry, @Nullable CommittedBatch content, long arrivalNanos) {}
 
@@ -137,8 +141,11 @@ final class EntryDispatcher {
     long appliedIndex = getAppliedIndex();
     appliedReporter.sendReports(appliedIndex, nowNanos);
     if (releaseEntry != null && releaseEntry.index() <= appliedIndex) {
-      releaseBatches(releaseEntry.timestampMicros());
-      releaseEntry = null;
+      if (releaseBatches(releaseEntry)) {
+        releaseEntry = null;
+      } else {
+        context.pollBy(nowNanos + RELEASE_INTERVAL_NANOS);
+      }
     }
   }
 
@@ -233,12 +240,19 @@ final class EntryDispatcher {
     }
   }
 
-  /** A member has read past its predecessor's removal, so it knows every vote that committed. */
-  private void releaseBatches(long nowMicros) {
-    if (context.isMember()) {
-      retention.releaseThrough(
-          Math.min(checkpoints.getOlderCommittedIndex(), getAppliedIndex()), nowMicros);
-      batchLog.truncate(digest -> retention.isKept(digest) || ordering.hasOpenVote(digest));
+  /**
+   * Takes one step, and returns whether it was the last. All members reach {@code entry} together,
+   * so one long step would stop the shard.
+   */
+  private boolean releaseBatches(LogEntry entry) {
+    // Only a member has read past its predecessor's removal, and knows every vote that committed.
+    if (!context.isMember()) {
+      return true;
     }
+    long obsoleteIndex = Math.min(checkpoints.getOlderCommittedIndex(), entry.index());
+    return retention.releaseThrough(obsoleteIndex, entry.timestampMicros(), MAX_RELEASES_PER_POLL)
+        && batchLog.truncate(
+            digest -> retention.isKept(digest) || ordering.hasOpenVote(digest),
+            MAX_RELEASES_PER_POLL);
   }
 }

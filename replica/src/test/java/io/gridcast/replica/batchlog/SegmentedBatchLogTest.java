@@ -67,10 +67,30 @@ class SegmentedBatchLogTest {
     byte[] needed = appendBatches(log, 1).get(0);
     for (int round = 0; round < 50; round++) {
       appendBatches(log, 20);
-      log.truncate(Digest.compute(needed)::equals);
+      log.truncate(Digest.compute(needed)::equals, Integer.MAX_VALUE);
     }
     assertThat(FileSystemDisk.openReadOnly(directory).listFiles()).hasSizeLessThan(8);
     assertThat(openLog().read(Digest.compute(needed))).isEqualTo(needed);
+  }
+
+  @Test
+  void keepsABatchThatIsAppendedAgainBetweenTwoStepsOfATruncation() {
+    BatchLog log = openLog();
+    List<byte[]> batches = appendBatches(log, 100);
+    assertThat(log.truncate(digest -> false, 1)).isFalse();
+    List<byte[]> dropped =
+        batches.stream().filter(batch -> !log.contains(Digest.compute(batch))).toList();
+    assertThat(dropped).hasSize(1);
+
+    Digest neededDigest = Digest.compute(dropped.get(0));
+    log.append(neededDigest, dropped.get(0));
+    for (int round = 0; round < 100; round++) {
+      appendBatches(log, 3);
+      log.truncate(neededDigest::equals, 7);
+    }
+
+    assertThat(log.truncate(neededDigest::equals, 100)).isTrue();
+    assertThat(openLog().read(neededDigest)).isEqualTo(dropped.get(0));
   }
 
   @Test
@@ -79,11 +99,11 @@ class SegmentedBatchLogTest {
     appendBatches(log, 300);
     int fileCount = FileSystemDisk.openReadOnly(directory).listFiles().size();
 
-    log.truncate(digest -> false);
+    log.truncate(digest -> false, Integer.MAX_VALUE);
     assertThat(FileSystemDisk.openReadOnly(directory).listFiles()).hasSize(fileCount - 1);
 
     for (int round = 0; round < fileCount; round++) {
-      log.truncate(digest -> false);
+      log.truncate(digest -> false, Integer.MAX_VALUE);
     }
     assertThat(FileSystemDisk.openReadOnly(directory).listFiles())
         .as("8 spare, 1 active")
@@ -150,7 +170,7 @@ class SegmentedBatchLogTest {
     Set<Digest> neededDigests = new HashSet<>();
     for (int round = 0; round < 200; round++) {
       neededDigests.add(Digest.compute(appendBatches(log, 15).get(0)));
-      log.truncate(neededDigests::contains);
+      log.truncate(neededDigests::contains, Integer.MAX_VALUE);
       if (round % 50 == 49) {
         assertThat(neededDigests)
             .as("before the power failure")
@@ -176,7 +196,7 @@ class SegmentedBatchLogTest {
     }
     int fileCount = disk.listFiles().size();
     for (int round = 0; round < 100; round++) {
-      log.truncate(neededDigests::contains);
+      log.truncate(neededDigests::contains, Integer.MAX_VALUE);
     }
     assertThat(disk.listFiles()).hasSizeLessThan(fileCount / 2);
 

@@ -26,7 +26,7 @@ class BatchRetentionTest {
       LogEntry.BatchCommitted entry = new LogEntry.BatchCommitted(index, 0, createDigest(index));
       retention.onCommitted(entry);
       retention.onApplied(entry, 1 << 20);
-      retention.releaseThrough(index, ageSeconds * 1_000_000);
+      retention.releaseThrough(index, ageSeconds * 1_000_000, Integer.MAX_VALUE);
     }
     return LongStream.rangeClosed(1, BATCH_COUNT)
         .filter(index -> retention.isKept(createDigest(index)))

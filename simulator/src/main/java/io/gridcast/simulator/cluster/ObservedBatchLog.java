@@ -47,7 +47,7 @@ record ObservedBatchLog(BatchLog delegate, BiConsumer<Digest, byte[]> appendList
   }
 
   @Override
-  public void truncate(Predicate<Digest> isNeeded) {
-    delegate.truncate(isNeeded);
+  public boolean truncate(Predicate<Digest> isNeeded, int maxCount) {
+    return delegate.truncate(isNeeded, maxCount);
   }
 }
