@@ -34,7 +34,7 @@ public final class Decoder {
 
   /** Reads an unsigned byte. */
   public int getByte() {
-    return (int) getNumber(1);
+    return bytes[consumeBytes(1)] & 0xff;
   }
 
   public boolean getBoolean() {
@@ -46,7 +46,7 @@ public final class Decoder {
   }
 
   public int getInt() {
-    return (int) getNumber(Integer.BYTES);
+    return readInt(bytes, consumeBytes(Integer.BYTES));
   }
 
   /** Reads an int from 0 to {@code max}. */
@@ -55,7 +55,9 @@ public final class Decoder {
   }
 
   public long getLong() {
-    return getNumber(Long.BYTES);
+    int offset = consumeBytes(Long.BYTES);
+    return (long) readInt(bytes, offset) << Integer.SIZE
+        | Integer.toUnsignedLong(readInt(bytes, offset + Integer.BYTES));
   }
 
   /** Reads a long from 0 to 2^62, so that adding an offset to it cannot overflow. */
@@ -76,9 +78,8 @@ public final class Decoder {
   }
 
   public byte[] getFixedBytes(int length) {
-    checkRange("length", length, getRemaining());
-    position += length;
-    return Arrays.copyOfRange(bytes, position - length, position);
+    int offset = consumeBytes(length);
+    return Arrays.copyOfRange(bytes, offset, offset + length);
   }
 
   public byte[] getBytes(int maxLength) {
@@ -94,13 +95,17 @@ public final class Decoder {
     return values;
   }
 
-  private long getNumber(int byteCount) {
-    checkRange("length", byteCount, getRemaining());
-    long value = 0;
-    for (int index = 0; index < byteCount; index++) {
-      value = value << 8 | (bytes[position++] & 0xff);
-    }
-    return value;
+  /** Returns the offset of the consumed bytes. */
+  private int consumeBytes(int byteCount) {
+    position += checkRange("length", byteCount, getRemaining());
+    return position - byteCount;
+  }
+
+  private static int readInt(byte[] source, int offset) {
+    return source[offset] << 24
+        | (source[offset + 1] & 0xff) << 16
+        | (source[offset + 2] & 0xff) << 8
+        | (source[offset + 3] & 0xff);
   }
 
   public static int checkRange(String name, int value, int max) {

@@ -13,7 +13,9 @@ public final class Encoder {
   }
 
   public Encoder putByte(int value) {
-    return putNumber(value, 1);
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
   }
 
   public Encoder putBoolean(boolean value) {
@@ -25,11 +27,18 @@ public final class Encoder {
   }
 
   public Encoder putInt(int value) {
-    return putNumber(value, Integer.BYTES);
+    reserve(Integer.BYTES);
+    writeInt(bytes, size, value);
+    size += Integer.BYTES;
+    return this;
   }
 
   public Encoder putLong(long value) {
-    return putNumber(value, Long.BYTES);
+    reserve(Long.BYTES);
+    writeInt(bytes, size, (int) (value >>> Integer.SIZE));
+    writeInt(bytes, size + Integer.BYTES, (int) value);
+    size += Long.BYTES;
+    return this;
   }
 
   /** Writes {@code value} without its length. */
@@ -84,12 +93,12 @@ public final class Encoder {
     return bytes;
   }
 
-  private Encoder putNumber(long value, int byteCount) {
-    reserve(byteCount);
-    for (int shift = 8 * (byteCount - 1); shift >= 0; shift -= 8) {
-      bytes[size++] = (byte) (value >>> shift);
-    }
-    return this;
+  /** Has no loop, since neither C1 nor the replicas' C2 options unroll one. */
+  private static void writeInt(byte[] target, int offset, int value) {
+    target[offset] = (byte) (value >>> 24);
+    target[offset + 1] = (byte) (value >>> 16);
+    target[offset + 2] = (byte) (value >>> 8);
+    target[offset + 3] = (byte) value;
   }
 
   private void reserve(int byteCount) {
