@@ -79,7 +79,9 @@ final class GroupDriver {
   /** The highest log index of an answered update, and the last one in the group stream. */
   private final AtomicLong answeredLogIndex = new AtomicLong();
 
-  /** Hostile clients' updates lower it, so it shows only that the last entry is incomplete. */
+  /**
+   * Hostile clients' updates and gaps lower it, so it shows only that the last entry is incomplete.
+   */
   private final AtomicLong unstreamedUpdateCount = new AtomicLong();
 
   private volatile long streamedLogIndex;
@@ -378,8 +380,10 @@ final class GroupDriver {
       history.append(delivery);
       if (stream == StreamId.GROUP) {
         streamedLogIndex = delivery.content().logIndex();
-        unstreamedUpdateCount.addAndGet(
-            delivery.content().kind() == EventContent.Kind.UPDATE ? -1 : 0);
+        if (delivery.status() == Delivery.Status.GAP
+            || delivery.content().kind() == EventContent.Kind.UPDATE) {
+          unstreamedUpdateCount.addAndGet(delivery.sequence() - delivery.nextSequence());
+        }
       } else {
         pendingEventCount.addAndGet(delivery.sequence() - delivery.nextSequence());
       }

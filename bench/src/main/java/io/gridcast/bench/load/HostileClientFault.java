@@ -5,11 +5,9 @@ import io.gridcast.bench.IdleTimer;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.workload.Fault;
-import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.hostile.ClientAttack;
-import io.gridcast.hostile.HostileClients;
 import io.gridcast.provisioning.bundle.Deployment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,9 +71,9 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
 
   /** A child JVM starts at once, so that its start is not part of the fault's duration. */
   private Supplier<ClientAttack> prepareAttack(List<ClientBundle> bundles, int group) {
-    return fault.kind() == FaultKind.EXPENSIVE_CLIENT
-        ? new ExpensiveClientProcess(deployment, bundles, group)::beginAttack
-        : () -> HostileClients.start(bundles, group, workload.seed() + group);
+    return new ClientAttackProcess(
+            fault.kind(), workload.seed() + group, deployment, bundles, group)
+        ::beginAttack;
   }
 
   private List<ClientBundle> readBundles(int group) throws IOException {

@@ -1,10 +1,12 @@
 package io.gridcast.bench.load;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.hostile.ClientAttack;
 import io.gridcast.hostile.ExpensiveClients;
+import io.gridcast.hostile.HostileClients;
 import io.gridcast.provisioning.bundle.Deployment;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -16,16 +18,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs one group's {@link ExpensiveClients} in a child JVM. In the generator's own, their
- * handshakes would run at real-time priority and their garbage would stall every group's clients.
+ * Runs one group's {@link ExpensiveClients} or {@link HostileClients} in a child JVM. In the
+ * generator's own, they would run at real-time priority and their garbage would stall every group's
+ * clients.
  */
-public final class ExpensiveClientProcess implements ClientAttack {
+public final class ClientAttackProcess implements ClientAttack {
   private static final long REPORT_INTERVAL_MILLIS = 250;
 
   private final Process process;
   private long actionCount;
 
-  ExpensiveClientProcess(Deployment deployment, List<ClientBundle> bundles, int group) {
+  ClientAttackProcess(
+      FaultKind kind, long seed, Deployment deployment, List<ClientBundle> bundles, int group) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -37,33 +41,39 @@ public final class ExpensiveClientProcess implements ClientAttack {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                ExpensiveClientProcess.class.getName(),
+                ClientAttackProcess.class.getName(),
                 deployment.getDirectory().toString(),
-                Integer.toString(group)));
+                Integer.toString(group),
+                kind.name(),
+                Long.toString(seed)));
     bundles.forEach(bundle -> command.add(Integer.toString(bundle.getClient().index())));
     try {
       process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot start the expensive clients of group=" + group, e);
+      throw new UncheckedIOException("cannot start the attacking clients of group=" + group, e);
     }
   }
 
   /**
-   * Takes the deployment directory, the group and the substation indexes. Begins at the first byte
-   * of its input, and prints the action count until its output is closed, so it ends with its
-   * parent.
+   * Takes the deployment directory, the group, the kind, the seed and the substation indexes.
+   * Begins at the first byte of its input, and prints the action count until its output is closed,
+   * so it ends with its parent.
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     Deployment deployment = Deployment.open(Path.of(args[0]));
     List<ClientBundle> bundles = new ArrayList<>();
-    for (int index = 2; index < args.length; index++) {
+    for (int index = 4; index < args.length; index++) {
       bundles.add(deployment.getClientBundle(ClientId.ofSubstation(Integer.parseInt(args[index]))));
     }
     ClientRuntime.start(1).close(); // Loads classes, which would otherwise shorten the attack.
     if (System.in.read() < 0) {
       return;
     }
-    try (ClientAttack attack = new ExpensiveClients(bundles, Integer.parseInt(args[1]))) {
+    int group = Integer.parseInt(args[1]);
+    try (ClientAttack attack =
+        FaultKind.valueOf(args[2]) == FaultKind.EXPENSIVE_CLIENT
+            ? new ExpensiveClients(bundles, group)
+            : HostileClients.start(bundles, group, Long.parseLong(args[3]))) {
       while (!System.out.checkError()) {
         Thread.sleep(REPORT_INTERVAL_MILLIS);
         System.out.println(attack.getActionCount());
@@ -76,7 +86,7 @@ public final class ExpensiveClientProcess implements ClientAttack {
     try (OutputStream input = process.getOutputStream()) {
       input.write(0);
     } catch (IOException e) {
-      throw new UncheckedIOException("the process of the expensive clients has ended", e);
+      throw new UncheckedIOException("the process of the attacking clients has ended", e);
     }
     return this;
   }
