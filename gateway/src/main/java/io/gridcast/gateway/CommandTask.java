@@ -258,13 +258,13 @@ final class CommandTask {
     context
         .log()
         .writeLine(
-            "command %s (%s %s point=%s from console-%s): %s"
+            "command %s (%s %s point=%s from %s): %s"
                 .formatted(
                     issued.commandNumber(),
                     command.action(),
                     command.type(),
                     command.point(),
-                    issued.console(),
+                    issued.describeIssuer(),
                     outcome.strip()));
   }
 }

@@ -4,6 +4,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.worker.budget.CallBudget;
 import io.gridcast.worker.budget.Probes;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -20,12 +21,15 @@ final class ApplicationClassLoader extends URLClassLoader {
 
   private final Set<String> classNames = new TreeSet<>();
 
-  ApplicationClassLoader(Path jar) throws IOException {
-    super(new URL[] {jar.toUri().toURL()}, ApplicationClassLoader.class.getClassLoader());
+  /** {@code prefix} is the directory of the jar that holds the classes, or empty. */
+  ApplicationClassLoader(Path jar, String prefix) throws IOException {
+    super(new URL[] {createUrl(jar, prefix)}, ApplicationClassLoader.class.getClassLoader());
     try (JarFile file = new JarFile(jar.toFile(), false, JarFile.OPEN_READ, Runtime.version())) {
       file.versionedStream()
           .map(JarEntry::getName)
-          .filter(name -> name.endsWith(CLASS_SUFFIX))
+          .filter(name -> name.startsWith(prefix) && name.endsWith(CLASS_SUFFIX))
+          .map(name -> name.substring(prefix.length()))
+          .filter(name -> !name.startsWith(ExecutionMode.VERIFIED_PREFIX))
           .map(name -> name.substring(0, name.length() - CLASS_SUFFIX.length()).replace('/', '.'))
           .filter(name -> !isSharedWithReplica(name))
           .forEach(classNames::add);
@@ -68,6 +72,11 @@ final class ApplicationClassLoader extends URLClassLoader {
         return findClass(name);
       }
     }
+  }
+
+  private static URL createUrl(Path jar, String prefix) throws IOException {
+    return (prefix.isEmpty() ? jar.toUri() : URI.create("jar:" + jar.toUri() + "!/" + prefix))
+        .toURL();
   }
 
   private static boolean isSharedWithReplica(String className) {

@@ -31,11 +31,21 @@ public final class ApplicationLoader {
    * it registers. An instrumented jar needs a stack of {@link CallBudget#STACK_BYTES}.
    */
   public static StateMachine load(Path jar) throws IOException {
+    return loadDirectory(jar, "");
+  }
+
+  /** Like {@link #load}, for the part of an image's jar that a worker runs. */
+  public static StateMachine loadVerifiedPart(Path jar) throws IOException {
+    boolean isExtended = ExecutionMode.readMode(jar) == ExecutionMode.EXTENDED;
+    return loadDirectory(jar, isExtended ? ExecutionMode.VERIFIED_PREFIX : "");
+  }
+
+  private static StateMachine loadDirectory(Path jar, String prefix) throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IllegalArgumentException("application=" + jar + " is not a file");
     }
     XML_LIMITS.forEach(System::setProperty);
-    ApplicationClassLoader loader = new ApplicationClassLoader(jar);
+    ApplicationClassLoader loader = new ApplicationClassLoader(jar, prefix);
     loader.initializeClasses();
     try {
       List<ServiceLoader.Provider<StateMachine>> candidates =

@@ -10,7 +10,7 @@ final class ApplicationOption {
       names = "--application",
       paramLabel = "JAR",
       description =
-          "A jar with your StateMachine. Default: the deployment's present application, or in a"
+          "A jar with your StateMachine or GridExtension. Default: the deployment's present application, or in a"
               + " new deployment the grid application. `image build` needs it once there are several versions.")
   @Nullable Path jar;
 }

@@ -47,13 +47,25 @@ public final class ImageCommand {
         description = "An application version to include in any case. Default: those built last.")
     private List<String> keptVersions = new ArrayList<>();
 
+    @Option(
+        names = "--no-extension",
+        description = "Build the grid application without its extension.")
+    private boolean omitsExtension;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (omitsExtension && application.jar != null) {
+        throw new ConfigurationException("--no-extension excludes --application");
+      }
       List<Digest> versions =
           keptVersions.stream().map(text -> parseDigest("--keep", text)).toList();
       DirectoryLock lock = deployment.lockDeployment(this::printNote);
       try (lock) {
-        printLine(deployment.openDeployment().buildImage(application.jar, versions).toString());
+        Digest image =
+            omitsExtension
+                ? deployment.openDeployment().buildImageWithoutExtension(versions)
+                : deployment.openDeployment().buildImage(application.jar, versions);
+        printLine(image.toString());
       }
       return 0;
     }

@@ -100,6 +100,7 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
 
   private boolean hasPoint() {
     return !entry.point().equals(GridEvent.Alarm.CONNECTION_POINT)
+        && !entry.point().equals(GridEvent.Alarm.EXTENSION_POINT)
         && !entry.point().equals(AlarmEntry.OVERFLOW_POINT);
   }
 

@@ -66,6 +66,17 @@ final class Alarms {
     raiseAlarm(alarm);
   }
 
+  /** No other account of the substation may have unsaved changes. */
+  static void raiseExtensionAlarm(
+      Transaction transaction, int substation, Message message, boolean mayGrowState) {
+    PointUpdate update = new PointUpdate(GridEvent.Alarm.EXTENSION_POINT, 1).withAlarm(true);
+    GridEvent.Alarm alarm = new GridEvent.Alarm(substation, 0, update);
+    AlarmList.addOccurrence(alarm, message.timestampMicros(), false, mayGrowState, transaction);
+    Alarms alarms = new Alarms(transaction, substation, message, mayGrowState);
+    alarms.raiseAlarm(alarm);
+    alarms.saveAccount();
+  }
+
   private void raiseAlarm(GridEvent.Alarm alarm) {
     transaction.broadcastEvent(
         Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);

@@ -29,6 +29,13 @@ final class CommandIssuers {
     }
   }
 
+  /** Returns whose usage the command's rows are in. An extension usually runs as the substation. */
+  static ClientId getWriter(GridEvent.CommandIssued issued) {
+    return issued.isFromExtension()
+        ? ClientId.ofSubstation(issued.command().substation())
+        : ClientId.ofConsole(issued.console());
+  }
+
   static boolean isIssuerRevoked(GridEvent.CommandIssued issued, StateReader state) {
     ClientId console = ClientId.ofConsole(issued.console());
     if (state.getEnrollment(console) == Enrollment.REVOKED) {

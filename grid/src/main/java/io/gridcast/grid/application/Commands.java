@@ -1,6 +1,7 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
@@ -25,7 +26,12 @@ final class Commands {
   private Commands() {}
 
   static Command.Receipt applyCommand(
-      int console, Message message, Command command, Transaction transaction) {
+      int console, Message message, Command command, CommandHooks hooks, Transaction transaction) {
+    ClientId recipient = ClientId.ofSubstation(command.substation());
+    transaction.requireKnownClient(recipient);
+    if (transaction.getEnrollment(recipient) == Enrollment.REVOKED) {
+      throw new RejectedMessageException(recipient + " is revoked, and has no new bundle");
+    }
     Tags.requireUntagged(command, transaction);
     long timestampMicros = message.timestampMicros();
     long expiryMicros = command.computeExpiry(timestampMicros);
@@ -36,8 +42,13 @@ final class Commands {
               + ", timestampMicros="
               + timestampMicros);
     }
+    String refusal = hooks.findRefusal(console, command, message, transaction);
+    if (!refusal.isEmpty()) {
+      throw new RejectedMessageException(refusal);
+    }
     SubstationAccount account = new SubstationAccount(transaction, command.substation());
-    if (!account.isStored()) {
+    // An extension may catch a rejection, so nothing may be written for it before the last one.
+    if (!account.isStored() && console != GridEvent.CommandIssued.EXTENSION_CONSOLE) {
       countUnseenSubstation(console, transaction);
     }
     long commandNumber = account.allocateCommandNumber();
@@ -51,7 +62,6 @@ final class Commands {
     Selections selections = new Selections(transaction, command.substation(), message);
     selections.applyCommand(retained);
 
-    ClientId recipient = ClientId.ofSubstation(command.substation());
     byte[] event =
         new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command).encode();
     if (!transaction.sendEvent(recipient, GridEvent.TOPIC, event, expiryMicros)) {
@@ -66,14 +76,26 @@ final class Commands {
   }
 
   static CommandClaim.Receipt applyClaim(
-      int substation, Message message, CommandClaim claim, Transaction transaction) {
+      int substation,
+      Message message,
+      CommandClaim claim,
+      CommandHooks hooks,
+      Transaction transaction) {
     CommandState state = readCommand(substation, claim, transaction);
     CommandClaim.Status status = decideClaim(state, message, transaction);
+    if (status == CommandClaim.Status.GRANTED) {
+      GridEvent.CommandIssued issued = state.issued();
+      String refusal = hooks.findRefusal(issued.console(), issued.command(), message, transaction);
+      if (!refusal.isEmpty()) {
+        state = new CommandState(issued, false, null, refusal);
+        status = CommandClaim.Status.COMPLETED;
+      }
+    }
     // A gateway reports this result itself: after a rollback, only its spool knows of an execution.
     if (!state.refusal().isEmpty() && state.result() == null && claim.leaseId() == 0) {
       CommandResult result =
           new CommandResult(state.issued(), CommandResult.Status.FAILED, state.refusal());
-      applyResult(substation, message, result, transaction);
+      applyResult(substation, message, result, hooks, transaction);
       transaction.setStreamPayload(result.encode()); // The stream has only granted claims.
       return new CommandClaim.Receipt(status, message.timestampMicros(), 0, state.refusal());
     }
@@ -112,7 +134,11 @@ final class Commands {
   }
 
   static CommandResult.Receipt applyResult(
-      int substation, Message message, CommandResult report, Transaction transaction) {
+      int substation,
+      Message message,
+      CommandResult report,
+      CommandHooks hooks,
+      Transaction transaction) {
     CommandState state = readCommand(substation, report, transaction);
     CommandResult result = report.withExpiry(0); // It is stored beside its command.
     if (state.result() != null) {
@@ -131,6 +157,10 @@ final class Commands {
     SubstationAccount account = new SubstationAccount(transaction, substation);
     account.appendHistory(message.timestampMicros(), completed);
     account.save();
+    hooks.onResult(completed, message, transaction);
+    if (issued.isFromExtension()) {
+      return CommandResult.Receipt.DELIVERED;
+    }
     // A full outbox does not refuse the result: an absent console must not block a substation.
     boolean delivered =
         transaction.sendEvent(

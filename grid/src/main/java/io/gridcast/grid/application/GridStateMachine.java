@@ -2,7 +2,6 @@ package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.DueTimer;
-import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -17,6 +16,7 @@ import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.DerivedUpdate;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
@@ -29,6 +29,16 @@ import java.util.function.Function;
 
 /** The default application: telemetry, alarms, commands, tags, history and records. */
 public final class GridStateMachine implements StateMachine {
+  private final CommandHooks hooks;
+
+  public GridStateMachine() {
+    this(CommandHooks.NONE);
+  }
+
+  GridStateMachine(CommandHooks hooks) {
+    this.hooks = hooks;
+  }
+
   @Override
   public void applyTimer(DueTimer timer, Transaction transaction) {
     LeaseTimers.applyTimer(timer, transaction);
@@ -49,12 +59,10 @@ public final class GridStateMachine implements StateMachine {
     }
     if (update instanceof Command command) {
       int console = requireRole(message, Role.CONSOLE, "send a command");
-      ClientId recipient = ClientId.ofSubstation(command.substation());
-      transaction.requireKnownClient(recipient);
-      if (transaction.getEnrollment(recipient) == Enrollment.REVOKED) {
-        throw new RejectedMessageException(recipient + " is revoked, and has no new bundle");
+      if (console == GridEvent.CommandIssued.EXTENSION_CONSOLE) {
+        throw new RejectedMessageException("console=" + console + " is reserved for extensions");
       }
-      return Commands.applyCommand(console, message, command, transaction).encode();
+      return Commands.applyCommand(console, message, command, hooks, transaction).encode();
     }
     if (update instanceof OperatorUpdate<?> action) {
       int console = requireRole(message, Role.CONSOLE, "change tags, alarm entries or commands");
@@ -72,10 +80,10 @@ public final class GridStateMachine implements StateMachine {
       return ConnectionLog.applyAppend(substation, message, append, transaction).encode();
     }
     if (update instanceof CommandClaim claim) {
-      return Commands.applyClaim(substation, message, claim, transaction).encode();
+      return Commands.applyClaim(substation, message, claim, hooks, transaction).encode();
     }
     if (update instanceof CommandResult result) {
-      return Commands.applyResult(substation, message, result, transaction).encode();
+      return Commands.applyResult(substation, message, result, hooks, transaction).encode();
     }
     if (update instanceof GatewayLeaseUpdate leaseUpdate) {
       return GatewayLease.applyUpdate(substation, message, leaseUpdate, transaction).encode();

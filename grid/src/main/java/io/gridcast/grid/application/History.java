@@ -116,7 +116,7 @@ final class History implements Encodable {
       return ClientId.ofConsole(action.console());
     }
     return event instanceof GridEvent.CommandIssued issued
-        ? ClientId.ofConsole(issued.console())
+        ? CommandIssuers.getWriter(issued)
         : ClientId.ofSubstation(substation);
   }
 

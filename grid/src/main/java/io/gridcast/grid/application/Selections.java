@@ -1,6 +1,5 @@
 package io.gridcast.grid.application;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
@@ -39,7 +38,7 @@ final class Selections {
     GridEvent.CommandIssued selection = removeSelection(command.point());
     if (selection != null && selection.console() != issued.console()) {
       throw new RejectedMessageException(
-          "point=" + command.point() + " is selected by console-" + selection.console());
+          "point=" + command.point() + " is selected by " + selection.describeIssuer());
     }
     switch (command.action()) {
       case SELECT -> addSelection(issued);
@@ -63,7 +62,7 @@ final class Selections {
       transaction.put(key, GridFormat.putVersion(new Encoder(128)).putList(selections).toBytes());
     }
     for (GridEvent.CommandIssued removed : removedSelections) {
-      transaction.creditUsage(ClientId.ofConsole(removed.console()), removed.encode().length);
+      transaction.creditUsage(CommandIssuers.getWriter(removed), removed.encode().length);
     }
   }
 

@@ -2,6 +2,7 @@ package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
@@ -39,6 +40,16 @@ final class SubstationAccount {
         history.readCounters(decoder);
       }
     }
+  }
+
+  static long readCommandCount(StateReader state, int substation) {
+    byte[] value = state.get(Table.SUBSTATIONS.createKey(substation));
+    if (value == null) {
+      return 0;
+    }
+    Decoder decoder = GridFormat.checkVersion(new Decoder(value));
+    decoder.getFixedBytes(Integer.BYTES + Long.BYTES); // pointCount and recordBytes
+    return decoder.getCounter();
   }
 
   boolean isStored() {
@@ -92,7 +103,7 @@ final class SubstationAccount {
     if (evicted != null) {
       GridEvent.CommandIssued issued = GridFormat.decode(evicted, CommandState::readFrom).issued();
       int issuedBytes = new CommandState(issued, false, null).encode().length;
-      transaction.creditUsage(ClientId.ofConsole(issued.console()), issuedBytes);
+      transaction.creditUsage(CommandIssuers.getWriter(issued), issuedBytes);
       if (evicted.length > issuedBytes) { // The substation has added its result.
         transaction.creditUsage(ClientId.ofSubstation(substation), evicted.length - issuedBytes);
       }

@@ -31,7 +31,10 @@ enum Table {
   TAGS,
   ALARM_ENTRIES,
   COMMAND_KEYS,
-  COMMAND_KEY_ORDER;
+  COMMAND_KEY_ORDER,
+  EXTENSION_VALUES,
+  EXTENSION_INBOXES,
+  EXTENSION_EVENTS;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();

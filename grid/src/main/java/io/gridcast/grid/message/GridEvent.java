@@ -45,6 +45,11 @@ public sealed interface GridEvent extends Encodable {
      */
     public static final PointId CONNECTION_POINT = new PointId(-1, "gateway/connected");
 
+    /**
+     * The point of the alarm that the extension has missed an event or a timer. It is not stored.
+     */
+    public static final PointId EXTENSION_POINT = new PointId(-1, "extension/failed");
+
     public Alarm {
       possibleRepeat &= disconnectCause == null; // The group raises each loss once.
     }
@@ -82,6 +87,18 @@ public sealed interface GridEvent extends Encodable {
   /** A command, in the {@code OUTBOX} of its substation. */
   record CommandIssued(long commandNumber, int console, long expiryMicros, Command command)
       implements GridEvent {
+    /** The {@code console} of an extension's command, whose operator is the extension's name. */
+    public static final int EXTENSION_CONSOLE = Integer.MAX_VALUE;
+
+    /** Returns text such as {@code console-3} or {@code extension feeder}. */
+    public String describeIssuer() {
+      return isFromExtension() ? "extension " + command.operator() : "console-" + console;
+    }
+
+    public boolean isFromExtension() {
+      return console == EXTENSION_CONSOLE;
+    }
+
     /**
      * Returns a positive number that tells it from the other commands of its log entry, which can
      * have the same expiry, and after a replay its number. It omits what the group does not store.

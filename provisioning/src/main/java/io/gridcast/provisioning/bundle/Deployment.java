@@ -339,13 +339,31 @@ public final class Deployment {
    */
   public Digest buildImage(@Nullable Path applicationJar, List<Digest> keptVersions)
       throws IOException {
+    return addImage(
+        applicationJar, Files.exists(directory.resolve(APPLICATION_FILE)), keptVersions);
+  }
+
+  /** Like {@link #buildImage}, with the grid application alone. */
+  public Digest buildImageWithoutExtension(List<Digest> keptVersions) throws IOException {
+    Path keptJar = directory.resolve(APPLICATION_FILE);
+    if (Files.exists(keptJar) && !ExtensionJars.isExtension(keptJar)) {
+      throw new ConfigurationException(
+          "directory=" + directory + " does not run the grid application");
+    }
+    Digest image = addImage(null, false, keptVersions);
+    if (isDevelopment()) { // A fleet keeps it, so that a later build must again choose.
+      Files.deleteIfExists(keptJar);
+    }
+    return image;
+  }
+
+  private Digest addImage(
+      @Nullable Path applicationJar, boolean hasApplication, List<Digest> keptVersions)
+      throws IOException {
     ImageStore images = new ImageStore(directory.resolve("images"));
     Path keptJar = directory.resolve(APPLICATION_FILE);
-    boolean hasApplication = Files.exists(keptJar);
-    if (applicationJar != null && !hasApplication) {
-      throw new ConfigurationException(
-          "application=%s cannot replace the grid application, whose state directory=%s holds"
-              .formatted(applicationJar, directory));
+    if (applicationJar != null) {
+      ExtensionJars.checkReplacement(applicationJar, keptJar);
     }
     List<Digest> earlierVersions = new ArrayList<>(keptVersions);
     earlierVersions.addAll(images.listApplications(getLatestImage()));

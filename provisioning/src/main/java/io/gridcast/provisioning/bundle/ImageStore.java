@@ -1,10 +1,12 @@
 package io.gridcast.provisioning.bundle;
 
 import io.gridcast.base.Digest;
+import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.ApplicationJars;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
@@ -50,7 +52,6 @@ public record ImageStore(Path directory) {
           "com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider");
 
   private static final String GRID_CLASS = "io.gridcast.grid.application.GridStateMachine";
-  private static final String SERVICE_ENTRY = "META-INF/services/io.gridcast.api.StateMachine";
 
   private interface JarWriter {
     void writeJar(Path target) throws IOException;
@@ -87,6 +88,10 @@ public record ImageStore(Path directory) {
       checkApplicationJar(applicationJar);
     }
     Path gridJar = Jars.locateClass(GRID_CLASS);
+    if (applicationJar != null && ExtensionJars.isExtension(applicationJar)) {
+      return assembleImage(
+          target -> ExtensionJars.writeJar(applicationJar, gridJar, target), earlierVersions);
+    }
     Path source = applicationJar == null ? gridJar : applicationJar;
     return assembleImage(
         target -> ApplicationJars.writeJar(source, gridJar, target), earlierVersions);
@@ -228,14 +233,19 @@ public record ImageStore(Path directory) {
     return image;
   }
 
-  private static void checkApplicationJar(Path jar) throws IOException {
+  static void checkApplicationJar(Path jar) throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new ConfigurationException("application=" + jar + " is not a file");
     }
     try (JarFile file = new JarFile(jar.toFile())) {
-      if (file.getEntry(SERVICE_ENTRY) == null) {
+      if (file.getEntry(ExecutionMode.SERVICE_ENTRY) == null && !ExtensionJars.isExtension(jar)) {
         throw new ConfigurationException(
-            "application=" + jar + " has no " + SERVICE_ENTRY + " that names its state machine");
+            "application="
+                + jar
+                + " has no "
+                + ExecutionMode.SERVICE_ENTRY
+                + " that names its state machine, and no "
+                + ExtensionManifest.ENTRY);
       }
     } catch (ZipException e) {
       throw new ConfigurationException("application=" + jar + " is not a jar: " + e.getMessage());

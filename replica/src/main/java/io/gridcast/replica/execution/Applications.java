@@ -13,9 +13,14 @@ public interface Applications {
    */
   @Nullable StateMachine findDirectApplication(int group, Digest version);
 
+  /** Returns whether the direct application of {@code version} defers some calls to a worker. */
+  default boolean isExtended(Digest version) {
+    return false;
+  }
+
   /**
    * Starts a worker of a verified version for {@code group} alone, and returns without waiting for
-   * it to load.
+   * it to load. An extended version's worker is shared, and is the group's until its release.
    */
   default Worker startWorker(int group, Digest version, Worker.Listener listener) {
     throw new IllegalStateException("version=" + version + " is direct, and has no worker");

@@ -4,6 +4,7 @@ import io.gridcast.api.DueTimer;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.DeferredCallException;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.storage.RowStore;
 import java.util.Objects;
@@ -53,6 +54,9 @@ final class CallRunner {
       effects.outcome = new Outcome(true, result.clone());
     } catch (RejectedMessageException e) {
       effects = Effects.createRejection(e.getMessage());
+    } catch (DeferredCallException e) {
+      transaction.throwStoreFailure();
+      return Effects.DEFERRED;
     } catch (VirtualMachineError e) {
       throw e; // It may have left the process in any state.
     } catch (Throwable e) {

@@ -32,6 +32,12 @@ public final class Effects implements Encodable {
 
   private static final Outcome EMPTY_SUCCESS = new Outcome(true, new byte[0]);
 
+  /**
+   * Marks a {@link io.gridcast.base.DeferredCallException}; compared by identity. A worker rejects
+   * such a call.
+   */
+  static final Effects DEFERRED = createRejection("the application deferred the call");
+
   /** The limit of a transaction, its topics and the outcome. */
   static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
 

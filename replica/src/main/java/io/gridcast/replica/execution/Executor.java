@@ -68,6 +68,9 @@ public final class Executor {
   /** Null while the active version is verified. */
   private @Nullable StateMachine directApplication;
 
+  /** Whether {@code directApplication} may defer a call, behind which later ones then queue. */
+  private boolean isExtended;
+
   private GroupOrigin groupOrigin = GroupOrigin.INITIAL;
   private GroupLimits limits = GroupLimits.DEFAULT;
   private long appliedIndex;
@@ -130,6 +133,13 @@ public final class Executor {
   /** Sets the application of the next entry, or null for a verified one. */
   public void setDirectApplication(@Nullable StateMachine application) {
     directApplication = application;
+    isExtended = false;
+  }
+
+  /** Sets the direct part of the next entry's application, which has an extension. */
+  public void setExtendedApplication(StateMachine directPart) {
+    directApplication = directPart;
+    isExtended = true;
   }
 
   public @Nullable StateMachine findDirectApplication() {
@@ -169,8 +179,7 @@ public final class Executor {
           && runner.runNextOperation(
               Objects.requireNonNull(directApplication), running, listener)) {
         runningRequest = null;
-        answerRequest(
-            running.signed, started, ReplicaFrame.Status.APPLIED, running.outcomes, listener);
+        finishRequest(running, started, listener);
       }
     }
     unstartedRequests = Collections.emptyIterator();
@@ -279,13 +288,16 @@ public final class Executor {
     runner.applyEffects(call, runner.computeEffects(directApplication, call), origin);
   }
 
-  private void startQueue(LogEntry started) {
+  private void startQueue(LogEntry started, Listener listener) {
     StateMachine application = directApplication;
     if (application == null) {
       rounds.startNextRound(started);
-    } else {
+    } else if (!isExtended) {
       rounds.invalidateRound(); // A direct version has replaced a verified one.
       rounds.startQueue(started, call -> runner.computeEffects(application, call));
+    } else if (!rounds.hasOpenRound()) {
+      rounds.invalidateRound(); // Direct calls have changed the rows that a worker has cached.
+      rounds.startQueue(started, call -> runner.tryComputeEffects(application, call, listener));
     }
   }
 
@@ -296,10 +308,10 @@ public final class Executor {
     }
     if (!hasStartedQueue && rounds.hasWork()) {
       hasStartedQueue = true;
-      startQueue(finished);
+      startQueue(finished, listener);
       return finishEntry(finished, listener);
     }
-    if (directApplication != null) {
+    if (directApplication != null && rounds.isQueueEmpty()) {
       rounds.finishDirectEntry();
     }
     streams.finishEntry(listener);
@@ -422,6 +434,18 @@ public final class Executor {
       Origin origin =
           new Origin(batch.index(), batch.timestampMicros(), epochMicros, request.getClient());
       runningRequest = new RequestRunner.RunningRequest(signed, origin);
+    }
+  }
+
+  private void finishRequest(
+      RequestRunner.RunningRequest running, LogEntry batch, Listener listener) {
+    SignedRequest signed = running.signed;
+    if (running.isComplete()) {
+      answerRequest(signed, batch, ReplicaFrame.Status.APPLIED, running.outcomes, listener);
+    } else {
+      sessions.consumeSequence(signed.request(), batch.index(), null);
+      rounds.addDeferredRequest(signed, running.outcomes, batch);
+      listener.onOrdered(signed);
     }
   }
 

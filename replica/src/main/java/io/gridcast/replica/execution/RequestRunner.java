@@ -39,6 +39,10 @@ final class RequestRunner {
       this.origin = origin;
       outcomes = new ArrayList<>(signed.request().operations().size());
     }
+
+    boolean isComplete() {
+      return outcomes.size() == signed.request().operations().size();
+    }
   }
 
   private final OperationRunner operationRunner;
@@ -64,31 +68,38 @@ final class RequestRunner {
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
   }
 
-  /** Runs and applies one more operation, and returns whether the request is complete. */
+  /**
+   * Runs and applies one more operation, and returns whether the request is complete or deferred.
+   */
   boolean runNextOperation(
       StateMachine application, RunningRequest running, Executor.Listener listener) {
     Request request = running.signed.request();
     List<Outcome> outcomes = running.outcomes;
-    if (outcomes.size() < request.operations().size()) {
+    boolean isDeferred = false;
+    if (!running.isComplete()) {
       long startNanos = getWorkNanos();
       Operation operation = request.operations().get(outcomes.size());
-      outcomes.add(
+      Outcome outcome =
           request.credential().permitsOperation(operation.kind())
               ? runOperation(application, operation, running.origin)
-              : READ_ONLY);
+              : READ_ONLY;
+      isDeferred = outcome == null;
+      if (outcome != null) {
+        outcomes.add(outcome);
+      }
       running.workNanos += getWorkNanos() - startNanos;
     }
-    boolean isComplete = outcomes.size() == request.operations().size();
-    if (isComplete) {
+    boolean hasEnded = isDeferred || running.isComplete();
+    if (hasEnded) {
       reportWork(request.getClient(), running.workNanos, listener);
     }
-    return isComplete;
+    return hasEnded;
   }
 
   /** Applies an operation that needs no call. */
   Outcome runBuiltIn(Operation operation, Origin origin, Executor.Listener listener) {
     long startNanos = getWorkNanos();
-    Outcome outcome = runOperation(null, operation, origin);
+    Outcome outcome = Objects.requireNonNull(runOperation(null, operation, origin));
     reportWork(Objects.requireNonNull(origin.sender()), getWorkNanos() - startNanos, listener);
     return outcome;
   }
@@ -97,6 +108,36 @@ final class RequestRunner {
   Effects computeEffects(StateMachine application, Call call) {
     meter.startOperation(WorkMeter.MAX_CALL_NANOS);
     return callRunner.runCall(application, call);
+  }
+
+  /**
+   * Makes a queued call directly, within its sender's work limit, and does not apply its effects.
+   * Returns null if the application defers it.
+   */
+  @Nullable Effects tryComputeEffects(
+      StateMachine application, Call call, Executor.Listener listener) {
+    boolean isCharged = call.kind() == Call.Kind.UPDATE || call.kind() == Call.Kind.QUERY;
+    Effects effects =
+        isCharged
+            ? computeChargedEffects(application, call, listener)
+            : computeEffects(application, call);
+    return effects == Effects.DEFERRED ? null : effects;
+  }
+
+  private Effects computeChargedEffects(
+      StateMachine application, Call call, Executor.Listener listener) {
+    ClientId sender = Objects.requireNonNull(call.origin().sender());
+    long limitNanos = ledger.getLimitNanos(sender);
+    if (limitNanos == 0) {
+      return Effects.createReadOnly(OVER_BUDGET);
+    }
+    long startNanos = getWorkNanos();
+    meter.startOperation(limitNanos);
+    Effects effects = callRunner.runCall(application, call);
+    meter.chargeReply(effects.outcome.value().length);
+    chargedNanos += ledger.chargeOperation(sender, meter.getUsedNanos());
+    reportWork(sender, getWorkNanos() - startNanos, listener);
+    return effects;
   }
 
   /** See {@link OperationRunner#applyEffects}. */
@@ -108,7 +149,8 @@ final class RequestRunner {
     return outcome;
   }
 
-  private Outcome runOperation(
+  /** Returns null if the application has deferred the call. */
+  private @Nullable Outcome runOperation(
       @Nullable StateMachine application, Operation operation, Origin origin) {
     ClientId sender = Objects.requireNonNull(origin.sender());
     Call.Kind kind = Call.Kind.findFor(operation);
@@ -127,6 +169,9 @@ final class RequestRunner {
     } else {
       Call call = Call.createUnqueued(kind, origin, operation.payload());
       Effects effects = callRunner.runCall(Objects.requireNonNull(application), call);
+      if (effects == Effects.DEFERRED) {
+        return null;
+      }
       outcome = operationRunner.applyEffects(call, effects, origin);
     }
     meter.chargeReply(outcome.value().length);

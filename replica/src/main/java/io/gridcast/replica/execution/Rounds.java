@@ -7,6 +7,7 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.MemberRecord;
+import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
@@ -149,6 +150,16 @@ public final class Rounds {
     if (!expiry.hasDecision()) {
       revocations.markQueueReplayable(); // A replay is recognized only after its roster changes.
     }
+  }
+
+  /** Starts the empty queue with a request whose first operations have applied directly. */
+  void addDeferredRequest(SignedRequest signed, List<Outcome> outcomes, LogEntry entry) {
+    addRequest(signed, entry);
+    queue.getHeadOutcomes().addAll(outcomes);
+  }
+
+  boolean hasOpenRound() {
+    return roundIndex != NO_ROUND;
   }
 
   /** Applies a sessionless update. Behind a replay it is also queued, to be published in order. */

@@ -28,6 +28,16 @@ public interface Worker {
 
   void send(byte[] message);
 
+  /** Returns true for a worker that was loaded before its start, and so reports no readiness. */
+  default boolean isPreloaded() {
+    return false;
+  }
+
+  /** Like {@link #close}, for an idle and intact worker, which another group may then use. */
+  default void release() {
+    close();
+  }
+
   /** Ends the worker, if it still runs. The listener gets no further event. */
   void close();
 }

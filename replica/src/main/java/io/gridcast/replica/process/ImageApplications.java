@@ -4,6 +4,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.process.worker.SharedWorkers;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.worker.ExecutionMode;
@@ -24,6 +25,7 @@ final class ImageApplications implements Applications {
   private final WorkerPool workers;
   private final List<Digest> versions;
   private final Map<Digest, StateMachine> directApplications = new HashMap<>();
+  private final Map<Digest, SharedWorkers> sharedWorkers = new HashMap<>();
 
   /** Waits for the newest version, so that a faulty one ends the replica before its activation. */
   ImageApplications(Path imageDirectory, WorkerPool workers) throws IOException {
@@ -32,13 +34,18 @@ final class ImageApplications implements Applications {
     this.versions = ImageManifest.read(imageDirectory).applications();
     for (int index = 0; index < versions.size(); index++) {
       Path jar = getJar(versions.get(index));
-      if (ExecutionMode.readMode(jar) == ExecutionMode.DIRECT) {
+      ExecutionMode mode = ExecutionMode.readMode(jar);
+      if (mode == ExecutionMode.EXTENDED) {
+        sharedWorkers.put(
+            versions.get(index), workers.createSharedWorkers(jar, index < PRELOADED_VERSION_COUNT));
+      }
+      if (mode != ExecutionMode.VERIFIED) {
         directApplications.put(versions.get(index), ApplicationLoader.load(jar));
       } else if (index < PRELOADED_VERSION_COUNT) {
         workers.preloadJar(jar);
       }
     }
-    if (!directApplications.containsKey(versions.get(0))) {
+    if (!directApplications.containsKey(versions.get(0)) || isExtended(versions.get(0))) {
       workers.waitUntilLoaded(getJar(versions.get(0)));
     }
   }
@@ -54,7 +61,15 @@ final class ImageApplications implements Applications {
 
   @Override
   public Worker startWorker(int group, Digest version, Worker.Listener listener) {
-    return workers.startWorker(group, getJar(version), listener);
+    SharedWorkers shared = sharedWorkers.get(version);
+    return shared != null
+        ? shared.acquireWorker(group, listener)
+        : workers.startWorker(group, getJar(version), listener);
+  }
+
+  @Override
+  public boolean isExtended(Digest version) {
+    return sharedWorkers.containsKey(version);
   }
 
   private Path getJar(Digest version) {

@@ -67,6 +67,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
   private final Map<RecordHeader.Kind, Digest> votes = new EnumMap<>(RecordHeader.Kind.class);
 
   private boolean isVerified;
+  private boolean isExtended;
   private long roundIndex;
   private long roundStartNanos;
   private long timerStartNanos = NOT_STARTED;
@@ -99,12 +100,18 @@ public final class RoundDriver implements Rounds.DecisionListener {
   /** Makes {@code version} the application of the next entry that is applied. */
   public void activateVersion(Digest version) {
     StateMachine directApplication = applications.findDirectApplication(group, version);
-    executor.setDirectApplication(directApplication);
+    isExtended = applications.isExtended(version);
+    if (isExtended) {
+      executor.setExtendedApplication(Objects.requireNonNull(directApplication));
+    } else {
+      executor.setDirectApplication(directApplication);
+    }
     isVerified = directApplication == null;
     executor
         .getAdoptionState()
         .setApplication(isVerified ? version : StateSummary.GRID_APPLICATION);
-    supervisor.setVersion(isVerified ? version : null);
+    supervisor.setVersion(isVerified || isExtended ? version : null);
+    supervisor.setNeeded(!isExtended);
     subscriptionChecks.clearAnswers();
     enterRound(0);
   }
@@ -137,7 +144,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
 
   /** Must follow each application of entries, before the worker's next message. */
   public void poll(long nowNanos) {
-    if (!isVerified || executor.isWithinEntry()) {
+    if (!(isVerified || isExtended) || executor.isWithinEntry()) {
       return;
     }
     clock.advanceTo(nowNanos);
@@ -149,8 +156,10 @@ public final class RoundDriver implements Rounds.DecisionListener {
       enterRound(openIndex);
     }
     if (round != null) {
+      updateWorkerNeed();
       advanceRound(round, nowNanos);
     }
+    updateWorkerNeed();
     subscriptionChecks.startNextCheck();
   }
 
@@ -204,6 +213,11 @@ public final class RoundDriver implements Rounds.DecisionListener {
     boolean fits = text.length() <= WormholeCall.FailureReport.MAX_LOCATION_BYTES;
     return new WormholeCall.FailureReport(
         false, fits ? text : text.replaceFirst(" index=\\d+", ""));
+  }
+
+  private void updateWorkerNeed() {
+    supervisor.setNeeded(
+        !isExtended || (roundIndex != 0 && !votes.containsKey(RecordHeader.Kind.RESULT)));
   }
 
   private String findCause(Call call) {

@@ -42,6 +42,7 @@ final class WorkerSupervisor implements Worker.Listener {
   private @Nullable RunListener runListener;
   private boolean isLoaded;
   private boolean hasRun;
+  private boolean isNeeded = true;
   private long workerNumber;
   private long restartNanos;
   private long loadStartNanos;
@@ -59,9 +60,24 @@ final class WorkerSupervisor implements Worker.Listener {
   /** Sets the verified version, or null for a direct one. */
   void setVersion(@Nullable Digest newVersion) {
     version = newVersion;
+    isNeeded = true;
     replaceWorker();
     loadStartNanos = clock.getNanos();
     restartNanos = 0;
+  }
+
+  /** Acquires or releases a shared worker. A run that has started ends first. */
+  void setNeeded(boolean isNeededNow) {
+    boolean wasNeeded = isNeeded;
+    isNeeded = isNeededNow;
+    if (isNeeded && !wasNeeded) {
+      loadStartNanos = clock.getNanos();
+      maintainWorker();
+    } else if (!isNeeded && worker != null && runListener == null) {
+      worker.release();
+      worker = null;
+      replaceWorker();
+    }
   }
 
   /** Ends the worker, with no fault of its current run. */
@@ -87,8 +103,9 @@ final class WorkerSupervisor implements Worker.Listener {
     if (runListener != null && clock.isDue(callStartNanos + timeoutNanos)) {
       onExit(TIMEOUT_CAUSE);
     }
-    if (worker == null && version != null && clock.isDue(restartNanos)) {
+    if (worker == null && version != null && isNeeded && clock.isDue(restartNanos)) {
       worker = applications.startWorker(group, version, this);
+      isLoaded = worker.isPreloaded();
     }
   }
 

@@ -21,13 +21,18 @@ public final class JarInstrumenter {
   /** Reads a jar or a directory of classes. Equal content gives an equal {@code target}. */
   public static void instrumentJar(Path source, Path target) throws IOException {
     Map<String, byte[]> entries = Jars.readEntries(source);
+    instrumentEntries(source, entries);
+    Jars.writeEntries(entries, target);
+  }
+
+  /** Changes {@code entries}. Errors name {@code source}. */
+  public static void instrumentEntries(Path source, Map<String, byte[]> entries) {
     entries.keySet().removeIf(SIGNATURE_ENTRY.asMatchPredicate()); // They no longer match.
     entries.remove(ExecutionMode.DIRECT_ENTRY);
     JarClasses classes = new JarClasses();
     forEachClass(source, entries, entry -> classes.addClass(entry.getValue()));
     forEachClass(
         source, entries, entry -> entry.setValue(instrumentClass(entry.getValue(), classes)));
-    Jars.writeEntries(entries, target);
   }
 
   private static void forEachClass(

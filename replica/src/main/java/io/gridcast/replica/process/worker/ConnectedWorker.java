@@ -37,6 +37,10 @@ final class ConnectedWorker implements Worker {
     return isExecuting && !isClosed;
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   @Override
   public void send(byte[] message) {
     if (pipes == null) {

@@ -33,7 +33,7 @@ public final class WorkerMain {
       ReplicaChannel channel = new ReplicaChannel();
       CryptoProvider.install();
       BudgetedApplication application =
-          new BudgetedApplication(ApplicationLoader.load(jar), channel::reportAbort);
+          new BudgetedApplication(ApplicationLoader.loadVerifiedPart(jar), channel::reportAbort);
       WorkerSession session =
           new WorkerSession(
               application, application::isDamaged, channel, createCpuClock(application));

@@ -5,6 +5,7 @@ import io.gridcast.replica.execution.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class WorkerPool {
   private final Map<Path, ArrayDeque<WorkerProcess>> spares = new HashMap<>();
   private final Set<Path> preloadedJars = new HashSet<>();
   private final Map<Integer, Assignment> assignments = new HashMap<>();
+
+  private final List<ConnectedWorker> sharedWorkers = new ArrayList<>();
 
   private record Assignment(Path jar, ConnectedWorker worker) {}
 
@@ -71,9 +74,35 @@ public final class WorkerPool {
     return worker;
   }
 
+  /** Returns the workers of an extended version's {@code jar}, which all groups share. */
+  public SharedWorkers createSharedWorkers(Path jar, boolean isPreloaded) {
+    // With two, a call that hangs or ends its worker does not delay the other groups.
+    int workerCount = Boolean.getBoolean(NO_SPARE_PROPERTY) ? 1 : 2;
+    addSpares(jar, isPreloaded ? workerCount : 0);
+    return new SharedWorkers(
+        workerCount,
+        (listener, workerAbortListener) -> {
+          WorkerProcess process = addSpares(jar, 1).removeFirst();
+          ConnectedWorker worker =
+              new ConnectedWorker(process, core, listener, workerAbortListener);
+          sharedWorkers.removeIf(ConnectedWorker::isClosed);
+          sharedWorkers.add(worker);
+          return worker;
+        },
+        abortListener,
+        task ->
+            core.getLoop()
+                .execute(
+                    () -> {
+                      task.run();
+                      core.wake();
+                    }));
+  }
+
   /** Returns whether a worker may be about to read the state. */
   public boolean isExecuting() {
-    return assignments.values().stream().anyMatch(assignment -> assignment.worker.isExecuting());
+    return assignments.values().stream().anyMatch(assignment -> assignment.worker.isExecuting())
+        || sharedWorkers.stream().anyMatch(ConnectedWorker::isExecuting);
   }
 
   private void updateSpares() {

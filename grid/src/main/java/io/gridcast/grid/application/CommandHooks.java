@@ -1,0 +1,20 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.Message;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.GridEvent;
+
+/** Where an extension takes part in {@link Commands}. */
+interface CommandHooks {
+  CommandHooks NONE = new CommandHooks() {};
+
+  /** Returns why {@code command} must not be carried out now, or an empty string. */
+  default String findRefusal(int console, Command command, Message message, StateReader state) {
+    return "";
+  }
+
+  default void onResult(
+      GridEvent.CommandCompleted completed, Message message, Transaction transaction) {}
+}

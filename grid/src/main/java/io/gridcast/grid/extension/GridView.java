@@ -1,0 +1,25 @@
+package io.gridcast.grid.extension;
+
+import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import java.util.List;
+import java.util.Optional;
+
+/** What a {@link GridExtension} can read of its group, during one call. */
+public interface GridView {
+  /** Returns the agreed time since the Unix epoch. */
+  long getTimeMicros();
+
+  /** Returns the point as a console would read it now. Check its quality before relying on it. */
+  Optional<PointState> readPoint(int substation, PointId point);
+
+  /**
+   * Returns, oldest first, the commands whose effect the points may not show yet: the unexpired
+   * ones, and for 10 more minutes those that are claimed and have no result.
+   */
+  List<CommandState> listRecentCommands(int substation);
+
+  /** Returns the extension's own value of {@code key} in this group. */
+  Optional<byte[]> readValue(String key);
+}
