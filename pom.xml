@@ -23,6 +23,7 @@
     <module>client</module>
     <module>grid</module>
     <module>json</module>
+    <module>testkit</module>
     <module>gateway</module>
     <module>provisioning</module>
     <module>monitoring</module>
@@ -33,6 +34,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>examples</module>
+    <module>examples/feeder</module>
     <module>audit</module>
     <module>fuzz</module>
   </modules>

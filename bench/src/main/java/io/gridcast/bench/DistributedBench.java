@@ -72,7 +72,7 @@ public final class DistributedBench {
       throw new BenchException("directory=" + directory + " already holds a deployment");
     }
     Deployment.createDevelopment(
-        directory, Inventories.createForMachines(workload, machines), null);
+        directory, Inventories.createForMachines(workload, machines), workload.extensionJar());
     new RunPlan(
             Json.FORMAT_VERSION,
             RunPlan.digestFile(workloadFile),

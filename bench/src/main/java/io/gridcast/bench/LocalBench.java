@@ -90,7 +90,8 @@ public final class LocalBench {
             + inventory.listShards().size() * Thresholds.SLOT_COUNT
             + " replicas");
     Deployment deployment =
-        Deployment.createDevelopment(data.resolve("deployment"), inventory, null);
+        Deployment.createDevelopment(
+            data.resolve("deployment"), inventory, workload.extensionJar());
     for (HostBundle host : deployment.getHostBundles()) {
       cleanup.addSyncMarker(host);
     }

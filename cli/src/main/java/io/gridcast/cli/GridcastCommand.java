@@ -1,6 +1,7 @@
 package io.gridcast.cli;
 
 import io.gridcast.cli.grid.AlarmCommand;
+import io.gridcast.cli.grid.CallCommand;
 import io.gridcast.cli.grid.CancelCommand;
 import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.DecimalConverter;
@@ -145,6 +146,7 @@ public final class GridcastCommand {
     subcommands.add(TagCommand.class);
     subcommands.add(AlarmCommand.class);
     subcommands.add(WatchCommand.class);
+    subcommands.add(CallCommand.class);
     subcommands.add(GatewayCommand.class);
     subcommands.add(OutstationCommand.class);
 

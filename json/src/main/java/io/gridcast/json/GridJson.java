@@ -61,9 +61,12 @@ public final class GridJson {
       return json.put("type", "gateway_notice");
     }
     GridEvent.CommandIssued issued = (GridEvent.CommandIssued) event;
-    putUpdate(json, issued.command())
-        .put("command", issued.commandNumber())
-        .put("console", issued.console());
+    putUpdate(json, issued.command()).put("command", issued.commandNumber());
+    if (issued.isFromExtension()) {
+      json.put("extension", issued.command().operator());
+    } else {
+      json.put("console", issued.console());
+    }
     return json.put("expiry", Values.formatTime(issued.expiryMicros()))
         .put("checksum", issued.computeChecksum());
   }

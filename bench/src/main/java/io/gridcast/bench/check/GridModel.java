@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class GridModel {
   private final RecordLayout records;
   private final ViolationLog violations;
+  private final boolean hasExtension;
   private final Map<Key, Register> registers = new HashMap<>();
   private final Map<Integer, List<PointState>> listedPoints = new TreeMap<>();
   private final Map<Key, Call> commands = new HashMap<>();
@@ -63,7 +64,8 @@ final class GridModel {
     }
   }
 
-  GridModel(RecordLayout records, ViolationLog violations) {
+  GridModel(RecordLayout records, ViolationLog violations, boolean hasExtension) {
+    this.hasExtension = hasExtension;
     this.records = records;
     this.violations = violations;
   }
@@ -129,7 +131,7 @@ final class GridModel {
                     (double) write.getId(),
                     Quality.GOOD,
                     0,
-                    write.timestampMicros(),
+                    getCallMicros(write),
                     register.version);
             if (!expected.equals(actual)) {
               violations.add(
@@ -191,8 +193,23 @@ final class GridModel {
     register.lastWrite = call;
   }
 
-  private static Encodable computeResult(Call call, long version, @Nullable Call previousWrite) {
-    long timestampMicros = call.timestampMicros();
+  /**
+   * A call that waits for an extension has the time of its own entry, and its reply that of the
+   * decision. Only the result shows the former, which must lie within the call's latency.
+   */
+  private long getCallMicros(Call call) {
+    if (!hasExtension) {
+      return call.timestampMicros();
+    }
+    long resultMicros = Receipts.getCallMicros(call);
+    long waitMicros = call.timestampMicros() - resultMicros;
+    boolean isPossible =
+        waitMicros >= 0 && waitMicros <= call.answeredMicros() - call.invocation().sentMicros();
+    return isPossible ? resultMicros : call.timestampMicros();
+  }
+
+  private Encodable computeResult(Call call, long version, @Nullable Call previousWrite) {
+    long timestampMicros = getCallMicros(call);
     return switch (call.getKind()) {
       case TELEMETRY, ALARM ->
           new PointUpdate.Receipt(
@@ -203,9 +220,9 @@ final class GridModel {
     };
   }
 
-  private static RecordInfo describeRecord(Call write, long version) {
+  private RecordInfo describeRecord(Call write, long version) {
     int dataBytes = write.invocation().byteCount() - RecordWrite.OVERHEAD_BYTES;
-    return new RecordInfo(write.invocation().key(), version, dataBytes, write.timestampMicros());
+    return new RecordInfo(write.invocation().key(), version, dataBytes, getCallMicros(write));
   }
 
   /** Returns null for a command whose own outcome is unknown. */
@@ -219,11 +236,10 @@ final class GridModel {
     if (command == null) {
       return;
     }
-    long expiryMicros = command.timestampMicros() + EventChecker.COMMAND_LIFETIME_MICROS;
+    long expiryMicros = getCallMicros(command) + EventChecker.COMMAND_LIFETIME_MICROS;
     CommandClaim.Receipt grant =
-        new CommandClaim.Receipt(
-            CommandClaim.Status.GRANTED, claim.timestampMicros(), expiryMicros);
-    if (claim.timestampMicros() >= expiryMicros || !Receipts.hasResult(claim, grant)) {
+        new CommandClaim.Receipt(CommandClaim.Status.GRANTED, getCallMicros(claim), expiryMicros);
+    if (getCallMicros(claim) >= expiryMicros || !Receipts.hasResult(claim, grant)) {
       violations.add(
           Kind.WRONG_ANSWER,
           () -> claim + " returned " + claim.formatResult() + " for expiryMicros=" + expiryMicros);

@@ -46,7 +46,7 @@ public final class HistoryChecker {
 
   public GroupSummary checkGroup(GroupHistory history) {
     RecordLayout records = RecordLayout.create(workload, history.group());
-    GridModel model = new GridModel(records, violations);
+    GridModel model = new GridModel(records, violations, workload.extensionJar() != null);
     Set<Integer> unrecordedSubstations = listFaultSubstations(history.group());
     EventChecker events =
         new EventChecker(

@@ -4,6 +4,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.history.Call;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordWrite;
@@ -30,6 +31,24 @@ final class Receipts {
         case COMMAND -> ANY_COMMAND.decodeResult(call.result()).commandNumber();
         case COMMAND_CLAIM, COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD ->
             call.invocation().key();
+      };
+    } catch (MalformedDataException e) {
+      return MALFORMED;
+    }
+  }
+
+  /** Returns the agreed time in the result of an applied update. */
+  static long getCallMicros(Call call) {
+    try {
+      return switch (call.getKind()) {
+        case TELEMETRY, ALARM -> ANY_UPDATE.decodeResult(call.result()).timestampMicros();
+        case RECORD_LOAD, RECORD_OVERWRITE ->
+            ANY_WRITE.decodeResult(call.result()).timestampMicros();
+        case COMMAND ->
+            ANY_COMMAND.decodeResult(call.result()).expiryMicros()
+                - EventChecker.COMMAND_LIFETIME_MICROS;
+        case COMMAND_CLAIM -> new CommandClaim(1).decodeResult(call.result()).timestampMicros();
+        case COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD -> call.timestampMicros();
       };
     } catch (MalformedDataException e) {
       return MALFORMED;

@@ -15,7 +15,13 @@ final class OverrideOptions {
           "Replaces telemetry, other than alarms, by writes to uniformly chosen preloaded records.")
   private boolean overwritesState;
 
+  @Option(
+      names = "--extension",
+      paramLabel = "JAR",
+      description = "Installs a grid extension. It must refuse and issue no command.")
+  private @Nullable String extensionJar;
+
   Overrides getOverrides() {
-    return new Overrides(durationSeconds, overwritesState);
+    return new Overrides(durationSeconds, overwritesState, extensionJar);
   }
 }

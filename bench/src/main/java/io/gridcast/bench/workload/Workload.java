@@ -1,10 +1,12 @@
 package io.gridcast.bench.workload;
 
 import io.gridcast.protocol.Placement;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A deployment, its traffic and its faults, as described in docs/benchmark.md. Times are seconds
@@ -24,7 +26,8 @@ public record Workload(
     double rebuildIntervalSeconds,
     List<State> states,
     List<Fault> faults,
-    Expectations expectations) {
+    Expectations expectations,
+    @Nullable Path extensionJar) {
   /** The time that a run has after its duration to answer every message. */
   public static final double DRAIN_SECONDS = 60;
 
@@ -65,7 +68,8 @@ public record Workload(
         rebuildIntervalSeconds,
         states,
         faults,
-        expectations);
+        expectations,
+        extensionJar);
   }
 
   /** Returns the shards whose processes {@code fault} strikes. */

@@ -34,8 +34,13 @@ public final class WorkloadReader {
   private final Topology topology;
 
   /** Command-line changes to a workload; a null duration keeps the file's. */
-  public record Overrides(@Nullable Double durationSeconds, boolean overwritesState) {
+  public record Overrides(
+      @Nullable Double durationSeconds, boolean overwritesState, @Nullable String extensionJar) {
     public static final Overrides NONE = new Overrides(null, false);
+
+    public Overrides(@Nullable Double durationSeconds, boolean overwritesState) {
+      this(durationSeconds, overwritesState, null);
+    }
 
     public Overrides {
       if (durationSeconds != null
@@ -102,7 +107,8 @@ public final class WorkloadReader {
         root.getDouble("rebuild_interval_s", 0, MAX_SECONDS, 180),
         states,
         List.copyOf(faults),
-        readExpectations(root.getSection("expect")));
+        readExpectations(root.getSection("expect")),
+        overrides.extensionJar() == null ? null : Path.of(overrides.extensionJar()));
   }
 
   private Traffic readTraffic() {

@@ -19,7 +19,7 @@ class SeededPreloadTest {
   private static final RecordLayout RECORDS = new RecordLayout(1, List.of(0), 10, 200, true);
 
   private final ViolationLog violations = new ViolationLog();
-  private final GridModel model = new GridModel(RECORDS, violations);
+  private final GridModel model = new GridModel(RECORDS, violations, false);
 
   @Test
   void acceptsThePreloadedDataAndThenItsSuccessor() {

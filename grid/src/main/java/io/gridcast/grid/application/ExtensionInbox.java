@@ -114,7 +114,7 @@ final class ExtensionInbox {
     }
     // A new due time withdraws a timer's queued call, and an equal one does not.
     if (hasFired) {
-      scheduledMicros = Math.max(dueMicros, scheduledMicros + 1);
+      scheduledMicros = dueMicros == scheduledMicros ? dueMicros - 1 : dueMicros;
     } else if (Math.max(dueMicros, scheduledMicros) > message.timestampMicros()) {
       scheduledMicros = dueMicros;
     }

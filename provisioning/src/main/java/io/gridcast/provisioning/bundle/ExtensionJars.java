@@ -9,6 +9,7 @@ import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.JarInstrumenter;
 import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.zip.ZipFile;

@@ -1,0 +1,223 @@
+package com.example.feeder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.grid.extension.GridContext;
+import io.gridcast.grid.extension.GridExtension;
+import io.gridcast.grid.extension.GridView;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.SwitchState;
+import java.util.Locale;
+
+/**
+ * Controls one feeder in each substation.
+ *
+ * <pre>supply -- upstream breaker -- busbar -- breaker -- disconnector -- line</pre>
+ *
+ * <p>A disconnector cannot switch a current, so it moves only while the breaker is open. After a
+ * fault, the extension opens the breaker and then the disconnector, and keeps both from closing
+ * until an operator resets the feeder. If the breaker does not open in time, it opens the upstream
+ * breaker.
+ */
+public final class FeederExtension implements GridExtension {
+  static final Switch UPSTREAM_BREAKER = new Switch("upstream breaker", 501, 2001);
+  static final Switch DISCONNECTOR = new Switch("disconnector", 502, 2002);
+  static final Switch BREAKER = new Switch("breaker", 503, 2003);
+  static final PointId FAULT_SIGNAL = PointId.ofNumber(510);
+  static final long BREAKER_TIMEOUT_MICROS = 5_000_000;
+
+  private static final String BREAKER_TIMER = "breaker";
+
+  /** The points that report and that command a switch. */
+  record Switch(String name, PointId position, PointId control) {
+    Switch(String name, int position, int control) {
+      this(name, PointId.ofNumber(position), PointId.ofNumber(control));
+    }
+
+    Command createCommand(int substation, SwitchState state) {
+      return new Command(
+          substation, control, Command.Action.DIRECT_OPERATE, Command.Type.DOUBLE, state);
+    }
+  }
+
+  /** It is stored by name. */
+  private enum Phase {
+    IN_SERVICE,
+    OPENING_BREAKER,
+    BREAKER_FAILED,
+    OPENING_DISCONNECTOR,
+    ISOLATED
+  }
+
+  @Override
+  public void validateCommand(Command command, int console, GridView grid) {
+    int substation = command.substation();
+    if (command.state() != SwitchState.OFF) {
+      checkCondition(
+          readPhase(substation, grid) == Phase.IN_SERVICE,
+          "the feeder is locked out after a fault");
+    }
+    if (command.point().equals(DISCONNECTOR.control)) {
+      checkCondition(isOpen(substation, BREAKER, grid), "the breaker is not known to be open");
+      checkCondition(!mayMove(substation, BREAKER, grid), "the breaker may be closing");
+    } else if (command.point().equals(BREAKER.control) && command.state() != SwitchState.OFF) {
+      SwitchState position = readState(substation, DISCONNECTOR.position, grid);
+      checkCondition(
+          (position == SwitchState.ON || position == SwitchState.OFF)
+              && !mayMove(substation, DISCONNECTOR, grid),
+          "the disconnector may be moving");
+    }
+  }
+
+  @Override
+  public void onPointUpdate(int substation, PointUpdate update, GridContext grid) {
+    // A fault signal can be a short pulse, so the update counts, and not the point's present value.
+    boolean isFault =
+        update.point().equals(FAULT_SIGNAL) && update.value() == 1 && isGood(update.quality());
+    if (isFault && readPhase(substation, grid) == Phase.IN_SERVICE) {
+      writePhase(substation, Phase.OPENING_BREAKER, grid);
+      grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
+      openSwitch(substation, BREAKER, grid);
+    }
+    continueIsolation(substation, grid);
+  }
+
+  @Override
+  public void onCommandResult(GridEvent.CommandCompleted completed, GridContext grid) {
+    CommandResult result = completed.result();
+    if (completed.issued().isFromExtension() && result.status() != CommandResult.Status.SUCCEEDED) {
+      Command command = completed.issued().command();
+      recordError(command, result.status().name().toLowerCase(Locale.ROOT), grid);
+    }
+  }
+
+  @Override
+  public void onTimer(int substation, String name, GridContext grid) {
+    writePhase(substation, Phase.BREAKER_FAILED, grid);
+    openSwitch(substation, UPSTREAM_BREAKER, grid);
+  }
+
+  /** {@code reset S} ends the lockout of substation S. */
+  @Override
+  public byte[] applyUpdate(Message message, GridContext grid) {
+    int substation = parseRequest("reset", message);
+    checkCondition(
+        readState(substation, FAULT_SIGNAL, grid) == SwitchState.OFF,
+        "the fault signal is not known to be off");
+    grid.cancelTimer(substation, BREAKER_TIMER);
+    grid.deleteValue("phase/" + substation);
+    grid.deleteValue("error/" + substation);
+    return formatStatus(substation, grid);
+  }
+
+  /** {@code status S} returns the phase of substation S, and its last error. */
+  @Override
+  public byte[] answerQuery(Message message, GridView grid) {
+    return formatStatus(parseRequest("status", message), grid);
+  }
+
+  private static void continueIsolation(int substation, GridContext grid) {
+    Phase phase = readPhase(substation, grid);
+    boolean waitsForBreaker = phase == Phase.OPENING_BREAKER || phase == Phase.BREAKER_FAILED;
+    if (waitsForBreaker && isOpen(substation, BREAKER, grid)) {
+      phase = Phase.OPENING_DISCONNECTOR;
+      writePhase(substation, phase, grid);
+      grid.cancelTimer(substation, BREAKER_TIMER);
+      openSwitch(substation, DISCONNECTOR, grid);
+    }
+    if (phase == Phase.OPENING_DISCONNECTOR && isOpen(substation, DISCONNECTOR, grid)) {
+      writePhase(substation, Phase.ISOLATED, grid);
+    }
+  }
+
+  private static void openSwitch(int substation, Switch target, GridContext grid) {
+    if (isOpen(substation, target, grid)) {
+      return;
+    }
+    Command command = target.createCommand(substation, SwitchState.OFF);
+    try {
+      grid.sendCommand(command);
+    } catch (RejectedMessageException e) { // The lockout must hold even if the switch is tagged.
+      recordError(command, e.getMessage(), grid);
+    }
+  }
+
+  /**
+   * Returns whether a command may take the switch out of the position that it shows. This needs the
+   * gateway's {@code --feedback}, with which a command succeeds only once its position shows.
+   */
+  private static boolean mayMove(int substation, Switch target, GridView grid) {
+    SwitchState position = readState(substation, target.position, grid);
+    boolean mayMove = false;
+    for (CommandState recent : grid.listRecentCommands(substation)) {
+      Command command = recent.issued().command();
+      boolean operates =
+          command.action() == Command.Action.DIRECT_OPERATE
+              || command.action() == Command.Action.OPERATE;
+      if (!operates || !command.point().equals(target.control) || !recent.refusal().isEmpty()) {
+        continue;
+      }
+      if (recent.result() == null || recent.result().status() == CommandResult.Status.UNKNOWN) {
+        mayMove |= command.state() != position;
+      }
+    }
+    return mayMove;
+  }
+
+  private static boolean isOpen(int substation, Switch target, GridView grid) {
+    return readState(substation, target.position, grid) == SwitchState.OFF;
+  }
+
+  /** Returns null unless the point has a position of good quality. */
+  private static SwitchState readState(int substation, PointId point, GridView grid) {
+    return grid.readPoint(substation, point)
+        .filter(state -> isGood(state.quality()))
+        .map(PointState::getSwitchState)
+        .orElse(null);
+  }
+
+  private static boolean isGood(Quality quality) {
+    return quality.withoutFlag(Quality.Flag.AMBIGUOUS_TIME).equals(Quality.GOOD);
+  }
+
+  private static Phase readPhase(int substation, GridView grid) {
+    return grid.readValue("phase/" + substation)
+        .map(name -> Phase.valueOf(new String(name, UTF_8)))
+        .orElse(Phase.IN_SERVICE);
+  }
+
+  private static void writePhase(int substation, Phase phase, GridContext grid) {
+    grid.writeValue("phase/" + substation, phase.name().getBytes(UTF_8));
+  }
+
+  private static void recordError(Command command, String reason, GridContext grid) {
+    String error = "; command for point=" + command.point() + ": " + reason;
+    grid.writeValue("error/" + command.substation(), error.getBytes(UTF_8));
+  }
+
+  private static byte[] formatStatus(int substation, GridView grid) {
+    String error = new String(grid.readValue("error/" + substation).orElse(new byte[0]), UTF_8);
+    return (readPhase(substation, grid).name().toLowerCase(Locale.ROOT) + error).getBytes(UTF_8);
+  }
+
+  private static int parseRequest(String verb, Message message) {
+    String text = new String(message.payload(), UTF_8).strip();
+    checkCondition(text.matches(verb + " [0-9]{1,9}"), "expected: " + verb + " SUBSTATION");
+    return Integer.parseInt(text.substring(verb.length() + 1));
+  }
+
+  private static void checkCondition(boolean holds, String refusal) {
+    if (!holds) {
+      throw new RejectedMessageException(refusal);
+    }
+  }
+}

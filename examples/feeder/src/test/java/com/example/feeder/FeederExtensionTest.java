@@ -1,0 +1,113 @@
+package com.example.feeder;
+
+import static com.example.feeder.FeederExtension.BREAKER;
+import static com.example.feeder.FeederExtension.DISCONNECTOR;
+import static com.example.feeder.FeederExtension.FAULT_SIGNAL;
+import static com.example.feeder.FeederExtension.UPSTREAM_BREAKER;
+import static io.gridcast.grid.message.SwitchState.OFF;
+import static io.gridcast.grid.message.SwitchState.ON;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.SwitchState;
+import io.gridcast.grid.message.TagSet;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.testkit.TestGroup;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FeederExtensionTest {
+  private static final ClientId SUBSTATION = ClientId.ofSubstation(7);
+  private static final ClientId CONSOLE = ClientId.ofConsole(0);
+
+  private final TestGroup group = TestGroup.createWithExtension(new FeederExtension());
+
+  @BeforeEach
+  void closeSwitches() {
+    List.of(UPSTREAM_BREAKER, BREAKER, DISCONNECTOR).forEach(target -> reportPosition(target, ON));
+  }
+
+  @Test
+  void disconnectorMovesOnlyWhileTheBreakerStaysOpen() {
+    assertRefused("not known to be open", DISCONNECTOR.createCommand(7, OFF));
+    reportPosition(BREAKER, OFF);
+    group.submitUpdate(CONSOLE, BREAKER.createCommand(7, ON));
+    assertRefused("may be closing", DISCONNECTOR.createCommand(7, OFF));
+
+    group.advanceTime(Duration.ofMillis(Command.DEFAULT_LIFETIME_MILLIS));
+    group.submitUpdate(CONSOLE, DISCONNECTOR.createCommand(7, OFF));
+    assertRefused("may be moving", BREAKER.createCommand(7, ON));
+  }
+
+  @Test
+  void faultIsIsolatedAndLockedOutUntilAReset() {
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    reportPosition(BREAKER, OFF);
+    assertEquals(List.of(DISCONNECTOR.control()), takeCommandedPoints());
+    reportPosition(DISCONNECTOR, OFF);
+    group.advanceTime(Duration.ofMinutes(1));
+    assertEquals(List.of(), takeCommandedPoints());
+    assertEquals("isolated", readStatus());
+    assertRefused("locked out", BREAKER.createCommand(7, ON));
+
+    reportFault(0);
+    group.submitUpdate(CONSOLE, "reset 7".getBytes(UTF_8));
+    assertEquals(3, group.submitUpdate(CONSOLE, BREAKER.createCommand(7, ON)).commandNumber());
+  }
+
+  @Test
+  void upstreamBreakerOpensAtTheTimeout() {
+    reportFault(1);
+    group.advanceTime(Duration.ofMillis(4999));
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    group.advanceTime(Duration.ofMillis(1));
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void tagStopsTheExtensionsCommand() {
+    group.submitUpdate(CONSOLE, new TagSet(7, BREAKER.control(), "crew on site", "alice"));
+    reportFault(1);
+    assertEquals(List.of(), takeCommandedPoints());
+    assertTrue(readStatus().matches("opening_breaker; .*crew on site.*"), readStatus());
+  }
+
+  private void reportPosition(FeederExtension.Switch target, SwitchState state) {
+    group.submitUpdate(SUBSTATION, new PointUpdate(target.position(), state));
+  }
+
+  private void reportFault(int value) {
+    group.submitUpdate(SUBSTATION, new PointUpdate(FAULT_SIGNAL, value).withType(PointType.SINGLE));
+  }
+
+  private String readStatus() {
+    return new String(group.submitQuery(CONSOLE, "status 7".getBytes(UTF_8)), UTF_8);
+  }
+
+  private List<PointId> takeCommandedPoints() {
+    return group.takeEvents(SUBSTATION, StreamId.OUTBOX).stream()
+        .map(
+            event ->
+                ((GridEvent.CommandIssued) GridEvent.decode(event.payload())).command().point())
+        .toList();
+  }
+
+  private void assertRefused(String expectedReason, Command command) {
+    String reason =
+        assertThrows(RejectedMessageException.class, () -> group.submitUpdate(CONSOLE, command))
+            .getMessage();
+    assertTrue(reason.contains(expectedReason), reason);
+  }
+}
