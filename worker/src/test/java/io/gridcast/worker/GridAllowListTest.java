@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.Role;
+import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.application.GridStateMachine;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +21,14 @@ class GridAllowListTest {
     assertThat(findUnlistedMembers(GridStateMachine.class))
         .as("members that grid-allow-list.txt lacks, each with one of its users")
         .isEmpty();
+  }
+
+  @Test
+  void directPartOfAnExtensionUsesOnlyAllowedJdkMembers() throws IOException {
+    // These format what the extension has thrown, which happens only in a worker.
+    assertThat(findUnlistedMembers(ExtendedGridStateMachine.class))
+        .containsOnlyKeys(
+            "java.lang.Class.getName", "java.lang.Object.getClass", "java.lang.String.replaceAll");
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
+import io.gridcast.base.DeferredCallException;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Acknowledgement;
@@ -89,11 +90,40 @@ class DirectEquivalenceTest {
     }
   }
 
+  /** Defers a fifth of the updates, after they have made their changes. */
+  private record DirectPart(StateMachine application) implements StateMachine {
+    @Override
+    public byte[] applyUpdate(Message message, Transaction transaction) {
+      byte[] result = application.applyUpdate(message, transaction);
+      if (message.payload()[7] % 5 == 0) {
+        throw new DeferredCallException();
+      }
+      return result;
+    }
+
+    @Override
+    public byte[] answerQuery(Message message, StateReader state) {
+      return application.answerQuery(message, state);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void computesTheSameAcrossSplitRoundsAndRestores(long seed) {
+    checkEquivalence(seed, new VerifiedMember(new RandomApplication()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void computesTheSameIfOnlySomeCallsAreDeferred(long seed) {
+    VerifiedMember extended = new VerifiedMember(new RandomApplication());
+    extended.setDirectPart(new DirectPart(new RandomApplication()));
+    checkEquivalence(seed, extended);
+    assertThat(extended.workerMessageCount).isGreaterThan(1000);
+  }
+
+  private static void checkEquivalence(long seed, VerifiedMember verified) {
     SplittableRandom random = new SplittableRandom(seed);
-    VerifiedMember verified = new VerifiedMember(new RandomApplication());
     VerifiedMember direct = new VerifiedMember(new RandomApplication());
     direct.executor.setDirectApplication(new RandomApplication());
     List<VerifiedMember> members = List.of(verified, direct);

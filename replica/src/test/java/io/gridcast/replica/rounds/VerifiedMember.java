@@ -47,6 +47,7 @@ final class VerifiedMember
   long epochMicros;
   long expiryMicros = Transaction.NO_EXPIRY;
   int workerMessageCount;
+  private StateMachine directPart;
 
   private final StateMachine application;
   private final Map<ClientId, Long> sequences = new HashMap<>();
@@ -59,6 +60,11 @@ final class VerifiedMember
   VerifiedMember(StateMachine application) {
     this.application = application;
     startFrom(0);
+  }
+
+  void setDirectPart(StateMachine part) {
+    directPart = part;
+    executor.setExtendedApplication(part);
   }
 
   /** Continues as a successor would: from a checkpoint, with a new worker. */
@@ -234,6 +240,9 @@ final class VerifiedMember
 
   private void startFrom(long index) {
     executor = new Executor(store, null, 0);
+    if (directPart != null) {
+      executor.setExtendedApplication(directPart);
+    }
     executor.resumeFrom(index, shard.getEpochMicros(), shard.getLimits());
     executor.getRounds().addListener(this);
     RunningClock clock = new RunningClock(nanos -> {}, 0);
