@@ -19,6 +19,7 @@ import io.gridcast.cli.operations.ColdStartCommand;
 import io.gridcast.cli.operations.DashboardCommand;
 import io.gridcast.cli.operations.DevCommand;
 import io.gridcast.cli.operations.FormatCommand;
+import io.gridcast.cli.operations.GroupCommand;
 import io.gridcast.cli.operations.ImageCommand;
 import io.gridcast.cli.operations.InitCommand;
 import io.gridcast.cli.operations.PlanCommand;
@@ -161,6 +162,7 @@ public final class GridcastCommand {
     subcommands.add(FormatCommand.class);
     subcommands.add(StartCommand.class);
     subcommands.add(ClientCommand.class);
+    subcommands.add(GroupCommand.class);
     subcommands.add(ImageCommand.class);
     subcommands.add(ColdStartCommand.class);
     subcommands.add(UpgradeCommand.class);

@@ -48,6 +48,12 @@ final class CellClock {
     originEpochMicros = valueMicros;
   }
 
+  /** The next shard's epoch is earlier if only this one was truncated. The group keeps its own. */
+  void leaveShard() {
+    originEpochMicros = getEpochMicros();
+    epochMicros = 0;
+  }
+
   /** Discards the bounds, which say nothing about the time in another epoch. */
   void beginEpoch(long newEpochMicros) {
     epochMicros = newEpochMicros;

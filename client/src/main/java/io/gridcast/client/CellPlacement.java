@@ -54,6 +54,15 @@ final class CellPlacement {
     return placement == null ? null : placement.findShardAt(slot, address);
   }
 
+  /** Routes {@code group} to {@code shard} for good. */
+  void pinGroup(Placement signed, int group, int shard) {
+    Placement.Shard pinned =
+        new Placement.Shard(shard, List.of(group), signed.getShard(shard).portOffsets());
+    placement =
+        new Placement(
+            Placement.PINNED_VERSION, signed.hosts(), List.of(pinned), signed.keys(), new byte[0]);
+  }
+
   long getVersion() {
     return placement == null ? Placement.NO_VERSION : placement.version();
   }

@@ -20,7 +20,8 @@ import java.util.List;
  * <p>The format is binary: a magic string, a version, the fields, and a digest of all of those.
  *
  * @param privateKey the text form of the client's identity
- * @param groupCount the number of groups in the whole deployment
+ * @param groupCount the number of groups with which the deployment began. Added groups have higher
+ *     numbers.
  * @param hedgeDelayNanos the replicas' hedge delay, against which the client judges its proposer
  * @param groups the groups that the client may use
  */
@@ -37,11 +38,8 @@ public record ClientBundle(
     if (groups.isEmpty()) {
       throw new IllegalArgumentException("a client bundle needs at least one group");
     }
-    for (GroupAccess access : groups) {
-      if (access.getGroup() < 0 || access.getGroup() >= groupCount) {
-        throw new IllegalArgumentException(
-            "group=" + access.getGroup() + " is outside 0.." + (groupCount - 1));
-      }
+    if (groupCount < 1) {
+      throw new IllegalArgumentException("groupCount=" + groupCount + " is not positive");
     }
   }
 
@@ -64,9 +62,14 @@ public record ClientBundle(
     throw new IllegalArgumentException(getClient() + " has no credential for group=" + group);
   }
 
-  /** Returns the group that holds {@code substation}, whether or not this client may use it. */
+  /**
+   * Returns the group that holds {@code substation}, whether or not this client may use it. For
+   * another substation that was given its group, use {@link SubstationGroups}.
+   */
   public int getSubstationGroup(int substation) {
-    return ClientId.ofSubstation(substation).index() % groupCount;
+    return getClient().equals(ClientId.ofSubstation(substation))
+        ? groups.get(0).getGroup()
+        : substation % groupCount;
   }
 
   /**

@@ -166,6 +166,7 @@ final class Lease {
     boolean hasMoved = shardId != ShardRoute.NO_SHARD && shardId != newShardId;
     shardId = newShardId;
     if (hasMoved) {
+      clock.leaveShard();
       discardShardLog();
       forks = List.of();
       expiryNanos = Long.MIN_VALUE;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection to one slot: dials it, redials it, and drops it when it makes no progress. */
 final class ReplicaLink {
+  private static final int MAX_PLACEMENT_COUNT = 16;
+
   /** Two full windows of the largest requests. */
   static final int MAX_QUEUED_BYTES = 2 * Limits.SESSION_WINDOW * Limits.MAX_REQUEST_BYTES;
 
@@ -64,7 +66,8 @@ final class ReplicaLink {
   private @Nullable ViewCertificate lastCertificate;
 
   private @Nullable GroupOrigin origin;
-  private boolean hasPlacement;
+  private long placementVersion = -1;
+  private int placementCount;
 
   ReplicaLink(
       int endpoint, VerificationKey hostKey, RandomGenerator random, RedialLimiter limiter) {
@@ -95,12 +98,13 @@ final class ReplicaLink {
     origin = value;
   }
 
-  /** A second placement is malformed, which bounds the cost of decoding them. */
-  void countPlacement() {
-    if (hasPlacement) {
-      throw new MalformedDataException("the link has already carried a placement");
+  /** A link carries few placements, each newer than the last, which bounds their decoding. */
+  void countPlacement(long version) {
+    if (version <= placementVersion || ++placementCount > MAX_PLACEMENT_COUNT) {
+      throw new MalformedDataException(
+          "the link has already carried placementVersion=" + placementVersion);
     }
-    hasPlacement = true;
+    placementVersion = version;
   }
 
   long getHandshakeNanos() {
@@ -249,7 +253,8 @@ final class ReplicaLink {
     }
     link = null;
     remoteKey = null;
-    hasPlacement = false;
+    placementVersion = -1;
+    placementCount = 0;
     owesGrant = false;
     origin = null;
     lastCertificate = null;

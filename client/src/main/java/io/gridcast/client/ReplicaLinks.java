@@ -367,7 +367,7 @@ final class ReplicaLinks implements LinkListener {
     try {
       ReplicaFrame frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
       if (frame instanceof ReplicaFrame.PlacementUpdate update) {
-        source.countPlacement();
+        source.countPlacement(update.placement().version());
         route.acceptPlacement(update.placement());
       } else if (frame instanceof ReplicaFrame.OriginNotice notice) {
         source.setOrigin(notice.origin());

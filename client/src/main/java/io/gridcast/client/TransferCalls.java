@@ -5,14 +5,43 @@ import io.gridcast.base.Decoder;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.link.Network;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.protocol.transfer.TransferResult;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Verifier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Sends the orders of {@code gridcast backup} and {@code restore}. It is not for applications. */
 public final class TransferCalls {
   private TransferCalls() {}
+
+  /** Creates an administrator's core that uses {@code shard}, wherever the group is placed. */
+  public static ClientCore createPinnedCore(
+      GroupAccess access,
+      Placement placement,
+      int shard,
+      ClientSettings settings,
+      Network network,
+      Signer signer,
+      Verifier verifier,
+      RandomGenerator random,
+      long nowNanos) {
+    CellPlacement cell = new CellPlacement(access.descriptor().authorityKey(), verifier);
+    cell.pinGroup(placement, access.getGroup(), shard);
+    return new ClientCore(
+        access,
+        settings,
+        network,
+        signer,
+        verifier,
+        random,
+        new RedialLimiter(nowNanos),
+        cell,
+        nowNanos);
+  }
 
   /** Calls {@code listener} on the client's I/O thread. */
   public static void submitOrder(

@@ -34,7 +34,8 @@ final class Containment implements AutoCloseable {
   private static final Duration ALARM_DURATION = Duration.ofMinutes(5);
   private static final Duration GOVERNOR_INTERVAL = Duration.ofMillis(250);
 
-  private final HostBundle bundle;
+  private volatile HostBundle bundle;
+  private volatile ResourceLimits limits;
   private final Consumer<String> log;
   private final PortReservations ports = new PortReservations();
   private final List<ControlGroups> createdGroups = new ArrayList<>();
@@ -52,6 +53,7 @@ final class Containment implements AutoCloseable {
   Containment(HostBundle bundle, Consumer<String> log) throws IOException {
     this.bundle = bundle;
     this.log = log;
+    limits = ResourceLimits.compute(bundle);
     reservePorts();
     cpuGroups =
         createOrWarn(
@@ -96,6 +98,7 @@ final class Containment implements AutoCloseable {
         MONITOR_INTERVAL,
         () -> {
           sandboxes = wormhole.get().map(SandboxProcesses::listSandboxes).orElse(List.of());
+          monitor.raiseLimits(limits);
           monitor.enforceLimits(sandboxes);
         });
     tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
@@ -104,6 +107,15 @@ final class Containment implements AutoCloseable {
       tasks.repeatTask(
           CpuShares.POLL_INTERVAL,
           () -> cpuShares.updateShares(bundle, adminClient.getStatus().cell()));
+    }
+  }
+
+  /** Raises the limits for the groups that the placement of {@code current} has added. */
+  void followPlacement(HostBundle current) throws IOException {
+    bundle = current;
+    limits = limits.raiseTo(ResourceLimits.compute(current));
+    if (memoryGroups != null) {
+      writeMemoryLimits(memoryGroups);
     }
   }
 
@@ -150,12 +162,15 @@ final class Containment implements AutoCloseable {
   /** The kernel's limit includes cached pages, so it leaves room for the whole state. */
   private ControlGroups createMemoryGroups() throws IOException {
     ControlGroups groups = createGroups("memory");
-    ResourceLimits limits = ResourceLimits.compute(bundle);
+    writeMemoryLimits(groups);
+    return groups;
+  }
+
+  private void writeMemoryLimits(ControlGroups groups) throws IOException {
     String fileName = groups.isVersion2() ? "memory.max" : "memory.limit_in_bytes";
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       groups.writeSetting(endpoint, fileName, limits.memoryBytes() + limits.stateBytes());
     }
-    return groups;
   }
 
   private IoController createIoController() throws IOException {

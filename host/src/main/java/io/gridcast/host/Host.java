@@ -49,6 +49,7 @@ public final class Host implements AutoCloseable {
   private final RosterCollector rosterCollector;
   private final CapacityMonitor capacityMonitor;
   private final PeriodicTasks tasks;
+  private final HostPlacement placement;
   private final @Nullable Containment containment;
 
   /** Null while the host is stopped. */
@@ -59,13 +60,17 @@ public final class Host implements AutoCloseable {
 
   private boolean closed;
 
+  /** That of the placement to which the generated files and the limits correspond. */
+  private volatile long appliedVersion;
+
   private Host(HostBundle bundle, LaunchOptions options, Isolation isolation, DirectoryLock lock)
       throws IOException {
     this.bundle = bundle;
     this.options = options;
     this.isolation = isolation;
     this.lock = lock;
-    StoredShards.checkPlacement(bundle);
+    this.placement = new HostPlacement(bundle, options.log());
+    this.appliedVersion = bundle.getPlacement().version();
     Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
     syncBundle(bundle);
     this.rosterCollector = new RosterCollector(bundle, options.log());
@@ -73,7 +78,7 @@ public final class Host implements AutoCloseable {
     ImageCaches.prepareImages(bundle, options.log());
     this.containment = isolation.createContainment(bundle, options.log());
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, containment);
-    RosterPublisher rosterPublisher = new RosterPublisher(bundle);
+    RosterPublisher rosterPublisher = new RosterPublisher(placement::getBundle);
     rosterPublisher.publishRosters();
     this.generatedFiles = new GeneratedFiles(bundle);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
@@ -91,6 +96,7 @@ public final class Host implements AutoCloseable {
     if (containment != null) {
       containment.startPolling(tasks, alarms, adminClient, this::findWormholeProcess);
     }
+    tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
     tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
     tasks.repeatTask(RosterCollector.POLL_INTERVAL, rosterCollector::pollFiles);
     CounterCollector counterCollector = new CounterCollector(bundle, options.log());
@@ -103,7 +109,7 @@ public final class Host implements AutoCloseable {
     RecoveryPlan.compute(bundle.inventory(), bundle.host().cell()).checkFeasible();
     DirectoryLock lock = lockHost(bundle);
     try {
-      Host host = new Host(bundle, options, isolation, lock);
+      Host host = new Host(HostPlacement.selectPlacement(bundle), options, isolation, lock);
       startDaemonThread(
           () -> DirectoryRepair.repairDirectories(host.adminClient, host::isClosed, options.log()));
       startDaemonThread(() -> ImageCaches.repairCaches(bundle, host::isClosed, options.log()));
@@ -137,7 +143,7 @@ public final class Host implements AutoCloseable {
         }
       }
       CapacityMonitor.checkDisk(bundle);
-      StoredShards.checkPlacement(bundle);
+      HostPlacement.selectPlacement(bundle);
       DataDirectories.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
@@ -248,6 +254,20 @@ public final class Host implements AutoCloseable {
       containment.close();
     }
     lock.close();
+  }
+
+  private void followPlacement() throws IOException {
+    HostBundle current = placement.getBundle();
+    long version = current.findPlacement().orElseThrow().version();
+    if (version != appliedVersion) {
+      if (containment != null) {
+        containment.followPlacement(current);
+      }
+      HostConfigurator.writeReplicaConfigs(current);
+      rosterCollector.addGroups(current);
+      appliedVersion = version;
+    }
+    placement.pollFiles();
   }
 
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {

@@ -7,6 +7,7 @@ import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.SocketDirectories;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.process.HostFiles;
 import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.worker.WorkerPool;
@@ -16,6 +17,7 @@ import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,10 @@ final class HostConfigurator {
   /** Arguments: the hook's word count, the hook, and then the command that follows it. */
   private static final String REIMAGE_SCRIPT =
       "[[ ${GRIDCAST_WIPED:-} != 1 ]] || \"${@:2:$1}\" || exit; exec \"${@:$1+2}\"";
+
+  // The wormhole keeps one command line, so what grows with the shards is in these files.
+  static final String LIMITS_FILE_NAME = "sandbox.limits";
+  private static final String SIZING_FILE_NAME = "jvm.options";
 
   private HostConfigurator() {}
 
@@ -62,19 +68,33 @@ final class HostConfigurator {
     return config;
   }
 
-  private static Path writeReplicaConfigs(HostBundle bundle) throws IOException {
+  /** Writes all that follows the placement. A replica may be reading each file. */
+  static Path writeReplicaConfigs(HostBundle bundle) throws IOException {
     Path directory = Files.createDirectories(getReplicaConfigDirectory(bundle));
+    Placement placement = bundle.findPlacement().orElseThrow();
+    Path temporary = directory.resolve("config.tmp");
+    publishFile(Files.write(temporary, getSizingFlags(bundle)), SIZING_FILE_NAME);
+    publishFile(
+        Files.writeString(temporary, ResourceLimits.compute(bundle).formatSandboxLimits()),
+        LIMITS_FILE_NAME);
     for (Placement.Shard shard : bundle.getShards()) {
       new ReplicaConfig(
-              bundle.getGroupDescriptor(shard.groups().get(0)),
-              bundle.getPlacement(),
+              bundle.getShardDescriptor(shard),
+              placement,
               bundle.inventory().getHedgeDelayNanos(),
               ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
               bundle.inventory().recovery().getGroupLimits())
-          .write(directory.resolve(ReplicaConfig.getFileName(shard.id())));
+          .write(temporary);
+      publishFile(temporary, ReplicaConfig.getFileName(shard.id()));
     }
+    publishFile(Files.write(temporary, placement.encode()), HostFiles.PLACEMENT_FILE_NAME);
     FileTrees.makeReadable(directory);
     return directory;
+  }
+
+  private static void publishFile(Path temporary, String name) throws IOException {
+    FileTrees.makeReadable(temporary);
+    Files.move(temporary, temporary.resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static List<String> createReplicaCommand(
@@ -107,7 +127,8 @@ final class HostConfigurator {
       command.addAll(recovery.replicaWrapper());
     }
     command.addAll(
-        JavaCommands.createReplicaCommand(options, getSizingFlags(bundle), replicaConfigs));
+        JavaCommands.createReplicaCommand(
+            options, List.of("@" + replicaConfigs.resolve(SIZING_FILE_NAME)), replicaConfigs));
     command.addAll(listSharedFlushOptions(bundle, options));
     return command;
   }

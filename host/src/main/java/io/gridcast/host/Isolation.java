@@ -2,7 +2,6 @@ package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
-import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.process.Wormhole;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,21 +153,21 @@ public final class Isolation implements AutoCloseable {
     if (!sandboxed) {
       return List.of();
     }
-    Inventory inventory = bundle.inventory();
     List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), bundle.getSandboxRoot());
     // The first user ID plus the index in HostBundle.listEndpoints.
     prefix.add(
-        "%s+{shard}/%s+{endpoint}*%s"
+        "%s+%s+{endpoint}*%s"
             .formatted(
-                getFirstUserId(bundle), inventory.getCellCount(), bundle.getShards().size()));
-    ResourceLimits limits = ResourceLimits.compute(bundle);
-    prefix.add(Long.toString(limits.memoryBytes()));
-    prefix.add(Integer.toString(limits.getMaxThreadCount()));
+                getFirstUserId(bundle),
+                bundle.getShardIds().stream()
+                    .map(id -> "({shard}>" + id + ")")
+                    .collect(Collectors.joining("+")),
+                bundle.getShards().size()));
+    prefix.add(
+        HostConfigurator.getReplicaConfigDirectory(bundle)
+            .resolve(HostConfigurator.LIMITS_FILE_NAME)
+            .toString());
     prefix.addAll(List.of("{directory}", "{socket}"));
-
-    prefix.add(Integer.toString(limits.descriptorCount()));
-    prefix.add(Long.toString(limits.getMaxLinkedFileCount()));
-    prefix.add(Long.toString(limits.getMaxLinkedBytes()));
     prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());
     prefix.addAll(readOnlyPaths);
     prefix.add("--");

@@ -68,8 +68,9 @@ public final class Ports {
     HostSpec host = bundle.host();
     checkReachable(bundle, "address", HostSpec::address);
     checkReachable(bundle, "control_address", HostSpec::controlAddress);
+    int portCount = bundle.getShards().stream().mapToInt(shard -> shard.portOffsets().size()).sum();
     for (InetAddress address : HostAddresses.listLocal(host.address())) {
-      checkPorts(host, address, host.listReplicaPorts(bundle.getGroups().size()), true);
+      checkPorts(host, address, host.listReplicaPorts(portCount), true);
     }
     InetAddress controlAddress =
         ControlAddresses.resolveAddresses(bundle.inventory().getCellHosts(host.cell()))

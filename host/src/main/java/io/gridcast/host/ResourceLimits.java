@@ -64,9 +64,15 @@ public record ResourceLimits(
 
   public static ResourceLimits compute(HostBundle bundle) {
     Inventory inventory = bundle.inventory();
-    int groupCount = ShardLayout.getMaxGroupCount(bundle.getShards());
+    int groupCount =
+        bundle.findPlacement().stream()
+            .flatMapToInt(
+                placement ->
+                    placement.shards().stream()
+                        .mapToInt(shard -> placement.listStoredGroups(shard.id()).size()))
+            .reduce(ShardLayout.getMaxGroupCount(bundle.getShards()), Math::max);
     int clientsPerGroup =
-        inventory.substationCount() / inventory.groupCount() + inventory.consoleCount();
+        inventory.substationCount() / inventory.initialGroupCount() + inventory.consoleCount();
     long stateBytes = groupCount * ((long) inventory.recovery().getGroupLimits().stateMib() << 20);
     // The inputs and the outputs of a merge of all runs are open at once.
     long openFileCount = 2 * stateBytes / MIN_FILE_BYTES;
@@ -78,6 +84,26 @@ public record ResourceLimits(
         groupCount * ((long) inventory.isolation().replicaMemoryMib() << 20),
         stateBytes,
         Math.toIntExact(Math.max(MIN_DESCRIPTOR_COUNT, descriptorCount)));
+  }
+
+  /** Returns the line that the argument LIMITS of sandbox.sh is, or names as a file. */
+  String formatSandboxLimits() {
+    return "%s %s %s %s %s"
+        .formatted(
+            memoryBytes,
+            getMaxThreadCount(),
+            descriptorCount,
+            getMaxLinkedFileCount(),
+            getMaxLinkedBytes());
+  }
+
+  /** A running replica keeps what it holds, so its limits never fall. */
+  ResourceLimits raiseTo(ResourceLimits other) {
+    return new ResourceLimits(
+        Math.max(groupCount, other.groupCount),
+        Math.max(memoryBytes, other.memoryBytes),
+        Math.max(stateBytes, other.stateBytes),
+        Math.max(descriptorCount, other.descriptorCount));
   }
 
   long getReplicaHeapMib() {

@@ -70,6 +70,10 @@ final class ResourceMonitor {
                         .withStoredBytes(usage.getByteCount())));
   }
 
+  void raiseLimits(ResourceLimits minimum) {
+    limitsByShard.replaceAll((shard, limits) -> limits.raiseTo(minimum));
+  }
+
   void enforceLimits(List<SandboxProcesses> sandboxes) throws IOException {
     pollCount++;
     boolean isMemoryScarce =

@@ -5,7 +5,10 @@ import io.gridcast.provisioning.bundle.RosterStore;
 import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.replica.process.RosterFile;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -18,15 +21,24 @@ final class RosterCollector implements AutoCloseable {
   private static final long COLLECT_TIMEOUT_SECONDS = 10;
 
   private final ReplicaFileReader reader;
+  private final Set<Path> files = new HashSet<>();
 
   RosterCollector(HostBundle bundle, Consumer<String> log) {
     reader = new ReplicaFileReader(RosterExporter.MAX_FILE_BYTES, log);
+    addGroups(bundle);
+  }
+
+  /** Adds the files of the groups that are new in a shard. */
+  synchronized void addGroups(HostBundle bundle) {
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       for (int group : bundle.getShard(endpoint.shard()).groups()) {
-        reader.addFile(
-            bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.getFileName(group)),
-            content ->
-                RosterStore.open(bundle, group).addUpdates(RosterFile.decodeUpdates(content)));
+        Path file = bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.getFileName(group));
+        if (files.add(file)) {
+          reader.addFile(
+              file,
+              content ->
+                  RosterStore.open(bundle, group).addUpdates(RosterFile.decodeUpdates(content)));
+        }
       }
     }
   }

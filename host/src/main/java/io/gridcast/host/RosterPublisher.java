@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Gives the host's replicas the rosters of its bundle, to which an operator can add at any time.
@@ -26,19 +27,20 @@ final class RosterPublisher {
   /** {@code target} changes if {@link GeneratedFiles} restores the content of the host's start. */
   private record Publication(List<FileVersion> sources, FileVersion target) {}
 
-  private final HostBundle bundle;
+  private final Supplier<HostBundle> bundleSource;
   private final Map<Integer, Publication> publications = new HashMap<>();
 
-  RosterPublisher(HostBundle bundle) {
-    this.bundle = bundle;
+  RosterPublisher(Supplier<HostBundle> bundleSource) {
+    this.bundleSource = bundleSource;
   }
 
   /** Writes the file of each group whose roster has changed. */
   void publishRosters() throws IOException {
+    HostBundle bundle = bundleSource.get();
     IOException failure = null;
     for (int group : bundle.getGroups()) {
       try {
-        publishRoster(group);
+        publishRoster(bundle, group);
       } catch (IOException e) {
         failure = e; // One group's unreadable file must not hold back the others' revocations.
       }
@@ -48,7 +50,7 @@ final class RosterPublisher {
     }
   }
 
-  private void publishRoster(int group) throws IOException {
+  private void publishRoster(HostBundle bundle, int group) throws IOException {
     RosterStore store = RosterStore.open(bundle, group);
     Path target =
         HostConfigurator.getReplicaConfigDirectory(bundle).resolve(RosterFile.getFileName(group));

@@ -160,18 +160,17 @@ public final class Sandbox implements AutoCloseable {
       List<String> innerCommand)
       throws IOException {
     int userId = spec.firstUserId() + userOffset;
-    String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
+    // It has no directory to link files into.
+    String limits =
+        "%s %s %s 0 0"
+            .formatted(
+                (long) spec.replicaMemoryMib() << 20,
+                maxThreadCount,
+                ResourceLimits.MIN_DESCRIPTOR_COUNT);
     List<String> command =
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
-    command.addAll(
-        List.of(
-            Integer.toString(userId),
-            memoryBytes,
-            Integer.toString(maxThreadCount),
-            "",
-            unixSockets));
-    command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
-    command.addAll(List.of("0", "0")); // It has no directory to link files into.
+    command.addAll(List.of(Integer.toString(userId), limits, "", unixSockets));
+
     command.addAll(Isolation.NO_GROUP_FILES);
     command.add(JavaCommands.JAVA_HOME.toString());
     readOnlyPaths.forEach(path -> command.add(path.toString()));

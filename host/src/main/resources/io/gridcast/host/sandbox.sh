@@ -1,6 +1,5 @@
 #!/bin/bash
-# Usage: sandbox.sh ROOT USER_ID_EXPRESSION MEMORY_BYTES THREAD_COUNT DIRECTORY SOCKET \
-#          DESCRIPTOR_COUNT LINKED_FILE_COUNT LINKED_BYTES \
+# Usage: sandbox.sh ROOT USER_ID_EXPRESSION LIMITS DIRECTORY SOCKET \
 #          CPU_THREADS MEMORY_THREADS IO_THREADS \
 #          [READ_ONLY_PATH...] -- COMMAND...
 #
@@ -12,6 +11,8 @@
 # Writing an ID to one of the three THREADS files moves a thread to the replica's control group of
 # that controller.
 #
+# LIMITS is "MEMORY_BYTES THREAD_COUNT DESCRIPTOR_COUNT LINKED_FILE_COUNT LINKED_BYTES", or the absolute
+# path of a file with that line.
 # The two LINKED limits bound what COMMAND inherits from its --previous-directory; see seal.pl.
 #
 # With DIRECTORY empty, COMMAND can write no file of the host, and gets a larger /tmp. SOCKET is then
@@ -20,10 +21,11 @@ set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
-root=$1 user_id=$(($2)) memory_bytes=$3 thread_count=$4 directory=$5 socket=$6
-descriptor_count=$7 linked_file_count=$8 linked_bytes=$9
-cpu_threads=${10} memory_threads=${11} io_threads=${12}
-shift 12
+root=$1 user_id=$(($2)) limits=$3 directory=$4 socket=$5
+cpu_threads=$6 memory_threads=$7 io_threads=$8
+shift 8
+[[ $limits != /* ]] || limits=$(<"$limits")
+read -r memory_bytes thread_count descriptor_count linked_file_count linked_bytes <<<"$limits"
 tmp_size=64m
 [ -n "$directory" ] || tmp_size=512m
 

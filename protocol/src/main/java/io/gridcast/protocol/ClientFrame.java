@@ -225,6 +225,17 @@ public sealed interface ClientFrame extends Encodable {
     }
   }
 
+  /**
+   * The first frame of a link that only exchanges placements. The credential may be of any group.
+   * An administrator's second frame may be a {@link Placement}.
+   */
+  record PlacementQuery(Credential credential) implements ClientFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(15).putByte(Limits.PROTOCOL_VERSION).put(credential);
+    }
+  }
+
   static ClientFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -248,6 +259,10 @@ public sealed interface ClientFrame extends Encodable {
           new FetchReply(Varint.readCounter(decoder), decoder.getLong(), decoder.getBoolean());
       case 8 -> new DigestThreshold(decoder.getInt());
       case 9 -> new CheckRequest(Varint.readCounter(decoder), decoder.getLong());
+      case 15 -> {
+        decoder.expectVersion("protocol", Limits.PROTOCOL_VERSION);
+        yield new PlacementQuery(Credential.readFrom(decoder));
+      }
       default -> throw new MalformedDataException("unknown client frame type=" + type);
     };
   }

@@ -64,6 +64,14 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** A placement that the sender knows, and that the shard has not committed. */
+  record PlacementOffer(Placement placement) implements PeerFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(31).put(placement);
+    }
+  }
+
   static PeerFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -76,6 +84,7 @@ public sealed interface PeerFrame extends Encodable {
       case 19 -> new Fetched(Digest.readFrom(decoder), decoder.getBytes(Limits.MAX_BATCH_BYTES));
       case 20 -> new Ping(decoder.getLong());
       case 21 -> new Pong(decoder.getLong());
+      case 31 -> new PlacementOffer(Placement.readFrom(decoder));
       default -> throw new MalformedDataException("unknown peer frame type=" + type);
     };
   }

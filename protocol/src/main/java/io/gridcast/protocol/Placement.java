@@ -13,6 +13,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version a higher one supersedes a lower one
  * @param hosts for each slot, the host's unresolved address with its base port
+ * @param assignments one for each group that was added or moved
+ * @param substations those of this cell's groups
  */
 public record Placement(
     long version,
     List<InetSocketAddress> hosts,
     List<Shard> shards,
+    List<GroupAssignment> assignments,
+    List<SubstationAssignment> substations,
     CellKeys keys,
     byte[] signature)
     implements Encodable {
@@ -32,6 +41,14 @@ public record Placement(
 
   /** Precedes every issued version. */
   public static final long NO_VERSION = 0;
+
+  /** That of a new cell. It needs no log entry. */
+  public static final long FIRST_VERSION = 1;
+
+  /** In a hello: an administrator has chosen the shard, and needs no placement. */
+  public static final long PINNED_VERSION = 1L << 61;
+
+  public static final int MAX_ENCODED_BYTES = 60 * 1024;
 
   private static final int MAX_HOST_BYTES = 255;
   private static final int MAX_PORT = 65_535;
@@ -80,6 +97,17 @@ public record Placement(
   public Placement {
     hosts = List.copyOf(hosts);
     shards = List.copyOf(shards);
+    assignments = List.copyOf(assignments);
+    substations = List.copyOf(substations);
+  }
+
+  public Placement(
+      long version,
+      List<InetSocketAddress> hosts,
+      List<Shard> shards,
+      CellKeys keys,
+      byte[] signature) {
+    this(version, hosts, shards, List.of(), List.of(), keys, signature);
   }
 
   /** Issues the placement of a cell that has its initial keys. */
@@ -94,8 +122,90 @@ public record Placement(
       List<InetSocketAddress> hosts,
       List<Shard> shards,
       CellKeys keys) {
-    byte[] signedBytes = new Placement(version, hosts, shards, keys, new byte[0]).getSignedBytes();
-    return new Placement(version, hosts, shards, keys, authority.sign(signedBytes));
+    return new Placement(version, hosts, shards, keys, new byte[0]).signVersion(authority, version);
+  }
+
+  /** Returns this content as {@code newVersion}. The results of the with-methods need it. */
+  public Placement signVersion(Signer authority, long newVersion) {
+    byte[] signedBytes =
+        new Placement(newVersion, hosts, shards, assignments, substations, keys, signature)
+            .getSignedBytes();
+    return new Placement(
+        newVersion, hosts, shards, assignments, substations, keys, authority.sign(signedBytes));
+  }
+
+  public Placement withHosts(List<InetSocketAddress> newHosts) {
+    return new Placement(version, newHosts, shards, assignments, substations, keys, signature);
+  }
+
+  public Placement withKeys(CellKeys newKeys) {
+    return new Placement(version, hosts, shards, assignments, substations, newKeys, signature);
+  }
+
+  public Placement withSubstation(SubstationAssignment added) {
+    return new Placement(
+        version,
+        hosts,
+        shards,
+        assignments,
+        Stream.concat(substations.stream(), Stream.of(added)).toList(),
+        keys,
+        signature);
+  }
+
+  /** Replaces the group's assignment, and lists the group in its routed shard. No port changes. */
+  public Placement withAssignment(GroupAssignment assignment) {
+    List<Shard> newShards = new ArrayList<>();
+    for (Shard shard : shards) {
+      SortedSet<Integer> groups = new TreeSet<>(shard.groups);
+      groups.remove(assignment.group());
+      if (shard.id == assignment.getRoutedShard()) {
+        groups.add(assignment.group());
+      }
+      newShards.add(new Shard(shard.id, List.copyOf(groups), shard.portOffsets));
+    }
+    List<GroupAssignment> newAssignments = new ArrayList<>(assignments);
+    newAssignments.removeIf(other -> other.group() == assignment.group());
+    newAssignments.add(assignment);
+    return new Placement(version, hosts, newShards, newAssignments, substations, keys, signature);
+  }
+
+  /**
+   * Returns whether this undoes no assignment of {@code other}. A restored copy of the
+   * administrator's directory can sign a higher version that does.
+   */
+  private boolean keepsAssignments(Placement other) {
+    return Set.copyOf(substations).containsAll(other.substations)
+        && other.assignments.stream()
+            .allMatch(
+                earlier -> {
+                  GroupAssignment own = findAssignment(earlier.group());
+                  return own != null && own.isAtLeast(earlier);
+                });
+  }
+
+  public @Nullable GroupAssignment findAssignment(int group) {
+    return assignments.stream().filter(each -> each.group() == group).findFirst().orElse(null);
+  }
+
+  public @Nullable Shard findShard(int id) {
+    return shards.stream().filter(shard -> shard.id == id).findFirst().orElse(null);
+  }
+
+  public Shard getShard(int id) {
+    return Objects.requireNonNull(findShard(id), () -> "the placement has no shard=" + id);
+  }
+
+  /** Returns the shard's groups, with those that are moving in or out, in ascending order. */
+  public List<Integer> listStoredGroups(int shard) {
+    SortedSet<Integer> groups = new TreeSet<>(getShard(shard).groups);
+    for (GroupAssignment assignment : assignments) {
+      if (assignment.phase() != GroupAssignment.Phase.COMPLETE
+          && (assignment.sourceShard() == shard || assignment.targetShard() == shard)) {
+        groups.add(assignment.group());
+      }
+    }
+    return List.copyOf(groups);
   }
 
   /** Returns the first version of a cell whose only shard listens at {@code hosts}. */
@@ -115,7 +225,7 @@ public record Placement(
 
   /** A higher version is not enough, since a replaced authority key can sign one. */
   public boolean supersedes(Placement other) {
-    return version > other.version && keys.continuesFrom(other.keys);
+    return version > other.version && keys.continuesFrom(other.keys) && keepsAssignments(other);
   }
 
   /** Returns the shard that holds {@code group}, or null if the group is in another cell. */
@@ -159,6 +269,8 @@ public record Placement(
         version,
         hosts,
         Varint.readList(decoder, MAX_GROUPS, input -> Shard.readFrom(input, maxPortOffset)),
+        Varint.readList(decoder, MAX_GROUPS, GroupAssignment::readFrom),
+        Varint.readList(decoder, SubstationAssignment.MAX_COUNT, SubstationAssignment::readFrom),
         CellKeys.readFrom(decoder),
         decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
   }
@@ -189,6 +301,8 @@ public record Placement(
       Varint.write(encoder, host.getPort());
     }
     Varint.writeList(encoder, shards);
+    Varint.writeList(encoder, assignments);
+    Varint.writeList(encoder, substations);
     return encoder.put(keys);
   }
 }

@@ -36,10 +36,12 @@ public record RecordHeader(
     COMPACTION,
     /** Empty. It makes a checkpoint due, if the subject is the index of the shard's last one. */
     CHECKPOINT,
-    /** A snapshot that becomes the state of an empty group. The subject is 0. */
+    /** A snapshot that becomes the state of an empty group. The subject is its move, or 0. */
     ADOPT,
     /** Empty. It fires the timers that are due at its entry, if the subject is the group's. */
-    TIMER
+    TIMER,
+    /** A signed placement, which concerns every group that it assigns. The subject is 0. */
+    PLACEMENT
   }
 
   public static boolean isRecord(byte[] batch) {

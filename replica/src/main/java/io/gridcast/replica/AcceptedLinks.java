@@ -1,15 +1,20 @@
 package io.gridcast.replica;
 
+import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
+import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.peers.Peers;
+import io.gridcast.replica.placement.PlacementLinks;
+import io.gridcast.replica.placement.PlacementTracker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +37,44 @@ final class AcceptedLinks {
   private final ReplicaContext context;
   private final Peers peers;
   private final Clients clients;
-  private final byte[] placementFrame;
+  private final PlacementTracker placements;
+  private final PlacementLinks placementLinks;
+  private final Authenticator authenticator;
+  private byte[] placementFrame;
   private final Map<Link, Candidate> candidates = new LinkedHashMap<>();
 
-  AcceptedLinks(ReplicaContext context, Peers peers, Clients clients) {
+  AcceptedLinks(
+      ReplicaContext context,
+      Peers peers,
+      Clients clients,
+      PlacementTracker placements,
+      Authenticator authenticator) {
     this.context = context;
     this.peers = peers;
     this.clients = clients;
-    placementFrame = new ReplicaFrame.PlacementUpdate(context.getSettings().placement()).encode();
+    this.placements = placements;
+    this.authenticator = authenticator;
+    placementLinks = new PlacementLinks(context, authenticator, placements);
+    placementFrame = new ReplicaFrame.PlacementUpdate(placements.getPlacement()).encode();
+    placements.addListener(this::announcePlacement);
+  }
+
+  /** Sends {@code next} to the clients whose addresses it changes. */
+  private void announcePlacement(Placement previous, Placement next) {
+    placementFrame = new ReplicaFrame.PlacementUpdate(next).encode();
+    boolean hasNewAddress = !next.hosts().equals(previous.hosts());
+    List<Integer> previousGroups = previous.getShard(context.getSettings().shard()).groups();
+    clients.sendToGroups(
+        group -> previousGroups.contains(group) && (hasNewAddress || !isRoutedHere(group)),
+        placementFrame);
+  }
+
+  private boolean isRoutedHere(int group) {
+    return placements
+        .getPlacement()
+        .getShard(context.getSettings().shard())
+        .groups()
+        .contains(group);
   }
 
   void addLink(Link link, long nowNanos) {
@@ -50,12 +85,14 @@ final class AcceptedLinks {
   }
 
   void removeLink(Link link) {
+    placementLinks.removeLink(link);
     candidates.remove(link);
   }
 
   void handleHello(Link link, byte[] frame, long nowNanos) {
     Candidate candidate = candidates.remove(link);
     if (candidate == null) {
+      placementLinks.handleFrame(link, frame);
       return;
     }
     try {
@@ -65,8 +102,7 @@ final class AcceptedLinks {
           link.setReading(false); // The dialer may have seen its view before this replica has.
           candidates.put(link, new Candidate(candidate.openedNanos, slot));
         }
-      } else if (!(Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.Hello hello
-          && admitClient(link, hello, nowNanos))) {
+      } else if (!admitLink(link, Decoder.decode(frame, ClientFrame::readFrom), nowNanos)) {
         peers.restrictKey(link.getRemoteKey());
         rejectLink(link, ReplicaCounter.REJECTED_UNAUTHORIZED);
       }
@@ -76,25 +112,34 @@ final class AcceptedLinks {
     }
   }
 
+  private boolean admitLink(Link link, ClientFrame first, long nowNanos) {
+    return first instanceof ClientFrame.PlacementQuery query
+        ? placementLinks.adoptLink(link, query.credential(), nowNanos)
+        : first instanceof ClientFrame.Hello hello && admitClient(link, hello, nowNanos);
+  }
+
   /** Sends a newer placement, and adopts the link if this shard holds the client's group. */
   private boolean admitClient(Link link, ClientFrame.Hello hello, long nowNanos) {
-    ReplicaSettings settings = context.getSettings();
+    Placement placement = placements.getPlacement();
     Credential credential = hello.credential();
-    if (!clients.adoptLink(link, credential, nowNanos)) {
-      if (settings.listGroups().contains(credential.group())
-          || settings.placement().findShardOfGroup(credential.group()) == null
+    boolean isPinned =
+        hello.placementVersion() == Placement.PINNED_VERSION
+            && credential.client().role() == Role.ADMINISTRATOR;
+    boolean isRouted = isPinned || isRoutedHere(credential.group());
+    if (!isRouted || !clients.adoptLink(link, credential, isPinned, nowNanos)) {
+      // A client with a newer placement dials again, until this replica has caught up.
+      if (isRouted
+          || hello.placementVersion() > placement.version()
+          || placement.findShardOfGroup(credential.group()) == null
           || !credential.key().equals(link.getRemoteKey())
-          || !settings
-              .placement()
-              .keys()
-              .hasIssued(credential, settings.authorityKey(), context.getPorts().verifier())) {
+          || !authenticator.isIssued(credential)) {
         return false;
       }
       // Closing a socket with unread input resets it, which could discard the placement.
       link.setReading(false);
       candidates.put(link, new Candidate(nowNanos, REDIRECTED));
     }
-    if (hello.placementVersion() < settings.placement().version()) {
+    if (hello.placementVersion() < placement.version()) {
       link.send(placementFrame);
     }
     return true;
@@ -112,6 +157,7 @@ final class AcceptedLinks {
   }
 
   void closeOverdueLinks(long nowNanos) {
+    placementLinks.closeOverdueLinks(nowNanos);
     for (Link link : List.copyOf(candidates.keySet())) {
       Candidate candidate = Objects.requireNonNull(candidates.get(link));
       if (nowNanos - candidate.openedNanos <= TIMEOUT_NANOS) {

@@ -70,6 +70,13 @@ final class GroupReplica implements GroupStatus {
             new ExecutionRouter(),
             adopter);
     shard.scheduler().addGroup(queue);
+    executor
+        .getOwnership()
+        .setListener(
+            () -> {
+              roundDriver.followOwnership();
+              clients.closeUnadmittedLinks();
+            });
 
     maintenanceVoter = new MaintenanceVoter(context, ordering.getRecordVoter());
     timerVoter = new TimerVoter(context, executor, ordering.getRecordVoter());
@@ -116,13 +123,19 @@ final class GroupReplica implements GroupStatus {
     return executor;
   }
 
+  boolean isAbsent() {
+    return executor.getOwnership().isAbsent();
+  }
+
   RoundDriver getRoundDriver() {
     return roundDriver;
   }
 
   /** Does the work that is due, and returns whether the group leaves the active ones. */
   boolean pollIfDue(DeliveryQueue delivery, long nowNanos) {
-    if (context.getNextPollNanos() <= nowNanos) {
+    if (isAbsent()) {
+      context.clearDeadline();
+    } else if (context.getNextPollNanos() <= nowNanos) {
       context.clearDeadline();
       roundDriver.poll(nowNanos);
       clients.serveClients(nowNanos);

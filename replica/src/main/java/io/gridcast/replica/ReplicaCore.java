@@ -2,17 +2,20 @@ package io.gridcast.replica;
 
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.delivery.ApplyScheduler;
 import io.gridcast.replica.delivery.BatchFetcher;
 import io.gridcast.replica.delivery.DeliveryQueue;
+import io.gridcast.replica.delivery.ShardListener;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
+import io.gridcast.replica.placement.PlacementTracker;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.LogEntry;
@@ -52,6 +55,8 @@ public final class ReplicaCore implements ReplicaHandler {
   private final Clients clients;
   private final AcceptedLinks acceptedLinks;
   private final ApplyScheduler scheduler;
+  private final PlacementTracker placements;
+  private final ShardParts parts;
   private final Map<Integer, GroupReplica> groups = new LinkedHashMap<>();
 
   /** The groups that have work or a deadline. A poll visits no other. */
@@ -78,9 +83,11 @@ public final class ReplicaCore implements ReplicaHandler {
     fetcher = new BatchFetcher(context, peers);
     ordering = new Ordering(context, peers, authenticator, this::offerBatch);
     clients = new Clients(context, authenticator);
-    acceptedLinks = new AcceptedLinks(context, peers, clients);
+    placements = new PlacementTracker(context, ordering.getShardRecordVoter(), peers);
+    placements.addListener((previous, next) -> authenticator.setKeys(next.keys()));
+    acceptedLinks = new AcceptedLinks(context, peers, clients, placements, authenticator);
     scheduler = new ApplyScheduler(context);
-    ShardParts parts =
+    parts =
         new ShardParts(
             context,
             applications,
@@ -89,9 +96,11 @@ public final class ReplicaCore implements ReplicaHandler {
             scheduler,
             clients,
             () -> Objects.requireNonNull(delivery).getUndispatchedStartNanos());
-    for (int group : settings.listGroups()) {
-      groups.put(group, new GroupReplica(group, parts, activeGroups));
-    }
+    settings.listGroups().forEach(this::addGroup);
+  }
+
+  private void addGroup(int group) {
+    groups.put(group, new GroupReplica(group, parts, activeGroups));
   }
 
   /** Returns the newest view that this replica has been told of. */
@@ -160,13 +169,7 @@ public final class ReplicaCore implements ReplicaHandler {
       authenticator.setHistoryId(welcome.historyId());
       installView(welcome.view(), nowNanos);
       delivery =
-          new DeliveryQueue(
-              context,
-              scheduler,
-              fetcher,
-              ordering,
-              welcome,
-              index -> groups.values().forEach(group -> group.handleCheckpoint(index)));
+          new DeliveryQueue(context, scheduler, fetcher, ordering, welcome, new ShardRouter());
     }
   }
 
@@ -195,6 +198,7 @@ public final class ReplicaCore implements ReplicaHandler {
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.requestLeases(nowNanos);
       if (context.isMember()) {
+        placements.updateVote(nowNanos);
         ordering.poll(nowNanos);
         fetcher.syncFetchedBatches();
       }
@@ -260,6 +264,7 @@ public final class ReplicaCore implements ReplicaHandler {
     ordering.runTick(nowNanos);
     groups.values().forEach(group -> group.runTick(nowNanos));
     if (delivery != null) {
+      placements.runTick(nowNanos);
       markFaultySources();
       peers.runTick(loadMeter.sampleSaturation(), nowNanos);
 
@@ -296,11 +301,35 @@ public final class ReplicaCore implements ReplicaHandler {
     ports
         .host()
         .exportCounters(
-            groups.values().stream().map(group -> group.sampleCounters(nowNanos)).toList());
+            groups.values().stream()
+                .filter(group -> !group.isAbsent())
+                .map(group -> group.sampleCounters(nowNanos))
+                .toList());
+  }
+
+  private final class ShardRouter implements ShardListener {
+    @Override
+    public void onCheckpointVerified(long index) {
+      groups.values().forEach(group -> group.handleCheckpoint(index));
+    }
+
+    @Override
+    public void onGroupAdded(int group) {
+      addGroup(group);
+    }
+
+    @Override
+    public void onPlacementCommitted(Placement placement) {
+      placements.handleCommit(placement);
+    }
   }
 
   /** Routes the peers' frames. */
   private final class PeerRouter implements Peers.Listener {
+    @Override
+    public boolean onPlacement(Placement placement) {
+      return placements.offerPlacement(placement);
+    }
 
     @Override
     public void onProposal(int slot, PeerFrame.Proposal proposal, long nowNanos) {

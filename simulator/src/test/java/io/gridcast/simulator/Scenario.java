@@ -33,6 +33,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A scripted run. Every invariant of a random run is checked while it runs. */
@@ -58,14 +59,23 @@ final class Scenario {
       long seed,
       boolean isVerified,
       UnaryOperator<LsmOptions> changeOptions) {
+    this(
+        settings,
+        seed,
+        environment -> {
+          environment.setLsmOptions(changeOptions.apply(environment.getLsmOptions()));
+          if (isVerified) {
+            environment.useVerifiedVersions();
+          }
+        });
+  }
+
+  Scenario(CellSettings settings, long seed, Consumer<Environment> configurer) {
     this.seed = seed;
     Trace.Level traceLevel = Trace.Level.valueOf(System.getProperty("gridcast.trace", "NONE"));
     environment =
         new Environment(settings, new SeededRandom(seed), traceLevel, System.out::println);
-    environment.setLsmOptions(changeOptions.apply(environment.getLsmOptions()));
-    if (isVerified) {
-      environment.useVerifiedVersions();
-    }
+    configurer.accept(environment);
     cell = new Cell(environment);
     faults = new Faults(cell);
     shard = cell.getShard(0);

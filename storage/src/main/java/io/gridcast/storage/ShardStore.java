@@ -24,6 +24,12 @@ public interface ShardStore {
   /** Returns the groups in ascending order. */
   List<Integer> listGroups();
 
+  /**
+   * Adds an empty group to a restored store. It takes part in all later checkpoints, but changes no
+   * root until it has a row. A restore adds the groups of its checkpoint.
+   */
+  void addGroup(int group);
+
   StateStore getGroupStore(int group);
 
   TransferStore getTransferStore(int group);

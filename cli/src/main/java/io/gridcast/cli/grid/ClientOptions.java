@@ -5,6 +5,7 @@ import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
+import io.gridcast.client.SubstationGroups;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.json.Values;
 import io.gridcast.provisioning.bundle.Deployment;
@@ -139,6 +140,10 @@ final class ClientOptions {
         bundle.privateKey(), bundle.groupCount(), bundle.hedgeDelayNanos(), groups);
   }
 
+  SubstationGroups fetchSubstationGroups(ClientBundle bundle) {
+    return new SubstationGroups(bundle).fetchAssignments(getSendOptions().timeout().dividedBy(4));
+  }
+
   private ClientId getConsole() {
     return ClientId.ofConsole(console == null ? 0 : console);
   }
@@ -171,7 +176,7 @@ final class ClientOptions {
     int defaultGroup =
         substation == null
             ? bundle.groups().get(0).getGroup()
-            : bundle.getSubstationGroup(substation);
+            : fetchSubstationGroups(bundle).getGroup(substation);
     if (group != null && substation != null && group != defaultGroup) {
       throw new IllegalArgumentException(
           "substation-"

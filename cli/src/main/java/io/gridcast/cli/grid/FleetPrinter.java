@@ -48,7 +48,12 @@ final class FleetPrinter implements WatchShutdown.Printer {
     WatchShutdown shutdown = new WatchShutdown(command, this);
     try (shutdown;
         ClientRuntime runtime = ClientRuntime.start(IO_THREAD_COUNT);
-        FleetClient fleet = new FleetClient(runtime, bundle, command.client.getSendOptions());
+        FleetClient fleet =
+            new FleetClient(
+                runtime,
+                bundle,
+                command.client.getSendOptions(),
+                command.client.fetchSubstationGroups(bundle));
         FleetLines lines = new FleetLines(fleet, selection, start)) {
       command.printNotice("following as " + bundle.getClient());
       while (!isStopped && remainingCount > 0 && !lines.isExhausted()) {

@@ -37,7 +37,12 @@ final class ListPrinter {
       ClientBundle bundle, GridQuery.RangeQuery<T> query, BiFunction<Integer, T, String> formatter)
       throws IOException {
     try (ClientRuntime runtime = ClientRuntime.start();
-        FleetClient fleet = new FleetClient(runtime, bundle, command.client.getSendOptions())) {
+        FleetClient fleet =
+            new FleetClient(
+                runtime,
+                bundle,
+                command.client.getSendOptions(),
+                command.client.fetchSubstationGroups(bundle))) {
       SortedMap<Integer, CompletableFuture<List<T>>> lists = fleet.readLists(query);
       CompletableFuture<?> grace =
           CompletableFuture.anyOf(lists.values().toArray(CompletableFuture<?>[]::new))

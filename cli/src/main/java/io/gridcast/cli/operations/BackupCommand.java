@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,7 +43,7 @@ public final class BackupCommand extends OperatorCommand {
     ClientBundle administrator = directory.getClientBundle(Provisioner.ADMINISTRATOR);
     Set<Integer> groups = new TreeSet<>(requestedGroups);
     if (groups.isEmpty()) {
-      IntStream.range(0, administrator.groupCount()).forEach(groups::add);
+      administrator.groups().forEach(access -> groups.add(access.getGroup()));
     }
     Backup backup = Backup.writeBackup(administrator, groups, outputDirectory, this::printNote);
     printFormatted(

@@ -8,6 +8,7 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.provisioning.growth.GroupAdder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class ClientCommand {
         split = ",",
         paramLabel = "G",
         description =
-            "Groups to add to a console. Default: its earlier ones, or those of the inventory's rule.")
+            "Groups to add to a console, or the group of a new substation. Default: its earlier ones, or those of the inventory's rule.")
     private List<Integer> requestedGroups = new ArrayList<>();
 
     @Option(
@@ -71,7 +72,9 @@ public final class ClientCommand {
     public Integer call() throws IOException, InterruptedException {
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
-        addClient(directory.openDeployment());
+        addClient(
+            GroupAdder.assignSubstation(
+                directory.openDeployment(), clientOption.getClient(), requestedGroups));
       }
       return 0;
     }
@@ -79,10 +82,7 @@ public final class ClientCommand {
     private void addClient(Deployment deployment) throws IOException {
       ClientRegistry registry = deployment.getClientRegistry();
       ClientId client = clientOption.getClient();
-      if (client.role() == Role.SUBSTATION && !requestedGroups.isEmpty()) {
-        throw new ConfigurationException(
-            "--groups is for consoles: substation S is in group S % N");
-      }
+
       boolean wasReadOnly = registry.isReadOnly(client);
       boolean isReadOnly = requestedReadOnly == null ? wasReadOnly : requestedReadOnly;
       if (isReadOnly && client.role() != Role.CONSOLE) {

@@ -110,11 +110,12 @@ public final class DevCommand extends OperatorCommand {
   private Inventory createInventory(Path directory) throws IOException {
     Inventory stored =
         Deployment.isDeployment(directory) ? Deployment.open(directory).getInventory() : null;
-    int groups = Objects.requireNonNullElse(groupCount, stored == null ? 1 : stored.groupCount());
+    int groups =
+        Objects.requireNonNullElse(groupCount, stored == null ? 1 : stored.initialGroupCount());
     Inventory inventory = stored;
     if (basePort != null) {
       inventory = Inventory.createLocal(groups, basePort);
-    } else if (inventory == null || inventory.groupCount() != groups) {
+    } else if (inventory == null || inventory.initialGroupCount() != groups) {
       inventory =
           Inventory.createLocal(groups, Ports.findFreeRange(Inventory.getLocalPortCount(groups)));
     }

@@ -1,6 +1,8 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.protocol.Placement;
+import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
@@ -8,6 +10,9 @@ import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = {
       "Create one bundle for each host and each client of an inventory.",
-      "On an existing D it keeps all keys, and applies changed addresses, timers and client counts."
+      "On an existing D it keeps all keys, and applies added cells and changed addresses, timers and client counts."
     })
 public final class InitCommand extends OperatorCommand {
   @Parameters(paramLabel = "INVENTORY", description = "The inventory, a TOML file.")
@@ -37,7 +42,14 @@ public final class InitCommand extends OperatorCommand {
     try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
-      Deployment.create(directory, inventory, application.jar, this::printNote);
+      List<Integer> runningCells = fetchChangedCells(directory, inventory);
+      Deployment created =
+          Deployment.create(directory, inventory, application.jar, this::printNote);
+      for (int cell : runningCells) {
+        new CellPlacements(created, cell).sendPlacement();
+        printLine(
+            "cell=" + cell + " and its clients have the new addresses; restart the changed hosts");
+      }
     }
     printLine(inventory.hosts().size() + " host bundles are in " + directory.resolve("hosts"));
     printLine(clientCount + " client bundles are in " + directory.resolve("clients"));
@@ -46,5 +58,28 @@ public final class InitCommand extends OperatorCommand {
             + directory
             + " offline, and back it up.");
     return 0;
+  }
+
+  /** Returns the running cells whose addresses change. The directory may be an old copy. */
+  private List<Integer> fetchChangedCells(Path directory, Inventory inventory) throws IOException {
+    List<Integer> cells = new ArrayList<>();
+    if (!Deployment.isDeployment(directory)) {
+      return cells;
+    }
+    Deployment existing = Deployment.open(directory);
+    for (Map.Entry<Integer, Placement> entry : existing.getInventory().placements().entrySet()) {
+      int cell = entry.getKey();
+      if (!entry.getValue().hosts().equals(inventory.getCellAddresses(cell))) {
+        try {
+          new CellPlacements(existing, cell).fetchPlacement();
+          cells.add(cell);
+        } catch (IOException e) {
+          printNote(
+              "cell=%s did not answer; if it runs, copy cells/%s/placement into the bundle of one of its unchanged hosts"
+                  .formatted(cell, cell));
+        }
+      }
+    }
+    return cells;
   }
 }

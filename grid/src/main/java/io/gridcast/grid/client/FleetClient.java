@@ -8,6 +8,7 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.Subscription;
+import io.gridcast.client.SubstationGroups;
 import io.gridcast.grid.message.GridQuery;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,7 @@ public final class FleetClient implements AutoCloseable {
   private final ClientRuntime runtime;
   private final ClientBundle bundle;
   private final SendOptions options;
+  private final SubstationGroups substationGroups;
 
   // Guarded by this.
   private final Map<Integer, Connection> connections = new HashMap<>();
@@ -37,6 +39,16 @@ public final class FleetClient implements AutoCloseable {
 
   /** Uses {@code options} for every message. The caller still owns {@code runtime}. */
   public FleetClient(ClientRuntime runtime, ClientBundle bundle, SendOptions options) {
+    this(runtime, bundle, options, new SubstationGroups(bundle));
+  }
+
+  /** The same for a deployment in which some substations were given their groups. */
+  public FleetClient(
+      ClientRuntime runtime,
+      ClientBundle bundle,
+      SendOptions options,
+      SubstationGroups substationGroups) {
+    this.substationGroups = substationGroups;
     this.runtime = runtime;
     this.bundle = bundle;
     this.options = options;
@@ -115,7 +127,7 @@ public final class FleetClient implements AutoCloseable {
   }
 
   private int getSubstationGroup(int substation) {
-    return bundle.getSubstationGroup(substation);
+    return substationGroups.getGroup(substation);
   }
 
   private Set<Integer> selectGroups(FleetSelection selection) {

@@ -47,7 +47,7 @@ public final class StatusCollector {
             .map(
                 bundle ->
                     CompletableFuture.supplyAsync(
-                        () -> queryHost(bundle),
+                        () -> queryHost(bundle.withStoredPlacement()),
                         task -> new Thread(task, "gridcast-status").start()))
             .toList();
     return mergeReports(answers.stream().map(CompletableFuture::join).toList());

@@ -6,14 +6,15 @@ import io.gridcast.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of a {@code TRANSFER} operation. It changes no replicated state. Each member that
- * applies it opens or renews a transfer for the sender's key, so the sender repeats it until it is
- * done.
+ * The payload of a {@code TRANSFER} operation. Each member that applies it opens or renews a
+ * transfer for the sender's key, so the sender repeats it until it is done.
  *
  * @param transferId a random number, so that no answer to an earlier transfer matches
- * @param snapshot the state to adopt; null for {@code EXPORT} and {@code END}
+ * @param snapshot the state to adopt; null in the steps of an export
+ * @param moveId the id of the move that the order belongs to, or 0
  */
-public record TransferOrder(Step step, long transferId, @Nullable GroupSnapshot snapshot)
+public record TransferOrder(
+    Step step, long transferId, @Nullable GroupSnapshot snapshot, long moveId)
     implements Encodable {
   /** What the members do. */
   public enum Step {
@@ -26,7 +27,15 @@ public record TransferOrder(Step step, long transferId, @Nullable GroupSnapshot 
     /** The same, and then vote for the {@code ADOPT} record. */
     ADOPT,
     /** Close the transfer, if it is open. */
-    END
+    END,
+    /** Stop serving the group for good, if its last assignment is this move. Then export. */
+    FREEZE,
+    /** Permit the deletion of the data that this move has frozen. */
+    RELEASE
+  }
+
+  public TransferOrder(Step step, long transferId, @Nullable GroupSnapshot snapshot) {
+    this(step, transferId, snapshot, 0);
   }
 
   public static TransferOrder readFrom(Decoder decoder) {
@@ -34,7 +43,10 @@ public record TransferOrder(Step step, long transferId, @Nullable GroupSnapshot 
     return new TransferOrder(
         step,
         decoder.getLong(),
-        step == Step.EXPORT || step == Step.END ? null : GroupSnapshot.readFrom(decoder));
+        step == Step.CHECK || step == Step.STAGE || step == Step.ADOPT
+            ? GroupSnapshot.readFrom(decoder)
+            : null,
+        decoder.getCounter());
   }
 
   @Override
@@ -43,5 +55,6 @@ public record TransferOrder(Step step, long transferId, @Nullable GroupSnapshot 
     if (snapshot != null) {
       encoder.put(snapshot);
     }
+    encoder.putLong(moveId);
   }
 }

@@ -9,13 +9,15 @@ import io.gridcast.base.Encoder;
  *
  * @param isAdopted whether the group has already adopted the order's snapshot
  */
-public record TransferResult(StateSummary summary, boolean isAdopted) implements Encodable {
+public record TransferResult(StateSummary summary, boolean isAdopted, Ownership ownership)
+    implements Encodable {
   public static TransferResult readFrom(Decoder decoder) {
-    return new TransferResult(StateSummary.readFrom(decoder), decoder.getBoolean());
+    return new TransferResult(
+        StateSummary.readFrom(decoder), decoder.getBoolean(), Ownership.readFrom(decoder));
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.put(summary).putBoolean(isAdopted);
+    encoder.put(summary).putBoolean(isAdopted).put(ownership);
   }
 }

@@ -149,7 +149,7 @@ public final class ClientRegistry {
     ClientBundle bundle =
         new ClientBundle(
             identity.formatPrivateKey(),
-            inventory.groupCount(),
+            inventory.initialGroupCount(),
             inventory.getHedgeDelayNanos(),
             groups);
     writeBundle(bundle, getBundleFile(client));

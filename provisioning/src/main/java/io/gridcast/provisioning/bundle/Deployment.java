@@ -98,7 +98,8 @@ public final class Deployment {
         }
       }
     }
-    return new Deployment(directory.toRealPath(), inventory.withPlacements(placements));
+    return new Deployment(
+        directory.toRealPath(), inventory.withPlacements(placements).withPlacementAddresses());
   }
 
   /**
@@ -200,13 +201,15 @@ public final class Deployment {
   }
 
   public GroupDescriptor getGroupDescriptor(int group) throws IOException {
-    int cell = inventory.getCell(group);
+    return getCellBundle(inventory.getCell(group)).getGroupDescriptor(group);
+  }
+
+  /** Returns a bundle with the public keys of {@code cell}. */
+  HostBundle getCellBundle(int cell) throws IOException {
     Path keysDirectory = getCellDirectory(directory, cell);
-    HostBundle bundle =
-        findHostBundle(cell).isEmpty() && HostBundle.isBundle(keysDirectory)
-            ? HostBundle.open(keysDirectory, inventory)
-            : getAnyHostBundle(cell);
-    return bundle.getGroupDescriptor(group);
+    return findHostBundle(cell).isEmpty() && HostBundle.isBundle(keysDirectory)
+        ? HostBundle.open(keysDirectory, inventory)
+        : getAnyHostBundle(cell);
   }
 
   /** Each bundle has the public keys of its whole cell. Some may have been moved to their hosts. */
@@ -232,7 +235,13 @@ public final class Deployment {
 
   public ClientBundle getClientBundle(ClientId client) throws IOException {
     Optional<ClientBundle> bundle = clients.findBundle(client);
-    if (bundle.isPresent()) {
+    if (bundle
+        .isPresent()) { // An administrator's key gets credentials for the groups that were added
+      // since.
+      if (client.role() == Role.ADMINISTRATOR
+          && bundle.get().groups().size() < inventory.groupCount()) {
+        return issueClientBundle(client, inventory.getClientGroups(client));
+      }
       return bundle.get();
     }
     if (!isDevelopment() && client.role() != Role.ADMINISTRATOR) {

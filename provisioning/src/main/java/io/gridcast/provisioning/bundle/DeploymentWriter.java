@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -44,11 +45,18 @@ final class DeploymentWriter {
       checkCompatible(existing, applicationJar);
     } else {
       checkHoldsNoKeys();
+      if (inventory.groupCount() < inventory.getCellCount()) {
+        throw new ConfigurationException(
+            "groups=%s: a new deployment needs a group for each of its %s cells"
+                .formatted(inventory.groupCount(), inventory.getCellCount()));
+      }
     }
     Inventory planned =
         inventory.withPlacements(
             existing == null ? Map.of() : existing.getInventory().placements());
-    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+    for (int cell = 0;
+        cell < (existing == null ? inventory : existing.getInventory()).getCellCount();
+        cell++) {
       RecoveryPlan.compute(planned, cell).checkFeasible();
     }
     ImageStore images = new ImageStore(directory.resolve("images"));
@@ -60,13 +68,15 @@ final class DeploymentWriter {
     Inventory signed = PlacementFile.signPlacements(planned, authority);
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     if (existing != null) {
-      new InventoryClients(existing, log).applyChanges(inventory);
+      new InventoryClients(existing, log).applyChanges(signed);
     }
     FileTrees.createPrivateDirectory(directory.resolve("hosts"));
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       List<HostSpec> hosts = inventory.getCellHosts(cell);
       List<VerificationKey> keys =
-          existing == null ? generateKeys(hosts) : existing.getAnyHostBundle(cell).wormholeKeys();
+          existing == null || cell >= existing.getInventory().getCellCount()
+              ? generateKeys(hosts)
+              : existing.getAnyHostBundle(cell).wormholeKeys();
       Path cellDirectory = Deployment.getCellDirectory(directory, cell);
       if (existing == null) {
         Files.createDirectories(cellDirectory); // A new deployment belongs to the caller.
@@ -171,13 +181,13 @@ final class DeploymentWriter {
       throw new ConfigurationException(
           prefix + "that `gridcast " + (development ? "init" : "dev") + "` created");
     }
-    if (previous.groupCount() != inventory.groupCount()) {
+    if (previous.initialGroupCount() != inventory.initialGroupCount()) {
       throw new ConfigurationException(
           prefix
-              + "with groups=%s, which cannot change to groups=%s"
-                  .formatted(previous.groupCount(), inventory.groupCount()));
+              + "with groups=%s, which cannot change to groups=%s; `gridcast group add` adds groups"
+                  .formatted(previous.initialGroupCount(), inventory.initialGroupCount()));
     }
-    if (!listHostNames(previous).equals(listHostNames(inventory))) {
+    if (Collections.indexOfSubList(listHostNames(inventory), listHostNames(previous)) != 0) {
       throw new ConfigurationException(
           prefix
               + "with the cells %s, which cannot change to %s"
@@ -186,6 +196,7 @@ final class DeploymentWriter {
     for (int cell : previous.placements().keySet()) {
       int shardCount = previous.getCellShards(cell).size();
       if (inventory.shardsPerCell() != 0
+          && inventory.shardsPerCell() != previous.shardsPerCell()
           && inventory.withoutPlacements().getCellShards(cell).size() != shardCount) {
         throw new ConfigurationException(
             prefix

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,13 +68,38 @@ public record HostBundle(
         PlacementFile.findPlacement(directory, bundle.authorityKey)
             .map(placement -> Map.of(bundle.host.cell(), placement))
             .orElse(Map.of());
+    return bundle.withPlacements(placements);
+  }
+
+  public HostBundle withPlacement(Placement placement) {
+    Map<Integer, Placement> placements = new HashMap<>(inventory.placements());
+    placements.put(host.cell(), placement);
+    return withPlacements(placements);
+  }
+
+  /**
+   * Returns this bundle with the placement that its running host has stored since it was opened.
+   */
+  public HostBundle withStoredPlacement() {
+    return findStoredPlacement()
+        .filter(stored -> findPlacement().filter(stored::supersedes).isPresent())
+        .map(this::withPlacement)
+        .orElse(this);
+  }
+
+  /** Returns the placement beside the data. That of another deployment's disk counts as none. */
+  public Optional<Placement> findStoredPlacement() {
+    try {
+      return PlacementFile.findPlacement(getStateDirectory(), authorityKey);
+    } catch (IOException | ConfigurationException e) {
+      return Optional.empty();
+    }
+  }
+
+  private HostBundle withPlacements(Map<Integer, Placement> placements) {
+    Inventory placed = inventory.withPlacements(placements).withPlacementAddresses();
     return new HostBundle(
-        bundle.directory,
-        bundle.inventory.withPlacements(placements),
-        bundle.host,
-        bundle.image,
-        bundle.authorityKey,
-        bundle.wormholeKeys);
+        directory, placed, placed.getHost(host.name()), image, authorityKey, wormholeKeys);
   }
 
   /** Returns the placement in {@code directory}, if that is a bundle and has one. */
@@ -149,9 +175,13 @@ public record HostBundle(
                         ("file=%s is missing; copy cells/%s/placement from the administrator's directory,"
                                 + " where `gridcast init` or `gridcast upgrade` writes it")
                             .formatted(file, host.cell())));
-    int shardCount = Math.min(inventory.shardsPerCell(), getGroups().size());
+    // Only a cell that has not changed follows from the inventory's rule.
+    int groupCount = placement.assignments().isEmpty() ? getGroups().size() : 0;
+    int shardCount = Math.min(inventory.shardsPerCell(), groupCount);
     if (!placement.hosts().equals(inventory.getCellAddresses(host.cell()))
-        || !getGroups().equals(inventory.getCellGroups(host.cell()))
+        || (inventory.getCellCount() == 1
+            && groupCount != 0
+            && groupCount != inventory.groupCount())
         || (shardCount != 0 && shardCount != placement.shards().size())) {
       throw new ConfigurationException(
           ("file=%s has other addresses, groups or shards than cell=%s in %s; change those with"
@@ -165,6 +195,16 @@ public record HostBundle(
     requireGroup(group);
     return new GroupDescriptor(
         group, inventory.getReplicaAddresses(group), wormholeKeys, authorityKey, getRotatedKeys());
+  }
+
+  /** Returns the cell's keys with the id and the own addresses of {@code shard}. */
+  public GroupDescriptor getShardDescriptor(Placement.Shard shard) {
+    return new GroupDescriptor(
+        shard.id(),
+        findPlacement().orElseThrow().listAddresses(shard),
+        wormholeKeys,
+        authorityKey,
+        getRotatedKeys());
   }
 
   public CellKeys getRotatedKeys() {

@@ -3,18 +3,22 @@ package io.gridcast.provisioning.bundle;
 import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Applies an inventory's clients to a deployment. The rosters say which clients exist, since a
@@ -51,7 +55,7 @@ final class InventoryClients {
     }
   }
 
-  /** Gives existing bundles the current addresses, and creates those of new clients. */
+  /** Replaces outdated bundles, and creates those of new clients. */
   void refreshBundles() throws IOException {
     Set<ClientId> clientsWithoutBundle =
         new LinkedHashSet<>(deployment.getInventory().getClients());
@@ -63,7 +67,9 @@ final class InventoryClients {
               .toList();
       if (!registry.isRevoked(bundle) && !groups.isEmpty()) {
         clientsWithoutBundle.remove(bundle.getClient());
-        deployment.writeClientBundle(bundle.getClient(), groups);
+        if (groups.size() < bundle.groups().size() || isOutdated(bundle)) {
+          deployment.writeClientBundle(bundle.getClient(), groups);
+        }
       } else if (clientsWithoutBundle.remove(bundle.getClient())) {
         log.accept(bundle.getClient() + " stays revoked until `gridcast client add`");
       }
@@ -76,6 +82,26 @@ final class InventoryClients {
             client + " has no bundle here to update; `gridcast client add` issues a new key");
       }
     }
+  }
+
+  /** A client learns the other addresses from any correct replica, and a quorum includes one. */
+  private boolean isOutdated(ClientBundle bundle) {
+    Inventory inventory = deployment.getInventory();
+    for (GroupAccess access : bundle.groups()) {
+      Placement placement =
+          Objects.requireNonNull(inventory.placements().get(inventory.getCell(access.getGroup())));
+      long validCount =
+          IntStream.range(0, Thresholds.SLOT_COUNT)
+              .filter(
+                  slot ->
+                      placement.findShardAt(slot, access.descriptor().addresses().get(slot))
+                          != null)
+              .count();
+      if (validCount < Thresholds.QUORUM) {
+        return true;
+      }
+    }
+    return bundle.hedgeDelayNanos() != inventory.getHedgeDelayNanos();
   }
 
   private void removeClient(ClientId client) throws IOException {

@@ -9,6 +9,7 @@ import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.ShardLayout;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -17,13 +18,15 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** A cell's signed {@link Placement}, in a host bundle or the administrator's cell directory. */
-final class PlacementFile {
+public final class PlacementFile {
   static final String FILE_NAME = "placement";
   private static final int VERSION = 1;
   private static final int MAX_FILE_BYTES = 1 << 20;
@@ -31,7 +34,7 @@ final class PlacementFile {
   private PlacementFile() {}
 
   /** Returns nothing for a directory of an earlier release, and refuses an invalid file. */
-  static Optional<Placement> findPlacement(Path directory, VerificationKey authorityKey)
+  public static Optional<Placement> findPlacement(Path directory, VerificationKey authorityKey)
       throws IOException {
     Path file = directory.resolve(FILE_NAME);
     String cause = "it is not signed by authority_key=" + authorityKey;
@@ -56,9 +59,13 @@ final class PlacementFile {
             .formatted(file, cause));
   }
 
-  static void writePlacement(Path directory, Placement placement) throws IOException {
-    InheritedOwnership.writeFile(
-        directory.resolve(FILE_NAME), new Encoder(1024).putByte(VERSION).put(placement).toBytes());
+  public static void writePlacement(Path directory, Placement placement) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    byte[] content = new Encoder(1024).putByte(VERSION).put(placement).toBytes();
+    // A host must be able to start on a full disk.
+    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
+      InheritedOwnership.writeFile(file, content);
+    }
   }
 
   /** Returns {@code inventory} with a placement for each cell that has its current addresses. */
@@ -67,21 +74,42 @@ final class PlacementFile {
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       Placement previous = inventory.placements().get(cell);
       List<InetSocketAddress> hosts = inventory.getCellAddresses(cell);
-      long version = previous == null ? 1 : previous.version();
-      if (previous != null && !previous.hosts().equals(hosts)) {
-        // The time also supersedes the versions that a restored directory no longer knows.
-        version = Math.max(version + 1, System.currentTimeMillis());
+      if (previous == null) {
+        placements.put(cell, issueFirstVersion(inventory, cell, placements.values(), authority));
+      } else if (previous.hosts().equals(hosts)) {
+        placements.put(cell, previous);
+      } else {
+        placements.put(
+            cell, previous.withHosts(hosts).signVersion(authority, getNextVersion(previous)));
       }
-      CellKeys keys =
-          previous != null
-              ? previous.keys()
-              : inventory.placements().values().stream()
-                  .findFirst()
-                  .map(other -> other.keys().forNewCell())
-                  .orElse(CellKeys.INITIAL);
-      placements.put(
-          cell, Placement.issue(authority, version, hosts, inventory.getCellShards(cell), keys));
     }
     return inventory.withPlacements(placements);
+  }
+
+  /** The time also exceeds the versions that a restored directory no longer knows. */
+  static long getNextVersion(Placement previous) {
+    return Math.max(previous.version() + 1, System.currentTimeMillis());
+  }
+
+  /** A cell that joins an existing deployment gets no group. */
+  private static Placement issueFirstVersion(
+      Inventory inventory, int cell, Collection<Placement> earlierCells, Identity authority) {
+    List<InetSocketAddress> hosts = inventory.getCellAddresses(cell);
+    Placement first = inventory.placements().get(0);
+    long placedGroupCount =
+        inventory.placements().keySet().stream()
+            .mapToLong(other -> inventory.getCellGroups(other).size())
+            .sum();
+    CellKeys keys = first == null ? CellKeys.INITIAL : first.keys().forNewCell();
+    int firstId =
+        earlierCells.stream()
+            .flatMap(other -> other.shards().stream())
+            .mapToInt(shard -> shard.id() + 1)
+            .reduce(0, Math::max);
+    List<Placement.Shard> shards =
+        placedGroupCount < inventory.groupCount()
+            ? inventory.getCellShards(cell)
+            : ShardLayout.createEmptyShards(firstId, inventory.shardsPerCell());
+    return Placement.issue(authority, Placement.FIRST_VERSION, hosts, shards, keys);
   }
 }

@@ -3,6 +3,7 @@ package io.gridcast.provisioning.config;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Thresholds;
@@ -16,10 +17,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A deployment's hosts, groups, clients and timers. It holds no secret. Group g runs in cell {@code
- * g % cellCount}, and its slot i on the i-th listed host of that cell. Substation s belongs to
- * group {@code s % groupCount}. The groups of one shard share their replica processes.
+ * A deployment's hosts, groups, clients and timers. It holds no secret. A new deployment puts group
+ * g in cell {@code g % cellCount}, and its slot i on the i-th listed host of that cell. The groups
+ * of one shard share their replica processes.
  *
+ * @param initialGroupCount the groups with which the deployment began. The rules for clients use
+ *     it, so that no client changes its group when one is added.
  * @param roundTripMillis the longest round trip between two hosts of a cell, from which the
  *     protocol timers are derived
  * @param shardsPerCell the shards of a new cell, or 0 for the default of {@link ShardLayout}
@@ -27,7 +30,7 @@ import java.util.stream.Stream;
  *     one, no setting changes its shards.
  */
 public record Inventory(
-    int groupCount,
+    int initialGroupCount,
     int substationCount,
     int consoleCount,
     int groupsPerConsole,
@@ -111,7 +114,7 @@ public record Inventory(
 
   public Inventory withClients(int substations, int consoles, int consoleGroupCount) {
     return new Inventory(
-        groupCount,
+        initialGroupCount,
         substations,
         consoles,
         consoleGroupCount,
@@ -125,7 +128,7 @@ public record Inventory(
 
   public Inventory withRecovery(RecoverySpec newRecovery) {
     return new Inventory(
-        groupCount,
+        initialGroupCount,
         substationCount,
         consoleCount,
         groupsPerConsole,
@@ -152,7 +155,7 @@ public record Inventory(
 
   private Inventory withShards(int shardCount, Map<Integer, Placement> newPlacements) {
     return new Inventory(
-        groupCount,
+        initialGroupCount,
         substationCount,
         consoleCount,
         groupsPerConsole,
@@ -162,6 +165,39 @@ public record Inventory(
         hosts,
         shardCount,
         newPlacements);
+  }
+
+  /** Returns the number of groups, with those that the known placements have added. */
+  public int groupCount() {
+    return placements.values().stream()
+        .flatMap(placement -> placement.assignments().stream())
+        .mapToInt(assignment -> assignment.group() + 1)
+        .reduce(initialGroupCount, Math::max);
+  }
+
+  /** Returns this inventory with the addresses of its changed placements, which may be newer. */
+  public Inventory withPlacementAddresses() {
+    List<HostSpec> newHosts = new ArrayList<>();
+    for (HostSpec host : hosts) {
+      Placement placement = placements.get(host.cell());
+      String address =
+          placement == null || placement.version() == Placement.FIRST_VERSION
+              ? host.address()
+              : placement.hosts().get(getSlot(host)).getHostString();
+      newHosts.add(
+          new HostSpec(host.name(), host.cell(), address, host.controlAddress(), host.basePort()));
+    }
+    return new Inventory(
+        initialGroupCount,
+        substationCount,
+        consoleCount,
+        groupsPerConsole,
+        roundTripMillis,
+        recovery,
+        isolation,
+        newHosts,
+        shardsPerCell,
+        placements);
   }
 
   public int getCellCount() {
@@ -174,14 +210,27 @@ public record Inventory(
   }
 
   public List<Integer> getCellGroups(int cell) {
-    return IntStream.iterate(cell, group -> group < groupCount, group -> group + getCellCount())
+    Placement placement = placements.get(cell);
+    if (placement != null) {
+      return placement.shards().stream()
+          .flatMap(shard -> shard.groups().stream())
+          .sorted()
+          .toList();
+    }
+    return IntStream.iterate(
+            cell, group -> group < initialGroupCount, group -> group + getCellCount())
         .boxed()
         .toList();
   }
 
   public int getCell(int group) {
-    if (group < 0 || group >= groupCount) {
-      throw new ConfigurationException("group=" + group + ": expected 0 to " + (groupCount - 1));
+    for (Map.Entry<Integer, Placement> entry : placements.entrySet()) {
+      if (entry.getValue().findShardOfGroup(group) != null) {
+        return entry.getKey();
+      }
+    }
+    if (group < 0 || group >= groupCount()) {
+      throw new ConfigurationException("group=" + group + ": expected 0 to " + (groupCount() - 1));
     }
     return group % getCellCount();
   }
@@ -238,7 +287,10 @@ public record Inventory(
 
   /** Returns the unresolved addresses of the group's replicas in slot order. */
   public List<InetSocketAddress> getReplicaAddresses(int group) {
-    return listAddresses(getCell(group), HostSpec.getPortCount(group / getCellCount()));
+    int cell = getCell(group);
+    int initialOffset = HostSpec.getPortCount(getCellGroups(cell).indexOf(group));
+    List<Integer> offsets = getShardOfGroup(group).portOffsets();
+    return listAddresses(cell, offsets.contains(initialOffset) ? initialOffset : offsets.get(0));
   }
 
   private List<InetSocketAddress> listAddresses(int cell, int portOffset) {
@@ -292,22 +344,33 @@ public record Inventory(
   /** Returns the groups that {@code client} can have: a console may have been given any. */
   public List<Integer> listPossibleGroups(ClientId client) {
     return client.role() == Role.CONSOLE
-        ? IntStream.range(0, groupCount).boxed().toList()
+        ? IntStream.range(0, groupCount()).boxed().toList()
         : getClientGroups(client);
+  }
+
+  private int getSubstationGroup(int substation) {
+    return placements.values().stream()
+        .flatMap(placement -> placement.substations().stream())
+        .filter(assigned -> assigned.substation() == substation)
+        .map(SubstationAssignment::group)
+        .findFirst()
+        .orElse(substation % initialGroupCount);
   }
 
   /** Returns the groups for which {@code client} gets credentials. */
   public List<Integer> getClientGroups(ClientId client) {
-    int consoleGroupCount = Math.min(groupsPerConsole, groupCount);
+    int consoleGroupCount = Math.min(groupsPerConsole, initialGroupCount);
     return switch (client.role()) {
-      case SUBSTATION -> List.of(client.index() % groupCount);
+      case SUBSTATION -> List.of(getSubstationGroup(client.index()));
       case CONSOLE ->
           IntStream.range(0, consoleGroupCount)
               .mapToObj(
                   offset ->
-                      (int) (((long) client.index() * consoleGroupCount + offset) % groupCount))
+                      (int)
+                          (((long) client.index() * consoleGroupCount + offset)
+                              % initialGroupCount))
               .toList();
-      case ADMINISTRATOR -> IntStream.range(0, groupCount).boxed().toList();
+      case ADMINISTRATOR -> IntStream.range(0, groupCount()).boxed().toList();
     };
   }
 }

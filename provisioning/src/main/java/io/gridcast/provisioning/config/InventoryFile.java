@@ -63,7 +63,7 @@ public final class InventoryFile {
         """
             .formatted(
                 VERSION,
-                inventory.groupCount(),
+                inventory.initialGroupCount(),
                 inventory.substationCount(),
                 inventory.consoleCount(),
                 inventory.groupsPerConsole(),
@@ -231,17 +231,15 @@ public final class InventoryFile {
       }
     }
     int cellCount = inventory.getCellCount();
-    if (inventory.groupCount() < cellCount
-        || inventory.getCellGroups(0).size() > Inventory.MAX_GROUPS_PER_CELL) {
+    if (inventory.getCellGroups(0).size() > Inventory.MAX_GROUPS_PER_CELL) {
       throw root.createError(
           "groups",
           "expected 1 to %s groups for each of the %s cells"
               .formatted(Inventory.MAX_GROUPS_PER_CELL, cellCount));
     }
-    int maxShardCount = inventory.getCellGroups(0).size();
+    int maxShardCount = inventory.groupCount();
     if (inventory.shardsPerCell() > maxShardCount) {
-      throw root.createError(
-          "shards", "expected at most the " + maxShardCount + " groups of one cell");
+      throw root.createError("shards", "expected at most the " + maxShardCount + " groups");
     }
   }
 

@@ -54,9 +54,19 @@ public final class ShardLayout {
     return List.copyOf(shards);
   }
 
-  /** Returns the number of groups in the largest of {@code shards}. */
+  /** Returns the shards of a cell that joins a deployment, with ids from {@code firstId} on. */
+  public static List<Placement.Shard> createEmptyShards(int firstId, int configuredCount) {
+    return IntStream.range(0, configuredCount == 0 ? DEFAULT_SHARDS_PER_CELL : configuredCount)
+        .mapToObj(
+            index ->
+                new Placement.Shard(
+                    firstId + index, List.of(), List.of(HostSpec.getPortCount(index))))
+        .toList();
+  }
+
+  /** Returns the number of groups in the largest of {@code shards}, and at least 1. */
   public static int getMaxGroupCount(List<Placement.Shard> shards) {
-    return shards.stream().mapToInt(shard -> shard.groups().size()).max().orElse(0);
+    return shards.stream().mapToInt(shard -> shard.groups().size()).reduce(1, Math::max);
   }
 
   /** Returns text such as {@code shard=1 (groups=[2, 3])}, or {@code group=2} for a sole group. */

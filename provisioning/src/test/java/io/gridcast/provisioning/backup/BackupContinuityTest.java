@@ -9,6 +9,7 @@ import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.protocol.transfer.TransferResult;
@@ -64,7 +65,7 @@ class BackupContinuityTest {
             SUMMARY);
     TransferPort.Reply reply =
         new TransferPort.Reply(
-            new TransferResult(SUMMARY, false),
+            new TransferResult(SUMMARY, false, Ownership.INITIAL),
             4000,
             historyId,
             GroupOrigin.INITIAL,

@@ -2,12 +2,15 @@ package io.gridcast.replica.backup;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.MemberRecord;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.OwnershipState;
 import io.gridcast.replica.ordering.RecordVoter;
 import io.gridcast.storage.TransferStore;
 import io.gridcast.wormhole.api.LogEntry;
@@ -51,6 +54,10 @@ public final class GroupAdopter {
   private @Nullable GroupSnapshot votedSnapshot;
   private Digest voteDigest = Digest.ZERO;
   private long withdrawalIndex;
+
+  /** The entry that a committed checkpoint must cover before a vote, or 0. */
+  private long reservationIndex;
+
   private long unstagedBytes;
   private long progressNanos;
 
@@ -102,6 +109,10 @@ public final class GroupAdopter {
 
   /** Takes a committed checkpoint. */
   public void handleCheckpoint(long index) {
+    if (reservationIndex != 0 && index >= reservationIndex) {
+      reservationIndex = 0;
+      context.requestPoll();
+    }
     if (phase == Phase.WITHDRAWING && index > withdrawalIndex) {
       phase = Phase.VOIDED;
       context.requestPoll();
@@ -110,11 +121,12 @@ public final class GroupAdopter {
 
   /** Applies a record, which a group with data ignores. Returns false if it waits for files. */
   public boolean applyRecord(LogEntry entry, RecordHeader header, long nowNanos) {
-    if (!executor.getAdoptionState().isEmpty()) {
-      return true;
-    }
+
     // At least 2 correct members have encoded it.
     GroupSnapshot snapshot = Decoder.decode(header.tail(), GroupSnapshot::readFrom);
+    if (!executor.canAdopt(snapshot, header.subject())) {
+      return true;
+    }
     store.stageManifest(snapshot.root());
     if (phase != Phase.FETCHING || store.getUnstagedBytes() != unstagedBytes) {
       phase = Phase.FETCHING;
@@ -129,6 +141,31 @@ public final class GroupAdopter {
         entry, snapshot, context.getShard().getSettings().authorityKey(), store::finishAdoption);
     phase = Phase.SERVING;
     originListener.run();
+    return true;
+  }
+
+  /** Applies a {@code PLACEMENT} record. Returns false if it waits for the deletion of the rows. */
+  public boolean applyPlacement(LogEntry entry, RecordHeader header) {
+    OwnershipState ownership = executor.getOwnership();
+    GroupAssignment assignment =
+        Objects.requireNonNull(
+            Decoder.decode(header.tail(), Placement::readFrom).findAssignment(context.getGroup()));
+    if (ownership.isDeletedBy(assignment)) {
+      phase = Phase.FETCHING;
+      unstagedBytes = 0;
+      store.stageManifest(Digest.ZERO);
+      if (!store.prepareAdoption()) {
+        return false;
+      }
+      executor.applyDeletion(entry, store::finishAdoption);
+      transfers.closeAllTransfers();
+      phase = Phase.STAGING;
+    }
+    boolean wasAbsent = ownership.isAbsent();
+
+    executor.applyAssignment(entry, assignment, context.getShard().getSettings().shard());
+    // A restart from an earlier checkpoint would delete the staged files as unknown ones.
+    reservationIndex = wasAbsent ? entry.index() : reservationIndex;
     return true;
   }
 
@@ -147,13 +184,17 @@ public final class GroupAdopter {
     } else if (phase == Phase.STAGING || phase == Phase.VOIDED) {
       phase = Phase.STAGING;
       store.stageManifest(snapshot == null ? null : snapshot.root());
-      if (offer != null && snapshot != null && offer.step() == TransferOrder.Step.ADOPT) {
-        voteIfStaged(snapshot, nowNanos);
+      if (offer != null
+          && snapshot != null
+          && offer.step() == TransferOrder.Step.ADOPT
+          && reservationIndex == 0
+          && executor.canAdopt(snapshot, offer.moveId())) {
+        voteIfStaged(snapshot, offer.moveId(), nowNanos);
       }
     }
   }
 
-  private void voteIfStaged(GroupSnapshot snapshot, long nowNanos) {
+  private void voteIfStaged(GroupSnapshot snapshot, long moveId, long nowNanos) {
     if (store.getUnstagedBytes() > 0) {
       context.pollBy(nowNanos + POLL_NANOS);
       return;
@@ -162,7 +203,8 @@ public final class GroupAdopter {
     votedSnapshot = snapshot;
     voteDigest =
         voter.addRecord(
-            MemberRecord.create(context.getGroup(), RecordHeader.Kind.ADOPT, 0, snapshot.encode()),
+            MemberRecord.create(
+                context.getGroup(), RecordHeader.Kind.ADOPT, moveId, snapshot.encode()),
             nowNanos);
   }
 }

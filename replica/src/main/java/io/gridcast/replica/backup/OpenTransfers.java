@@ -117,6 +117,11 @@ public final class OpenTransfers {
     publishGrants();
   }
 
+  void closeAllTransfers() {
+    transfers.clear();
+    publishGrants();
+  }
+
   /** Returns the last order of the newest transfer that offers a snapshot. */
   @Nullable TransferOrder findOffer() {
     for (int index = transfers.size() - 1; index >= 0; index--) {
@@ -134,7 +139,8 @@ public final class OpenTransfers {
                 && transfer.credential.equals(credential);
     if (order.step() == TransferOrder.Step.END) {
       transfers.removeIf(isNamed);
-    } else if (order.step() != TransferOrder.Step.CHECK) {
+    } else if (order.step() != TransferOrder.Step.CHECK
+        && order.step() != TransferOrder.Step.RELEASE) {
       Transfer transfer =
           transfers.stream()
               .filter(isNamed)
@@ -152,7 +158,7 @@ public final class OpenTransfers {
           Collections.min(transfers, Comparator.comparingLong(other -> other.renewedNanos)));
     }
     Transfer transfer = new Transfer(credential, order, nowNanos);
-    if (order.step() == TransferOrder.Step.EXPORT) {
+    if (order.step() == TransferOrder.Step.EXPORT || order.step() == TransferOrder.Step.FREEZE) {
       transfer.awaitedIndex = executor.getEntryIndex() - executor.getGroupOrigin().indexOffset();
     }
     transfers.add(transfer);

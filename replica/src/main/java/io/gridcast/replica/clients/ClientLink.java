@@ -34,6 +34,9 @@ final class ClientLink {
   /** Whether the client counts it as a member's. A forwarded link only ever asks for a lease. */
   boolean isActive;
 
+  /** Whether an administrator has chosen this shard, whatever the placement says. */
+  boolean isPinned;
+
   int digestThreshold = ClientFrame.DigestThreshold.NONE;
 
   private ClientFrame.@Nullable OpenSession openSession;

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,14 +56,20 @@ public final class Clients {
     return added;
   }
 
-  /** Adopts an accepted link if {@code credential} is valid for its key. */
-  public boolean adoptLink(Link link, Credential credential, long nowNanos) {
+  /**
+   * Adopts an accepted link if {@code credential} is valid for its key. Only a link that {@code
+   * isPinned} may reach a group that has not arrived, whose origin is not the group's.
+   */
+  public boolean adoptLink(Link link, Credential credential, boolean isPinned, long nowNanos) {
     if (!credential.key().equals(link.getRemoteKey())
         || !authenticator.acceptsIssuer(credential)
         || !authenticator.isValid(credential)) {
       return false;
     }
     GroupClients group = getGroup(credential);
+    if (!group.admitsLink(isPinned)) {
+      return false;
+    }
     ClientAccount account = group.openAccount(credential, nowNanos);
     if (account.links.size() == ClientAccount.MAX_LINKS) {
       ClientLink oldest = findOldestLink(account);
@@ -72,6 +79,7 @@ public final class Clients {
       closeLink(oldest);
     }
     ClientLink clientLink = new ClientLink(link, credential, account, group::getOrigin);
+    clientLink.isPinned = isPinned;
     account.links.add(clientLink);
     links.put(link, clientLink);
     link.setMaxFrameBytes(MAX_CLIENT_FRAME_BYTES);
@@ -117,6 +125,14 @@ public final class Clients {
     ClientLink closed = links.get(link);
     if (closed != null) {
       closeLink(closed);
+    }
+  }
+
+  public void sendToGroups(IntPredicate isRecipient, byte[] frame) {
+    for (ClientLink link : List.copyOf(links.values())) {
+      if (!link.isPinned && isRecipient.test(link.credential.group())) {
+        send(link, frame);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
@@ -110,6 +111,21 @@ public final class GroupClients {
     for (ClientAccount account : accounts.values()) {
       List.copyOf(account.links).forEach(clients::closeLink);
     }
+  }
+
+  /** Closes the links that a joiner has adopted before it knew the group's ownership. */
+  public void closeUnadmittedLinks() {
+    for (ClientAccount account : accounts.values()) {
+      account.links.stream()
+          .filter(link -> !admitsLink(link.isPinned))
+          .toList()
+          .forEach(clients::closeLink);
+    }
+  }
+
+  boolean admitsLink(boolean isPinned) {
+    Ownership.State state = executor.getOwnership().getState();
+    return state != Ownership.State.ABSENT && (isPinned || state != Ownership.State.RESERVED);
   }
 
   GroupOrigin getOrigin() {

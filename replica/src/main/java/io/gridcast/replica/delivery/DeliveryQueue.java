@@ -11,7 +11,6 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +68,7 @@ public final class DeliveryQueue {
       BatchFetcher fetcher,
       Ordering ordering,
       WormholeNotice.Welcome welcome,
-      LongConsumer checkpointListener) {
+      ShardListener listener) {
     this.context = context;
     this.scheduler = scheduler;
     this.fetcher = fetcher;
@@ -77,12 +76,13 @@ public final class DeliveryQueue {
     unreportedViewIndex = welcome.viewIndex();
     restoreIndex = welcome.checkpoint().index();
     movePolicy = new RestoreMovePolicy(context.getPorts().shardStore());
-    checkpoints = new Checkpoints(context, welcome.checkpoint(), checkpointListener);
+    checkpoints = new Checkpoints(context, welcome.checkpoint(), listener::onCheckpointVerified);
     syncReporter = new SyncReporter(context, checkpoints);
     dispatcher =
-        new EntryDispatcher(context, fetcher, ordering, scheduler, checkpoints, syncReporter);
+        new EntryDispatcher(
+            context, fetcher, ordering, scheduler, checkpoints, syncReporter, listener);
     ordering.startFrom(welcome.checkpoint());
-    scheduler.updateAllQueues(group -> group.activateVersion(welcome.application()));
+    dispatcher.activateVersion(welcome.application());
     context.getPorts().shardStore().startRestore(welcome.checkpoint());
   }
 

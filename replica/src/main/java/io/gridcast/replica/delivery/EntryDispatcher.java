@@ -1,7 +1,10 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
@@ -10,6 +13,8 @@ import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,8 @@ final class EntryDispatcher {
   private final AppliedReporter appliedReporter;
   private final BatchRetention retention = new BatchRetention();
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  private final ShardListener listener;
+  private Digest applicationVersion = Digest.ZERO;
   private int cachedBytes;
 
   /** The commit of a checkpoint, at which batches are released once all groups have passed it. */
@@ -53,7 +60,9 @@ final class EntryDispatcher {
       Ordering ordering,
       ApplyScheduler scheduler,
       Checkpoints checkpoints,
-      SyncReporter syncReporter) {
+      SyncReporter syncReporter,
+      ShardListener listener) {
+    this.listener = listener;
     this.context = context;
     this.fetcher = fetcher;
     this.ordering = ordering;
@@ -102,7 +111,7 @@ final class EntryDispatcher {
           fetcher.endSearch(commit.digest());
         }
       } else if (skipped instanceof LogEntry.ApplicationActivated activation) {
-        scheduler.updateAllQueues(group -> group.activateVersion(activation.version()));
+        activateVersion(activation.version());
       }
     }
   }
@@ -110,6 +119,24 @@ final class EntryDispatcher {
   void resumeFrom(long index, byte[] metadata) {
     shardState.resumeFrom(index, metadata);
     scheduler.updateAllQueues(group -> group.resumeFrom(shardState));
+    context.getPorts().shardStore().listGroups().forEach(this::addGroupIfAbsent);
+    Optional.ofNullable(shardState.findPlacement()).ifPresent(listener::onPlacementCommitted);
+  }
+
+  /** Sets the application of the restored checkpoint. */
+  void activateVersion(Digest version) {
+    applicationVersion = version;
+    scheduler.updateAllQueues(group -> group.activateVersion(version));
+  }
+
+  private void addGroupIfAbsent(int group) {
+    if (scheduler.activateGroup(group) == null) {
+      context.getPorts().shardStore().addGroup(group);
+      listener.onGroupAdded(group);
+      GroupQueue added = Objects.requireNonNull(scheduler.activateGroup(group));
+      added.resumeFrom(shardState);
+      added.activateVersion(applicationVersion);
+    }
   }
 
   void dispatchEntries(long nowNanos) {
@@ -200,6 +227,9 @@ final class EntryDispatcher {
       return;
     }
     shardState.addEntry(entry);
+    if (entry instanceof LogEntry.ApplicationActivated activation) {
+      applicationVersion = activation.version();
+    }
     if (entry instanceof LogEntry.CheckpointCommitted commit) {
       syncReporter.onCheckpointCommitted(commit.checkpoint());
       releaseEntry = releaseEntry == null ? entry : releaseEntry;
@@ -220,6 +250,18 @@ final class EntryDispatcher {
       }
       if (context.isMember()) {
         ordering.handleDispatched(batch, entry.timestampMicros(), nowNanos);
+      }
+    } else if (header != null && header.kind() == RecordHeader.Kind.PLACEMENT) {
+      // At least 2 correct members have verified it.
+      Placement placement = Decoder.decode(header.tail(), Placement::readFrom);
+      if (shardState.tryCommitPlacement(placement)) {
+        for (GroupAssignment assignment : placement.assignments()) {
+          if (assignment.targetShard() == context.getSettings().shard()) {
+            addGroupIfAbsent(assignment.group());
+          }
+          queueEntry(assignment.group(), entry, content, arrivalNanos);
+        }
+        listener.onPlacementCommitted(placement);
       }
     } else if (header != null && header.kind() != RecordHeader.Kind.CHECKPOINT) {
       for (Digest digest : header.chunkDigests()) {

@@ -126,7 +126,11 @@ public final class GroupQueue {
 
   void resumeFrom(ShardState shard) {
     sealedIndex = shard.getLastIndex();
-    executor.resumeFrom(sealedIndex, shard.getEpochMicros(), shard.getLimits());
+    executor.resumeFrom(
+        sealedIndex,
+        shard.getEpochMicros(),
+        shard.getLimits(),
+        shard.isInitial() && context.getShard().getSettings().listGroups().contains(getGroup()));
   }
 
   /** Queues {@code entry}, unless it is the newest already. {@code limits} are those after it. */
@@ -284,6 +288,9 @@ public final class GroupQueue {
   private boolean applyRecord(LogEntry.BatchCommitted entry, RecordHeader header, long nowNanos) {
     if (header.kind() == RecordHeader.Kind.ADOPT) {
       return adopter.applyRecord(entry, header, nowNanos);
+    }
+    if (header.kind() == RecordHeader.Kind.PLACEMENT) {
+      return adopter.applyPlacement(entry, header);
     }
     if (header.kind() == RecordHeader.Kind.TIMER) {
       executor.applyTimerRecord(entry, header.subject(), listener);

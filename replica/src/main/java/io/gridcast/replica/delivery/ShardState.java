@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
@@ -12,6 +13,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state that belongs to a shard and to none of its groups. It depends on the log
@@ -32,6 +34,7 @@ public final class ShardState {
   private long checkpointMicros;
   private long replayBytes;
   private boolean isCheckpointDue;
+  private @Nullable Placement placement;
 
   public ShardState(int shard, long checkpointIntervalMicros) {
     this.checkpointIntervalMicros = checkpointIntervalMicros;
@@ -45,7 +48,7 @@ public final class ShardState {
    * first views could drop events that {@code limits} retain.
    */
   public static byte[] encodeInitial(GroupLimits limits) {
-    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits));
+    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), null);
   }
 
   /** Continues from the checkpoint at {@code index}. A new shard has empty {@code metadata}. */
@@ -60,6 +63,7 @@ public final class ShardState {
       epochMicros = decoder.getLong();
       history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
+      placement = decoder.getBoolean() ? Placement.readFrom(decoder) : null;
     }
   }
 
@@ -96,6 +100,25 @@ public final class ShardState {
                 && header.subject() == checkpointIndex);
   }
 
+  /** Takes the placement in the last entry, and returns false if that is obsolete. */
+  boolean tryCommitPlacement(Placement candidate) {
+    if (placement != null && !candidate.supersedes(placement)) {
+      return false;
+    }
+    placement = candidate;
+    isCheckpointDue = true;
+    return true;
+  }
+
+  @Nullable Placement findPlacement() {
+    return placement;
+  }
+
+  /** Returns whether the shard has had no entry. */
+  boolean isInitial() {
+    return lastMicros == 0;
+  }
+
   /** Returns whether a checkpoint must be taken before the next entry. */
   public boolean isCheckpointDue() {
     return isCheckpointDue;
@@ -107,7 +130,7 @@ public final class ShardState {
     isCheckpointDue = false;
     checkpointIndex = lastIndex;
     checkpointMicros = lastMicros;
-    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits);
+    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, placement);
   }
 
   public long getLastIndex() {
@@ -138,14 +161,20 @@ public final class ShardState {
   }
 
   private static byte[] encodeMetadata(
-      long lastMicros, long epochMicros, Digest historyDigest, AgreedLimits limits) {
-    return new Encoder(256)
-        .putByte(Limits.STATE_VERSION)
-        .putLong(lastMicros)
-        .putLong(epochMicros)
-        .put(historyDigest)
-        .put(limits)
-        .toBytes();
+      long lastMicros,
+      long epochMicros,
+      Digest historyDigest,
+      AgreedLimits limits,
+      @Nullable Placement placement) {
+    Encoder encoder =
+        new Encoder(256)
+            .putByte(Limits.STATE_VERSION)
+            .putLong(lastMicros)
+            .putLong(epochMicros)
+            .put(historyDigest)
+            .put(limits)
+            .putBoolean(placement != null);
+    return (placement == null ? encoder : encoder.put(placement)).toBytes();
   }
 
   private long getCheckpointPeriod(long timestampMicros) {

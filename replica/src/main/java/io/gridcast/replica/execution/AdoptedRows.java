@@ -7,12 +7,14 @@ import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Fits the rows of an adopted snapshot to the deployment that they have entered. */
 final class AdoptedRows {
@@ -33,6 +35,25 @@ final class AdoptedRows {
             viewOffset,
             nowMicros)
         .withEarlierHistory(snapshot.historyId());
+  }
+
+  /**
+   * Returns the origin of a moved group, which keeps its history and its epoch. Its clients saw the
+   * source's later indexes until now, so the arrival lies above all of those: no log commits an
+   * entry every microsecond.
+   */
+  static GroupOrigin createMovedOrigin(
+      GroupSnapshot snapshot,
+      RowStore store,
+      GroupOrigin stored,
+      LogEntry shardEntry,
+      long viewOffset) {
+    Ownership frozen =
+        Decoder.decode(Objects.requireNonNull(store.get(StateKeys.OWNERSHIP)), Ownership::readFrom);
+    long nowMicros = shardEntry.timestampMicros();
+    Fork arrival = new Fork(snapshot.lastIndex() + nowMicros - frozen.frozenMicros(), nowMicros);
+    return new GroupOrigin(0, 0, 0, snapshot.forks(), stored.earlierHistories())
+        .enterShard(List.of(), arrival, shardEntry.index(), viewOffset, frozen.epochMicros());
   }
 
   /** Deletes the undecided calls. None was confirmed, and none may run after a restore. */

@@ -10,6 +10,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferResult;
@@ -22,6 +23,7 @@ public final class AdoptionState {
   private final RowStore store;
   private final int group;
   private final StateQuota quota;
+  private final OwnershipState ownership;
   private final Supplier<GroupLimits> limits;
   private Digest application = StateSummary.GRID_APPLICATION;
 
@@ -32,14 +34,20 @@ public final class AdoptionState {
   private Digest adoptedRoot = Digest.ZERO;
   private boolean isDirty;
 
-  AdoptionState(RowStore store, int group, StateQuota quota, Supplier<GroupLimits> limits) {
+  AdoptionState(
+      RowStore store,
+      int group,
+      StateQuota quota,
+      OwnershipState ownership,
+      Supplier<GroupLimits> limits) {
+    this.ownership = ownership;
     this.store = store;
     this.group = group;
     this.quota = quota;
     this.limits = limits;
   }
 
-  /** Once this is false, it stays so. */
+  /** Once this is false, it stays so until the group has left the shard. */
   public boolean isEmpty() {
     return !hasData;
   }
@@ -47,6 +55,18 @@ public final class AdoptionState {
   /** See {@link StateSummary#application}. */
   public void setApplication(Digest version) {
     application = version;
+  }
+
+  /**
+   * Returns whether the snapshot of {@code moveId}, or of a restore for 0, would take effect. That
+   * of a move must list the fork of the last cold start, which the group's clients may have seen.
+   */
+  boolean canAdopt(GroupSnapshot snapshot, long moveId, long epochMicros) {
+    return !hasData
+        && moveId == ownership.getAdoptableMoveId()
+        && (moveId == 0
+            || (snapshot.timestampMicros() >= epochMicros
+                && snapshot.summary().application().equals(application)));
   }
 
   void restoreState(GroupOrigin origin) {
@@ -95,7 +115,17 @@ public final class AdoptionState {
     isDirty = true;
   }
 
+  void recordDeletion() {
+    recordAdoption(Digest.ZERO);
+    hasData = false;
+  }
+
   Outcome answerOrder(TransferOrder order, long nowMicros) {
+    if (order.step() == TransferOrder.Step.FREEZE
+        && !ownership.getValue().isInState(Ownership.State.FROZEN, order.moveId())) {
+      return OperationRunner.createFailure(
+          "moveId=" + order.moveId() + " cannot freeze a group with " + ownership.getValue());
+    }
     StateSummary summary =
         new StateSummary(
             Limits.STATE_VERSION,
@@ -105,9 +135,11 @@ public final class AdoptionState {
     boolean isAdopted =
         snapshot != null && !adoptedRoot.equals(Digest.ZERO) && adoptedRoot.equals(snapshot.root());
     String refusal =
-        snapshot == null || isAdopted ? null : findRefusal(snapshot, summary, nowMicros);
+        snapshot == null || isAdopted || order.moveId() != 0
+            ? null
+            : findRefusal(snapshot, summary, nowMicros);
     return refusal == null
-        ? new Outcome(true, new TransferResult(summary, isAdopted).encode())
+        ? new Outcome(true, new TransferResult(summary, isAdopted, ownership.getValue()).encode())
         : OperationRunner.createFailure(refusal);
   }
 
@@ -115,6 +147,8 @@ public final class AdoptionState {
     StateSummary offered = snapshot.summary();
     if (snapshot.group() != group) {
       return "the backup is of group=" + snapshot.group();
+    } else if (!ownership.isServing()) {
+      return "the group is moving to another shard";
     } else if (hasData) {
       return "the group has data, and only an empty group can be restored";
     } else if (offered.stateVersion() != own.stateVersion()) {

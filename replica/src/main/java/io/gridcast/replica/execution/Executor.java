@@ -5,6 +5,7 @@ import io.gridcast.api.Expiry;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
@@ -16,6 +17,7 @@ import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -60,6 +62,7 @@ public final class Executor {
   private final Rounds rounds;
   private final RowServer rowServer;
   private final AdoptionState adoption;
+  private final OwnershipState ownership;
 
   private final HeldRequests heldRequests = new HeldRequests();
   private final WorkMeter meter = new WorkMeter();
@@ -75,6 +78,7 @@ public final class Executor {
   private GroupLimits limits = GroupLimits.DEFAULT;
   private long appliedIndex;
   private long epochMicros;
+  private long shardEpochMicros;
 
   /** The newest entry since the last checkpoint, with the group's positions. */
   private @Nullable LogEntry entry;
@@ -95,7 +99,8 @@ public final class Executor {
     this.streams = new Streams(store, meter, () -> limits);
     this.quota = new StateQuota(store, () -> limits);
     this.timers = new Timers(store);
-    this.adoption = new AdoptionState(store, group, quota, () -> limits);
+    this.ownership = sessions.getOwnership();
+    this.adoption = new AdoptionState(store, group, quota, ownership, () -> limits);
     this.runner =
         new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
     this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
@@ -104,6 +109,14 @@ public final class Executor {
 
   /** Continues from the restored checkpoint at {@code index}, with the shard's values there. */
   public void resumeFrom(long index, long shardEpochMicros, GroupLimits agreedLimits) {
+    resumeFrom(index, shardEpochMicros, agreedLimits, true);
+  }
+
+  /** The same for a group that is absent without rows, unless it {@code isFounder} of its shard. */
+  public void resumeFrom(
+      long index, long shardEpochMicros, GroupLimits agreedLimits, boolean isFounder) {
+    this.shardEpochMicros = shardEpochMicros;
+    ownership.restoreState(isFounder);
     byte[] metadata = store.get(StateKeys.METADATA);
     if (metadata != null) {
       Decoder decoder = new Decoder(metadata);
@@ -152,6 +165,12 @@ public final class Executor {
    * @return false if the listener has asked to yield, so that {@link #continueEntry} must follow
    */
   public boolean applyEntry(LogEntry shardEntry, List<SignedRequest> requests, Listener listener) {
+    if (shardEntry instanceof LogEntry.ViewCommitted change) {
+      shardEpochMicros = change.epochMicros();
+    }
+    if (ownership.isAbsent()) {
+      return true;
+    }
     LogEntry started = startEntry(shardEntry);
     unstartedRequests = requests.iterator();
     if (started instanceof LogEntry.ViewCommitted change) {
@@ -205,6 +224,41 @@ public final class Executor {
       Runnable rowReplacer) {
     List<RosterEntry> ownRoster = AdoptedRows.listRoster(store);
     long shardViewNumber = adoption.getViewNumber() - groupOrigin.viewOffset();
+    boolean isMove = !ownership.isServing();
+    replaceRows(rowReplacer);
+    AdoptedRows.deleteQueue(store);
+    AdoptedRows.mergeRoster(
+        store, sessions, ownRoster, isMove || snapshot.authorityKey().equals(authorityKey));
+    long viewOffset = adoption.getViewNumber() - shardViewNumber;
+    groupOrigin =
+        isMove
+            ? AdoptedRows.createMovedOrigin(snapshot, store, groupOrigin, shardEntry, viewOffset)
+            : AdoptedRows.createOrigin(snapshot, groupOrigin, shardEntry, viewOffset);
+    store.put(StateKeys.ORIGIN, groupOrigin.encode());
+    epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
+    ownership.handleReplacedRows(Ownership.State.SERVING);
+    adoption.recordAdoption(snapshot.root());
+    startEntry(shardEntry);
+    appliedIndex = shardEntry.index();
+  }
+
+  /** Applies a {@code PLACEMENT} record, which has {@code assignment} for this group. */
+  public void applyAssignment(LogEntry shardEntry, GroupAssignment assignment, int shard) {
+    epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
+    ownership.followAssignment(assignment, shard, shardEntry.timestampMicros(), epochMicros);
+  }
+
+  /** Makes a released group absent. {@code rowDeleter} empties the store. */
+  public void applyDeletion(LogEntry shardEntry, Runnable rowDeleter) {
+    replaceRows(rowDeleter);
+    adoption.recordDeletion();
+    adoption.recordView(0);
+    ownership.handleReplacedRows(Ownership.State.ABSENT);
+    startEntry(shardEntry);
+    appliedIndex = shardEntry.index();
+  }
+
+  private void replaceRows(Runnable rowReplacer) {
     rowReplacer.run();
     heldRequests.clear();
     rounds.discardQueue();
@@ -213,17 +267,15 @@ public final class Executor {
     quota.clearCache();
     timers.restoreState();
     restoreOrigin();
-    AdoptedRows.deleteQueue(store);
-    AdoptedRows.mergeRoster(
-        store, sessions, ownRoster, snapshot.authorityKey().equals(authorityKey));
-    groupOrigin =
-        AdoptedRows.createOrigin(
-            snapshot, groupOrigin, shardEntry, adoption.getViewNumber() - shardViewNumber);
-    store.put(StateKeys.ORIGIN, groupOrigin.encode());
-    epochMicros = groupOrigin.epochMicros();
-    adoption.recordAdoption(snapshot.root());
-    startEntry(shardEntry);
-    appliedIndex = shardEntry.index();
+  }
+
+  public OwnershipState getOwnership() {
+    return ownership;
+  }
+
+  /** See {@link AdoptionState#canAdopt}. */
+  public boolean canAdopt(GroupSnapshot snapshot, long moveId) {
+    return adoption.canAdopt(snapshot, moveId, epochMicros);
   }
 
   public AdoptionState getAdoptionState() {
@@ -239,7 +291,7 @@ public final class Executor {
 
   /** Like {@link #applyEntry}, for a {@code TIMER} record. It queues the calls of due timers. */
   public boolean applyTimerRecord(LogEntry shardEntry, long subject, Listener listener) {
-    if (subject != getTimerSubject()) {
+    if (subject != getTimerSubject() || !ownership.isServing()) {
       return true;
     }
     LogEntry started = startEntry(shardEntry);
@@ -257,7 +309,7 @@ public final class Executor {
 
   /** Returns when a {@code TIMER} record is needed. None is while the last one's calls wait. */
   public long getTimerDueMicros() {
-    return rounds.hasQueuedTimer()
+    return rounds.hasQueuedTimer() || !ownership.isServing()
         ? Timers.NONE_DUE
         : timers.getNextDueMicros(rounds::getFiringMicros);
   }
@@ -279,6 +331,9 @@ public final class Executor {
       rounds.invalidateRound();
     }
     epochMicros = change.epochMicros();
+    if (!ownership.isServing()) {
+      return; // An event would be lost with this copy of the group.
+    }
     if (directApplication == null || !rounds.isQueueEmpty()) {
       rounds.addView(change);
       return;
@@ -418,6 +473,7 @@ public final class Executor {
       return;
     }
     adoption.recordRequest(request);
+    ownership.followOrders(request, batch.timestampMicros(), epochMicros);
     if (directApplication == null || !rounds.isQueueEmpty()) {
       sessions.consumeSequence(request, batch.index(), null);
       rounds.addRequest(signed, batch);

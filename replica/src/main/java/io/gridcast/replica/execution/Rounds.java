@@ -318,7 +318,7 @@ public final class Rounds {
         yield () -> startResult(round, encodedEffects, effects, entry);
       }
       case TIMEOUT -> () -> applyTimeout(round, entry);
-      case COMPACTION, CHECKPOINT, ADOPT, TIMER ->
+      case COMPACTION, CHECKPOINT, ADOPT, TIMER, PLACEMENT ->
           throw new IllegalArgumentException(
               "kind=" + record.header().kind() + " decides no round");
       case THROTTLE -> {

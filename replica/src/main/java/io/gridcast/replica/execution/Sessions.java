@@ -33,7 +33,9 @@ public final class Sessions {
     /** Nothing, ever: its sequence number is used. */
     CONSUMED,
     REVOKED,
-    EVICTED;
+    EVICTED,
+    /** Nothing, since the shard does not serve the group. Another shard may apply it. */
+    UNSERVED;
 
     /** Returns whether the request would apply, now or after its predecessors. */
     public boolean canApply() {
@@ -54,11 +56,13 @@ public final class Sessions {
 
   private final StateStore store;
   private final Roster roster;
+  private final OwnershipState ownership;
   private final Map<ClientId, ClientRecord> cache = new HashMap<>();
   private final List<ClientId> dirtyClients = new ArrayList<>();
   private long unflushedBytes;
 
   Sessions(StateStore store) {
+    ownership = new OwnershipState(store);
     this.store = store;
     this.roster = new Roster(store);
   }
@@ -76,6 +80,9 @@ public final class Sessions {
     if (request.sequence() < nextSequence) {
       return SequenceStatus.CONSUMED;
     }
+    if (!ownership.admitsRequest(request)) {
+      return SequenceStatus.UNSERVED;
+    }
     // Eviction comes first: the request may have applied, which REVOKED would deny.
     if (session == null && request.session() <= record.getFloor(request)) {
       return SequenceStatus.EVICTED;
@@ -84,6 +91,10 @@ public final class Sessions {
       return SequenceStatus.REVOKED;
     }
     return request.sequence() == nextSequence ? SequenceStatus.NEXT : SequenceStatus.EARLY;
+  }
+
+  OwnershipState getOwnership() {
+    return ownership;
   }
 
   public boolean isRevoked(Credential credential) {

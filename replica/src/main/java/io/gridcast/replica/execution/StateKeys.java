@@ -28,6 +28,9 @@ final class StateKeys {
 
   static final byte[] ADOPTION = {14};
 
+  /** Absent in a group that no placement has assigned. */
+  static final byte[] OWNERSHIP = {14, 1};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

@@ -55,8 +55,7 @@ public final class Authenticator {
     if (validCredentials.contains(credential)) {
       return true;
     }
-    if (!groups.contains(credential.group())
-        || !keys.hasIssued(credential, settings.authorityKey(), verifier)) {
+    if (!groups.contains(credential.group()) || !isIssued(credential)) {
       return false;
     }
     if (validCredentials.size() == MAX_CACHED_CREDENTIALS) {
@@ -64,6 +63,16 @@ public final class Authenticator {
     }
     validCredentials.add(credential);
     return true;
+  }
+
+  /** Returns whether the authority has issued {@code credential}, for whichever group. */
+  public boolean isIssued(Credential credential) {
+    return keys.hasIssued(credential, settings.authorityKey(), verifier);
+  }
+
+  /** Returns whether {@code credential} is genuine, but of a group that this replica lacks. */
+  boolean isOfUnknownGroup(Credential credential) {
+    return !groups.contains(credential.group()) && isIssued(credential);
   }
 
   boolean isAuthentic(SignedRequest request) {

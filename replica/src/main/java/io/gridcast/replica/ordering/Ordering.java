@@ -25,6 +25,7 @@ public final class Ordering {
   private final Voter voter;
   private final ProposalVoter proposalVoter;
   private final Proposer proposer;
+  private final RecordVoter shardRecordVoter;
 
   public Ordering(
       ReplicaContext context, Peers peers, Authenticator authenticator, Commits commits) {
@@ -34,6 +35,12 @@ public final class Ordering {
     voter = shard.voter;
     proposalVoter = new ProposalVoter(shard, peers);
     proposer = new Proposer(shard, peers, proposalVoter);
+    shardRecordVoter = new RecordVoter(context, voter, commits);
+  }
+
+  /** Returns the voter for the records that belong to no group. */
+  public RecordVoter getShardRecordVoter() {
+    return shardRecordVoter;
   }
 
   /** Starts to order the requests of a group. Those of groups that were not added are invalid. */
@@ -66,6 +73,7 @@ public final class Ordering {
     }
     PendingRequest pending = shard.requestIndex.findRequest(commit.digest());
     if (pending == null) {
+      shardRecordVoter.handleCommit(commit.digest());
       groups.forEach(group -> group.getRecordVoter().handleCommit(commit.digest()));
       EncodedBatch own = proposer.takeCommitted(commit.digest(), nowNanos);
       return own != null ? own : proposalVoter.takeCommitted(commit.digest());
@@ -104,6 +112,7 @@ public final class Ordering {
   }
 
   public void runTick(long nowNanos) {
+    shardRecordVoter.repeatOldVotes();
     groups.forEach(group -> group.runTick(nowNanos));
     schedule.directTime.decayIfIdle();
     schedule.proposalTime.decayIfIdle();
@@ -135,13 +144,14 @@ public final class Ordering {
         return true;
       }
     }
-    return false;
+    return shardRecordVoter.isOpen(digest);
   }
 
   private void handleVoid(long nowNanos) {
     shard.directVoter.handleVoid();
     proposalVoter.handleVoid();
     proposer.handleVoid(nowNanos);
+    shardRecordVoter.handleVoid();
     groups.forEach(group -> group.handleVoid(nowNanos));
   }
 }

@@ -53,6 +53,19 @@ final class ProposalValidator {
     return true;
   }
 
+  /** The proposer may have applied a placement that adds the group, so this proves no fault. */
+  boolean namesUnknownGroup(byte[] bytes) {
+    try {
+      return Decoder.decode(bytes, Batch::readProposal).requests().stream()
+          .map(signed -> signed.request().credential())
+          .filter(credential -> !authenticator.isValid(credential))
+          .limit(1)
+          .anyMatch(authenticator::isOfUnknownGroup);
+    } catch (MalformedDataException e) {
+      return false;
+    }
+  }
+
   /** A correct member may have proposed it just before the revocation, so it proves no fault. */
   boolean hasRevokedKey(Batch batch) {
     return batch.requests().stream()

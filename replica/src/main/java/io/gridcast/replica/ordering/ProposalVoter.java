@@ -80,7 +80,9 @@ final class ProposalVoter {
     if (!isKnown && !hasCommitted && hasRoom(source, bytes.length) && !peers.isFaulty(slot)) {
       Batch batch = validator.decodeProposal(slot, bytes);
       if (batch == null) {
-        peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
+        if (!validator.namesUnknownGroup(bytes)) {
+          peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
+        }
       } else if (!voter.isVoided(batch) && validator.acceptsIssuers(batch)) {
         Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest), nowNanos);
         proposals.put(digest, proposal);

@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
@@ -49,6 +50,9 @@ public final class Peers implements LinkListener {
     void onFetch(int peerId, Digest digest, long nowNanos);
 
     void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos);
+
+    /** Returns false if {@code placement} is forged. */
+    boolean onPlacement(Placement placement);
   }
 
   private final ReplicaContext context;
@@ -294,6 +298,9 @@ public final class Peers implements LinkListener {
       listener.onFetch(peer.getId(), fetch.digest(), nowNanos);
     } else if (frame instanceof PeerFrame.Fetched fetched && !peer.isSuccessor) {
       listener.onFetched(peer.slot, fetched, nowNanos);
+    } else if (frame instanceof PeerFrame.PlacementOffer offer
+        && !listener.onPlacement(offer.placement())) {
+      markFaulty(peer.getId(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
     } else {
       chargeUnproductiveFrame(peer.getId(), bytes.length, nowNanos);
       if (frame instanceof PeerFrame.Ping ping && link.getQueuedBytes() < 2 * MAX_QUEUED_BYTES) {

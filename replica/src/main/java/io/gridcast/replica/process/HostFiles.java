@@ -1,5 +1,7 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.replica.HostPort;
@@ -7,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +17,15 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link HostPort} on the configuration directory, and on the replica's own directory. */
-final class HostFiles implements HostPort {
+public final class HostFiles implements HostPort {
+  /** In a replica's directory and in the configuration directory, an encoded {@link Placement}. */
+  public static final String PLACEMENT_FILE_NAME = "newest.placement";
+
+  private final Consumer<Placement> addressUpdater;
   private final Path configDirectory;
   private final Path directory;
   private final Map<Integer, RosterImporter> importers = new HashMap<>();
@@ -34,8 +43,10 @@ final class HostFiles implements HostPort {
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
   private List<GroupCounters> exportedCounters = List.of();
+  private byte[] importedPlacement = new byte[0];
 
-  HostFiles(Path configDirectory, Path directory) {
+  HostFiles(Path configDirectory, Path directory, Consumer<Placement> addressUpdater) {
+    this.addressUpdater = addressUpdater;
     this.configDirectory = configDirectory;
     this.directory = directory;
   }
@@ -62,6 +73,25 @@ final class HostFiles implements HostPort {
   @Override
   public void exportRosterUpdate(int group, RosterUpdate update) {
     exporters.computeIfAbsent(group, unused -> new RosterExporter(directory, group)).accept(update);
+  }
+
+  @Override
+  public @Nullable Placement readPlacement() {
+    byte[] previous = importedPlacement;
+    try {
+      importedPlacement = Files.readAllBytes(configDirectory.resolve(PLACEMENT_FILE_NAME));
+    } catch (IOException e) {
+      return null; // Peers and the log supply it too.
+    }
+    return Arrays.equals(previous, importedPlacement)
+        ? null
+        : Decoder.decode(importedPlacement, Placement::readFrom);
+  }
+
+  @Override
+  public void exportPlacement(Placement placement) {
+    addressUpdater.accept(placement);
+    exportFile(directory.resolve(PLACEMENT_FILE_NAME), placement.encode());
   }
 
   @Override

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -27,7 +26,7 @@ import java.util.stream.Collectors;
  * The configuration file of one shard's replicas, in the format of {@link Properties}. It holds no
  * secret.
  *
- * @param descriptor that of the shard's first group
+ * @param descriptor the cell's keys and the shard's own addresses. Its number is the shard's id.
  */
 public record ReplicaConfig(
     GroupDescriptor descriptor,
@@ -39,9 +38,8 @@ public record ReplicaConfig(
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   public ReplicaConfig {
-    if (placement.findShardOfGroup(descriptor.group()) == null) {
-      throw new IllegalArgumentException(
-          "the placement has no shard for group=" + descriptor.group());
+    if (placement.findShard(descriptor.group()) == null) {
+      throw new IllegalArgumentException("the placement has no shard=" + descriptor.group());
     }
   }
 
@@ -81,7 +79,7 @@ public record ReplicaConfig(
   public void write(Path file) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("version", Integer.toString(VERSION));
-    properties.setProperty("group", Integer.toString(descriptor.group()));
+    properties.setProperty("shard", Integer.toString(descriptor.group()));
     properties.setProperty("placement", HexFormat.of().formatHex(placement.encode()));
     properties.setProperty("authority_key", descriptor.authorityKey().toString());
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
@@ -109,7 +107,7 @@ public record ReplicaConfig(
   }
 
   public Placement.Shard getShard() {
-    return Objects.requireNonNull(placement.findShardOfGroup(descriptor.group()));
+    return placement.getShard(descriptor.group());
   }
 
   /** Returns where the replica of {@code slot} accepts links: at each port of the shard. */
@@ -148,7 +146,7 @@ public record ReplicaConfig(
     ReplicaConfig config =
         new ReplicaConfig(
             new GroupDescriptor(
-                (int) values.takeNumber("group", 0, Integer.MAX_VALUE),
+                (int) values.takeNumber("shard", 0, Integer.MAX_VALUE),
                 addresses,
                 wormholeKeys,
                 values.take("authority_key", VerificationKey::parseHex)),

@@ -19,7 +19,6 @@ import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
-import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.transfer.StateRuntime;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
@@ -108,7 +107,7 @@ public final class ReplicaProcess {
             disk,
             predecessorDisk,
             orderingHandle::wake);
-    ShardStore shardStore = StateRuntime.start(stateSettings, assembly).getStore();
+    StateRuntime state = StateRuntime.start(stateSettings, assembly);
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
     ReplicaPorts ports =
@@ -117,13 +116,24 @@ public final class ReplicaProcess {
             network,
             wormhole,
             new SegmentedBatchLog(disk, predecessorDisk, writeQueue),
-            shardStore,
+            state.getStore(),
             new Ed25519Verifier(),
             new SpareThread(),
             BootClock::getNanos,
             CoreWaitMeter.openForThisThread(),
             random::nextLong,
-            new HostFiles(launch.config(), launch.directory()));
+            new HostFiles(
+                launch.config(),
+                launch.directory(),
+                placement -> {
+                  List<InetSocketAddress> newAddresses =
+                      config
+                          .descriptor()
+                          .withAddresses(placement.listAddresses(config.getShard()))
+                          .listEndpointAddresses();
+                  network.setAddresses(newAddresses);
+                  state.setReplicaAddresses(newAddresses);
+                }));
     ReplicaHandler core =
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);

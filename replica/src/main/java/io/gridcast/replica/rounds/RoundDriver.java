@@ -66,6 +66,8 @@ public final class RoundDriver implements Rounds.DecisionListener {
   /** This member's records of the open round. */
   private final Map<RecordHeader.Kind, Digest> votes = new EnumMap<>(RecordHeader.Kind.class);
 
+  private Digest activeVersion = Digest.ZERO;
+  private boolean hasWorker;
   private boolean isVerified;
   private boolean isExtended;
   private long roundIndex;
@@ -99,6 +101,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
 
   /** Makes {@code version} the application of the next entry that is applied. */
   public void activateVersion(Digest version) {
+    activeVersion = version;
     StateMachine directApplication = applications.findDirectApplication(group, version);
     isExtended = applications.isExtended(version);
     if (isExtended) {
@@ -110,10 +113,22 @@ public final class RoundDriver implements Rounds.DecisionListener {
     executor
         .getAdoptionState()
         .setApplication(isVerified ? version : StateSummary.GRID_APPLICATION);
-    supervisor.setVersion(isVerified || isExtended ? version : null);
+    hasWorker = needsWorker();
+    supervisor.setVersion(hasWorker ? version : null);
     supervisor.setNeeded(!isExtended);
     subscriptionChecks.clearAnswers();
     enterRound(0);
+  }
+
+  /** Starts or ends the worker of a group that has entered or left the shard. */
+  public void followOwnership() {
+    if (hasWorker != needsWorker()) {
+      activateVersion(activeVersion);
+    }
+  }
+
+  private boolean needsWorker() {
+    return (isVerified || isExtended) && !executor.getOwnership().isAbsent();
   }
 
   /**
@@ -122,6 +137,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
    */
   public boolean isReadyToJoin() {
     return !isVerified
+        || !hasWorker
         || supervisor.isLoaded()
         || (!context.isSuccessor() && supervisor.isLoadOverdue());
   }
@@ -144,7 +160,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
 
   /** Must follow each application of entries, before the worker's next message. */
   public void poll(long nowNanos) {
-    if (!(isVerified || isExtended) || executor.isWithinEntry()) {
+    if (!hasWorker || executor.isWithinEntry()) {
       return;
     }
     clock.advanceTo(nowNanos);

@@ -10,6 +10,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.storage.DamagedStateException;
@@ -34,6 +35,8 @@ public final class ObservedStateMachine implements StateMachine {
   private final BooleanSupplier isCorrect;
   private Consumer<Message> callListener = message -> {};
   private int nextPosition = -1;
+  private Supplier<GroupOrigin> originSource = () -> GroupOrigin.INITIAL;
+  private GroupOrigin origin = GroupOrigin.INITIAL;
   private LongUnaryOperator appliedIndexOf = commitIndex -> commitIndex;
   private CheckingStateMachine application = new CheckingStateMachine(Digest.ZERO);
 
@@ -97,6 +100,11 @@ public final class ObservedStateMachine implements StateMachine {
   /** Sets the listener for each update and query, without predictions. */
   public void setCallListener(Consumer<Message> callListener) {
     this.callListener = callListener;
+  }
+
+  /** A group that returns from another shard has a new origin, and continues further on. */
+  public void setOriginSource(Supplier<GroupOrigin> source) {
+    originSource = source;
   }
 
   public void setVersion(Digest version) {
@@ -214,7 +222,8 @@ public final class ObservedStateMachine implements StateMachine {
       nextPosition = -1;
       return;
     }
-    if (nextPosition < 0) {
+    if (nextPosition < 0 || !originSource.get().equals(origin)) {
+      origin = originSource.get();
       nextPosition = checker.findPosition(execution.logIndex());
     }
     try {

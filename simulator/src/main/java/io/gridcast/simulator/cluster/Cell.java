@@ -75,6 +75,7 @@ public final class Cell {
               wormholeKeys,
               replica -> keyOwners.put(replica.getKey(), new Owner(getShard(shardId), replica))));
     }
+    environment.findSharedPlacement().ifPresent(shared -> shards.forEach(shared::addShard));
     environment.getLinks().setObserver(this::checkFrame);
     hosts.forEach(SimulatedHost::startWormhole);
     sampleWormholes();

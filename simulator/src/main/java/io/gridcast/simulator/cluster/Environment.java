@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one run share: time, randomness, keys, machines and networks. */
 public final class Environment implements AutoCloseable {
@@ -38,6 +40,7 @@ public final class Environment implements AutoCloseable {
   private final Map<String, Long> coverage = new TreeMap<>();
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
+  private @Nullable SharedPlacement sharedPlacement;
   private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
 
@@ -124,6 +127,15 @@ public final class Environment implements AutoCloseable {
    */
   public void useVerifiedVersions() {
     hasVerifiedVersions = true;
+  }
+
+  /** Lets groups be added and moved. It must precede the cell. */
+  public void useSharedPlacement() {
+    sharedPlacement = new SharedPlacement(this);
+  }
+
+  public Optional<SharedPlacement> findSharedPlacement() {
+    return Optional.ofNullable(sharedPlacement);
   }
 
   public boolean hasVerifiedVersions() {

@@ -23,6 +23,9 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.protocol.link.Network;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.Invariant;
@@ -36,6 +39,7 @@ import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
+import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +115,10 @@ public final class SimulatedClient {
     return resultCount;
   }
 
+  public ClientCore getCore() {
+    return core;
+  }
+
   public boolean hasPendingMessages() {
     return pendingCount > 0;
   }
@@ -151,6 +159,7 @@ public final class SimulatedClient {
   public void restartProcess() {
     process.kill();
     pendingCount = 0;
+    environment.findSharedPlacement().ifPresent(shared -> addresses = group.getShard()::getAddress);
     startProcess();
   }
 
@@ -201,9 +210,7 @@ public final class SimulatedClient {
         new ClientCore(
             new GroupAccess(credential, group.getDescriptor()),
             ClientSettings.createDefault(environment.getSettings().getHedgeDelayNanos()),
-            environment
-                .getLinks()
-                .createNetwork(process, signer.getKey(), slot -> addresses.apply(slot)),
+            new ShardNetwork(),
             signer,
             environment.getKeys(),
             new SplittableRandom(environment.getRandom().nextLong()),
@@ -225,6 +232,32 @@ public final class SimulatedClient {
           checker.restartAt(1);
           process.submitEvent(() -> subscribeToStream(stream, checker));
         });
+  }
+
+  /** Follows a placement to the shard whose id is its port. */
+  private final class ShardNetwork implements Network {
+    private final Network network =
+        environment
+            .getLinks()
+            .createNetwork(process, signer.getKey(), slot -> addresses.apply(slot));
+
+    @Override
+    public Link connect(int slot, LinkListener listener) {
+      return network.connect(slot, listener);
+    }
+
+    @Override
+    public void setAddresses(List<InetSocketAddress> newAddresses) {
+      environment
+          .findSharedPlacement()
+          .ifPresent(
+              shared -> addresses = shared.getShard(newAddresses.get(0).getPort())::getAddress);
+    }
+
+    @Override
+    public void flush() {
+      network.flush();
+    }
   }
 
   private final class ResultChecker implements ResultListener {

@@ -2,7 +2,9 @@ package io.gridcast.simulator.cluster;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.replica.HostPort;
 import io.gridcast.replica.ReplicaCore;
@@ -96,13 +98,20 @@ public final class SimulatedReplica {
     orderingThread = createThread(name);
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");
-    for (SimulatedGroup group : shard.getGroups()) {
-      ObservedStateMachine stateMachine =
-          group.getHistory().createStateMachine(name, () -> !isHostile);
-      stateMachine.setCallListener(
-          message -> orderingThread.chargeCpu(CpuCost.APPLIED_OPERATION, message.payload().length));
-      stateMachines.put(group.getId(), stateMachine);
+  }
+
+  private void addStateMachine(SimulatedGroup group) {
+    ObservedStateMachine stateMachine =
+        group.getHistory().createStateMachine(orderingThread.toString(), () -> !isHostile);
+    stateMachine.setOriginSource(
+        () -> Objects.requireNonNull(core).getExecutor(group.getId()).getGroupOrigin());
+    stateMachine.setCallListener(
+        message -> orderingThread.chargeCpu(CpuCost.APPLIED_OPERATION, message.payload().length));
+    if (environment.hasVerifiedVersions()) {
+      stateMachine.observeDecisions(
+          Objects.requireNonNull(core).getExecutor(group.getId()), environment::addCoverage);
     }
+    stateMachines.put(group.getId(), stateMachine);
   }
 
   public int getSlot() {
@@ -160,7 +169,9 @@ public final class SimulatedReplica {
 
   /** Returns whether it has applied the newest message or view that any replica has applied. */
   public boolean isCurrent() {
-    return stateMachines.values().stream().allMatch(ObservedStateMachine::isCurrent);
+    return shard.listRoutedGroups().stream()
+        .map(stateMachines::get)
+        .allMatch(stateMachine -> stateMachine != null && stateMachine.isCurrent());
   }
 
   /** Returns the estimated heap of the production cores. */
@@ -195,13 +206,19 @@ public final class SimulatedReplica {
     return groupCounters;
   }
 
+  public boolean servesGroup(int group) {
+    return core != null
+        && stateMachines.containsKey(group)
+        && core.getExecutor(group).getOwnership().getState() == Ownership.State.SERVING;
+  }
+
   public long getUnsavedBytes(int group) {
     return Objects.requireNonNull(core).getExecutor(group).getUnsavedBytes();
   }
 
   public boolean isWriteThrottled() {
     return stateService != null
-        && listGroups().stream()
+        && stateService.getStore().listGroups().stream()
             .map(stateService.getStore()::getGroupStore)
             .anyMatch(StateStore::isWriteThrottled);
   }
@@ -352,6 +369,19 @@ public final class SimulatedReplica {
             random::nextLong,
             new HostPort() {
               @Override
+              public @Nullable Placement readPlacement() {
+                return environment
+                    .findSharedPlacement()
+                    .map(shared -> shared.getHostPlacement(getSlot()))
+                    .orElse(null);
+              }
+
+              @Override
+              public void exportPlacement(Placement placement) {
+                environment.findSharedPlacement().orElseThrow().offerToHost(getSlot(), placement);
+              }
+
+              @Override
               public void exportCounters(List<GroupCounters> counters) {
                 groupCounters = counters;
               }
@@ -401,18 +431,17 @@ public final class SimulatedReplica {
           }
         };
     ReplicaCore created = new ReplicaCore(settings, ports, applications);
-    if (environment.hasVerifiedVersions()) {
-      stateMachines.forEach(
-          (group, stateMachine) ->
-              stateMachine.observeDecisions(created.getExecutor(group), environment::addCoverage));
-    }
     core = created;
+    settings.listGroups().forEach(group -> addStateMachine(shard.getGroup(group)));
     return created;
   }
 
   private StateMachine getApplication(int group, Digest version) {
     if (!image.hasApplication(version)) {
       throw Invariant.AGREEMENT.createViolation("%s lacks application version=%s", this, version);
+    }
+    if (!stateMachines.containsKey(group)) {
+      addStateMachine(shard.getGroup(group));
     }
     ObservedStateMachine stateMachine = Objects.requireNonNull(stateMachines.get(group));
     stateMachine.setVersion(version);

@@ -82,14 +82,14 @@ public final class SimulatedShard {
     this.timeChecker = timeChecker;
     this.id = id;
     this.startListener = startListener;
-    authority = environment.getKeys().createSigner();
+    Optional<SharedPlacement> shared = environment.findSharedPlacement();
+    authority =
+        shared.map(SharedPlacement::getAuthority).orElseGet(environment.getKeys()::createSigner);
 
     membership =
         new MembershipChecker(
             environment.getScheduler(), environment.getSettings().rebuildIntervalMillis());
-    List<InetSocketAddress> addresses =
-        Collections.nCopies(
-            Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("simulated.invalid", 0));
+    List<InetSocketAddress> addresses = createAddresses(shared.isPresent() ? id : 0);
     List<Integer> groupIds = environment.getSettings().layout().listGroups(id);
     placement = Placement.issueForOneShard(authority, addresses, groupIds);
     for (int group : groupIds) {
@@ -103,6 +103,21 @@ public final class SimulatedShard {
     }
     log.startFrom(initialState.getCheckpoint());
     commitNanos.addAll(Collections.nCopies(log.getEntries().size(), environment.getNowNanos()));
+  }
+
+  static List<InetSocketAddress> createAddresses(int port) {
+    return Collections.nCopies(
+        Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("simulated.invalid", port));
+  }
+
+  /** Returns the groups that clients find here once they have the newest placement. */
+  List<Integer> listRoutedGroups() {
+    return environment
+        .findSharedPlacement()
+        .map(SharedPlacement::getNewest)
+        .orElse(placement)
+        .getShard(id)
+        .groups();
   }
 
   public Placement getPlacement() {
@@ -131,7 +146,10 @@ public final class SimulatedShard {
   }
 
   public SimulatedGroup getGroup(int groupId) {
-    return groups.stream().filter(group -> group.getId() == groupId).findFirst().orElseThrow();
+    return groups.stream()
+        .filter(group -> group.getId() == groupId)
+        .findFirst()
+        .orElseGet(() -> environment.findSharedPlacement().orElseThrow().getGroup(groupId));
   }
 
   public SimulatedGroup getFirstGroup() {
@@ -247,7 +265,10 @@ public final class SimulatedShard {
 
   ReplicaSettings createReplicaSettings(int slot) {
     return new ReplicaSettings(
-        placement,
+        environment
+            .findSharedPlacement()
+            .map(shared -> shared.getHostPlacement(slot))
+            .orElse(placement),
         id,
         slot,
         authority.getKey(),

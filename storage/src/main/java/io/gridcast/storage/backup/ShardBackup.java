@@ -7,10 +7,8 @@ import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.protocol.transfer.TransferStatus;
 import io.gridcast.storage.engine.StagedManifest;
 import io.gridcast.storage.transfer.ShardConnection;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +21,7 @@ public final class ShardBackup extends ShardTransfer {
 
   private final List<Export> exports = new ArrayList<>();
   private final LongSupplier random;
+  private long frozenMoveId;
   private long progressBytes;
   private long restartNanos = MIN_RESTART_NANOS;
 
@@ -35,6 +34,18 @@ public final class ShardBackup extends ShardTransfer {
     super(connection, port, nowNanos);
     this.random = random;
     groups.forEach(group -> exports.add(new Export(group)));
+  }
+
+  /**
+   * Has the groups frozen for {@code moveId} before their export. Call it before the first poll.
+   */
+  void freezeGroups(long moveId) {
+    frozenMoveId = moveId;
+  }
+
+  /** Returns whether {@link #listSnapshots} is valid. The transfers may still be open. */
+  boolean hasAllFiles() {
+    return exports.stream().allMatch(Export::hasAllFiles);
   }
 
   @Override
@@ -104,9 +115,14 @@ public final class ShardBackup extends ShardTransfer {
         return;
       }
       TransferStatus candidate = download == null ? findAgreedStatus() : null;
+      if (candidate != null) {
+        expireOrder(group);
+      }
+      TransferOrder.Step step =
+          frozenMoveId == 0 ? TransferOrder.Step.EXPORT : TransferOrder.Step.FREEZE;
       repeatOrder(
           group,
-          new TransferOrder(TransferOrder.Step.EXPORT, transferId, null),
+          new TransferOrder(step, transferId, null, frozenMoveId),
           reply -> {
             // The reply follows the checkpoint, and its view shows that the 3 senders are still
             // members.
@@ -121,14 +137,7 @@ public final class ShardBackup extends ShardTransfer {
     }
 
     private @Nullable TransferStatus findAgreedStatus() {
-      List<TransferStatus> statuses = connection.listStatuses(group, transferId);
-      return statuses.stream()
-          .filter(
-              status ->
-                  status.lastIndex() > 0
-                      && Collections.frequency(statuses, status) >= Thresholds.MATCHING_COPIES)
-          .findFirst()
-          .orElse(null);
+      return connection.findAgreedExport(group, transferId);
     }
 
     private void startDownload(TransferStatus status, TransferPort.Reply reply) {

@@ -75,6 +75,11 @@ public abstract class ShardTransfer {
     sendOrder(group, order, answer -> handleAnswer(group, answer, listener));
   }
 
+  /** Lets the next {@link #repeatOrder} send at once, if the last order is answered. */
+  final void expireOrder(int group) {
+    sentOrders.computeIfPresent(group, (unused, sent) -> sent.isAnswered ? null : sent);
+  }
+
   /** Runs {@code listener} on any answer, since members also end a transfer that is not renewed. */
   final void endTransfer(int group, long transferId, Runnable listener) {
     sendOrder(

@@ -39,6 +39,7 @@ public final class GroupEngine implements ImportTarget {
   private @Nullable LiveGroup liveGroup;
   private Set<Digest> missingFiles = new LinkedHashSet<>();
   private boolean hasChanged;
+  private long startIndex;
   private long deadlineNanos = Long.MAX_VALUE;
   private volatile long stateBytes;
   private volatile long remainingBytes;
@@ -137,11 +138,17 @@ public final class GroupEngine implements ImportTarget {
 
   void startLiveGroup(
       Checkpoint checkpoint, Manifest manifest, Consumer<CheckpointWrite> writeQueue) {
+    startIndex = checkpoint.index();
     ManifestHistory history = new ManifestHistory(files.getCatalog(), checkpoint, manifest);
     liveGroup =
         new LiveGroup(
             context, files, this::postAction, this::addReport, writeQueue, history, transfers);
     hasChanged = true;
+  }
+
+  /** Returns whether the group takes part in the checkpoint at {@code index}. */
+  boolean isInCheckpoint(long index) {
+    return index > startIndex;
   }
 
   ManifestHistory getHistory() {

@@ -21,6 +21,9 @@ public final class GroupTransfers {
   private List<TransferGrant> grants = List.of();
   private @Nullable StagedManifest staged;
 
+  /** Its files stay until the list of {@code staged} shows which of them are still needed. */
+  private @Nullable StagedManifest replaced;
+
   GroupTransfers(ManagedCatalog files) {
     this.files = files;
   }
@@ -64,6 +67,7 @@ public final class GroupTransfers {
   }
 
   void setStagedManifest(@Nullable StagedManifest manifest) {
+    replaced = staged != null && staged.findManifest() != null ? staged : replaced;
     staged = manifest;
   }
 
@@ -72,7 +76,12 @@ public final class GroupTransfers {
   }
 
   boolean retainsFile(Digest file) {
-    return isStaged(file) || exportedFiles.contains(file);
+    return isStaged(file)
+        || exportedFiles.contains(file)
+        || (staged != null
+            && staged.findManifest() == null
+            && replaced != null
+            && replaced.hasFile(file));
   }
 
   Set<Digest> updateMissingFiles() {

@@ -5,6 +5,7 @@ import io.gridcast.storage.StateStore;
 import io.gridcast.storage.TransferStore;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.CompactionRecord;
+import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.lsm.MergePolicy;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.storage.memtable.Memtable;
@@ -46,6 +47,12 @@ public final class LsmStateStore implements StateStore {
           "checkpoint index=%d needs a restored state and lastStartedIndex=%d below it"
               .formatted(index, lastStartedIndex));
     }
+  }
+
+  /** Starts without rows after the checkpoint at {@code index}. */
+  public void openEmptyRows(long index) {
+    Snapshot snapshot = new Snapshot(List.of(), catalog, engine.getContext().cache());
+    openRows(index, new ShardEngine.RestoredGroup(Manifest.EMPTY, snapshot));
   }
 
   /** Makes the restored checkpoint at {@code index} the state. */

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,16 +94,21 @@ final class ShardCheckpoints {
     while (!pendingCheckpoints.isEmpty()) {
       long index = pendingCheckpoints.firstKey();
       Digest root = retainedRoots.get(index);
-      if (root == null || groups.stream().anyMatch(group -> group.getHistory().isUnsynced(index))) {
+      if (root == null
+          || streamGroups(index).anyMatch(group -> group.getHistory().isUnsynced(index))) {
         return;
       }
       pendingCheckpoints.remove(index);
-      if (groups.stream().allMatch(group -> group.getHistory().isSynced(index))) {
+      if (streamGroups(index).allMatch(group -> group.getHistory().isSynced(index))) {
         onSynced.accept(new Checkpoint(index, root));
       } else {
         releaseCheckpoint(index);
       }
     }
+  }
+
+  private Stream<GroupEngine> streamGroups(long index) {
+    return groups.stream().filter(group -> group.isInCheckpoint(index));
   }
 
   private final class PendingCheckpoint {
@@ -123,7 +129,8 @@ final class ShardCheckpoints {
         writeDeadlineNanos = Math.min(writeDeadlineNanos, nowNanos + MAX_WRITE_DELAY_NANOS);
       }
       boolean hasAllParts =
-          metadata != null && writtenRoots.size() + waitingWrites.size() == groups.size();
+          metadata != null
+              && writtenRoots.size() + waitingWrites.size() == streamGroups(index).count();
       if (isManifestSubmitted || (!hasAllParts && nowNanos < writeDeadlineNanos)) {
         return;
       }
@@ -146,6 +153,8 @@ final class ShardCheckpoints {
       return files.createJob(
           () -> {
             precedingWrites.forEach((group, write) -> groupRoots.put(group, write.getRoot()));
+            // Replicas may differ in the empty groups that they have opened.
+            groupRoots.values().removeIf(Digest.ZERO::equals);
             return writeManifest(new ShardManifest(groupRoots, Objects.requireNonNull(metadata)));
           },
           () -> retainedRoots.put(index, root));

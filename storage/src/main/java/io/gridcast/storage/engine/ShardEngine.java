@@ -1,13 +1,11 @@
 package io.gridcast.storage.engine;
 
 import io.gridcast.base.Digest;
-import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.lsm.ShardManifest;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.wormhole.api.Checkpoint;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardEngine implements ImportTarget {
   private final EngineContext context;
-  private final List<GroupEngine> groups;
+  private final List<GroupEngine> groups = new CopyOnWriteArrayList<>();
   private final ManagedCatalog files;
-  private final List<ImportTarget> importTargets = new ArrayList<>();
+  private final List<ImportTarget> importTargets = new CopyOnWriteArrayList<>();
   private final Queue<RestoredShard> restoredShards = new ConcurrentLinkedQueue<>();
   private final Queue<Checkpoint> syncedCheckpoints = new ConcurrentLinkedQueue<>();
   private final Queue<Integer> reportingGroups = new ConcurrentLinkedQueue<>();
@@ -51,15 +50,11 @@ public final class ShardEngine implements ImportTarget {
 
   public ShardEngine(EngineContext context, List<Integer> groupNumbers) {
     this.context = context;
-    groups =
-        groupNumbers.stream()
-            .sorted()
-            .map(group -> new GroupEngine(context, group, reportingGroups::add))
-            .toList();
+
     FileCatalog catalog = FileCatalog.createShardCatalog(context.packs());
     files = new ManagedCatalog(context, catalog, this::postAction);
     importTargets.add(this);
-    importTargets.addAll(groups);
+    groupNumbers.stream().sorted().map(this::createGroup).forEach(this::registerGroup);
   }
 
   public List<GroupEngine> listGroups() {
@@ -140,6 +135,17 @@ public final class ShardEngine implements ImportTarget {
     postAction(() -> startLiveGroups(restored));
   }
 
+  /** Adds an empty group, which takes part in the checkpoints after {@code lastIndex}. */
+  public GroupEngine addLiveGroup(int number, long lastIndex) {
+    GroupEngine group = createGroup(number);
+    postAction(
+        () -> {
+          registerGroup(group);
+          startLiveGroup(group, new Checkpoint(lastIndex, Digest.ZERO), Manifest.EMPTY);
+        });
+    return group;
+  }
+
   public void setMetadata(long index, byte[] metadata) {
     postAction(() -> Objects.requireNonNull(checkpoints).setMetadata(index, metadata));
   }
@@ -173,12 +179,10 @@ public final class ShardEngine implements ImportTarget {
       return;
     }
     List<Integer> groupNumbers = groups.stream().map(GroupEngine::getGroup).toList();
-    if (!groupNumbers.containsAll(manifest.groupRoots().keySet())) {
-      // The next checkpoint would drop the other groups' data.
-      throw new DamagedStateException(
-          "the checkpoint has groups=%s, but this replica is configured for groups=%s"
-              .formatted(manifest.groupRoots().keySet(), groupNumbers));
-    }
+    manifest.groupRoots().keySet().stream()
+        .filter(number -> !groupNumbers.contains(number))
+        .map(this::createGroup)
+        .forEach(this::registerGroup);
     targetManifest = manifest;
     groups.forEach(group -> group.setRestoreRoot(manifest.getGroupRoot(group.getGroup())));
   }
@@ -197,16 +201,30 @@ public final class ShardEngine implements ImportTarget {
   }
 
   private void startLiveGroups(RestoredShard restored) {
-    ShardCheckpoints started =
+    checkpoints =
         new ShardCheckpoints(context.publisher(), files, groups, restored, this::reportSynced);
-    checkpoints = started;
+
     for (GroupEngine group : groups) {
       int number = group.getGroup();
-      group.startLiveGroup(
+      startLiveGroup(
+          group,
           new Checkpoint(restored.checkpoint().index(), restored.manifest().getGroupRoot(number)),
-          restored.getGroup(number).manifest(),
-          write -> started.addWrite(number, write));
+          restored.getGroup(number).manifest());
     }
+  }
+
+  private void startLiveGroup(GroupEngine group, Checkpoint checkpoint, Manifest manifest) {
+    ShardCheckpoints started = Objects.requireNonNull(checkpoints);
+    group.startLiveGroup(checkpoint, manifest, write -> started.addWrite(group.getGroup(), write));
+  }
+
+  private GroupEngine createGroup(int number) {
+    return new GroupEngine(context, number, reportingGroups::add);
+  }
+
+  private void registerGroup(GroupEngine group) {
+    groups.add(group);
+    importTargets.add(group);
   }
 
   private void reportSynced(Checkpoint checkpoint) {

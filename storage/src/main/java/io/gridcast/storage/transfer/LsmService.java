@@ -34,6 +34,7 @@ public final class LsmService implements TransferHandler {
   private final ShardStore store;
   private final Queue<Scrubber> scrubbers = new ArrayDeque<>();
   private long nextScrubNanos = Long.MIN_VALUE;
+  private int scrubberCount;
 
   /** Touches no file before {@link ShardStore#startRestore}. */
   public static LsmService createService(
@@ -61,7 +62,6 @@ public final class LsmService implements TransferHandler {
     server = new TransferServer(context, new FileExporter(engine.listImportTargets(), importer));
     router = new LinkRouter(engine.listGroups(), server, importer.getAdministratorSource());
     store = new LsmShardStore(context, engine, server, importer);
-    engine.streamCatalogs().map(Scrubber::new).forEach(scrubbers::add);
   }
 
   public ShardStore getStore() {
@@ -140,6 +140,10 @@ public final class LsmService implements TransferHandler {
   private long pollScrubbers(long nowNanos) {
     if (nowNanos >= nextScrubNanos) {
       nextScrubNanos = nowNanos + SCRUB_INTERVAL_NANOS / engine.listImportTargets().size();
+      for (; scrubberCount < engine.listImportTargets().size(); scrubberCount++) {
+        scrubbers.add(
+            new Scrubber(engine.listImportTargets().get(scrubberCount).getFiles().getCatalog()));
+      }
       Scrubber scrubber = scrubbers.poll();
       if (scrubber != null) {
         context

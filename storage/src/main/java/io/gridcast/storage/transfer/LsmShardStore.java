@@ -38,8 +38,19 @@ final class LsmShardStore implements ShardStore {
     this.engine = engine;
     this.server = server;
     this.importer = importer;
-    for (GroupEngine group : engine.listGroups()) {
-      stores.put(group.getGroup(), new LsmStateStore(group, context.ports().seed()));
+    engine.listGroups().forEach(this::openStore);
+  }
+
+  private LsmStateStore openStore(GroupEngine group) {
+    return stores.computeIfAbsent(
+        group.getGroup(), unused -> new LsmStateStore(group, context.ports().seed()));
+  }
+
+  @Override
+  public void addGroup(int group) {
+    if (!stores.containsKey(group)) {
+      Objects.requireNonNull(restoredManifest, "the state is not restored");
+      openStore(engine.addLiveGroup(group, lastStartedIndex)).openEmptyRows(lastStartedIndex);
     }
   }
 
@@ -106,6 +117,7 @@ final class LsmShardStore implements ShardStore {
       }
       if (restored.checkpoint().equals(restoreTarget)) {
         restoredManifest = restored.manifest();
+        engine.listGroups().forEach(this::openStore);
         stores.forEach(
             (group, store) -> store.openRows(lastStartedIndex, restored.getGroup(group)));
         engine.confirmRestore(restored);

@@ -11,6 +11,7 @@ import io.gridcast.storage.engine.StagedManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,24 @@ public final class ShardConnection {
     return downloads
         .computeIfAbsent(group, unused -> new GroupDownload(engineContext, group))
         .setRoot(root);
+  }
+
+  /** Returns a complete file of the downloads of {@code group}. */
+  public @Nullable BlockFile findDownloadedFile(int group, Digest digest) {
+    GroupDownload download = downloads.get(group);
+    return download == null ? null : download.getFiles().getCatalog().findFile(digest);
+  }
+
+  /** Returns the exported checkpoint on which 3 members agree, or null. */
+  public @Nullable TransferStatus findAgreedExport(int group, long transferId) {
+    List<TransferStatus> statuses = listStatuses(group, transferId);
+    return statuses.stream()
+        .filter(
+            status ->
+                status.lastIndex() > 0
+                    && Collections.frequency(statuses, status) >= Thresholds.MATCHING_COPIES)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Serves {@code files} to the members of the views that follow. */

@@ -24,6 +24,7 @@ public final class StateRuntime implements AutoCloseable {
 
   private final EventLoop loop;
   private final LsmService service;
+  private final TlsNetwork network;
 
   /**
    * What a process supplies.
@@ -52,7 +53,7 @@ public final class StateRuntime implements AutoCloseable {
     List<InetSocketAddress> addresses =
         settings.replicaAddresses().stream().map(GroupDescriptor::getTransferAddress).toList();
     CoreHandle handle = loop.createHandle();
-    TlsNetwork network = new TlsNetwork(handle, settings.tls(), addresses);
+    network = new TlsNetwork(handle, settings.tls(), addresses);
     StatePorts ports =
         new StatePorts(
             settings.disk(),
@@ -111,6 +112,14 @@ public final class StateRuntime implements AutoCloseable {
   /** Returns the store, for the ordering thread. */
   public ShardStore getStore() {
     return service.getStore();
+  }
+
+  /** Replaces {@link Settings#replicaAddresses} for later connections. Any thread may call it. */
+  public void setReplicaAddresses(List<InetSocketAddress> addresses) {
+    loop.execute(
+        () ->
+            network.setAddresses(
+                addresses.stream().map(GroupDescriptor::getTransferAddress).toList()));
   }
 
   public LsmService getService() {

@@ -3,7 +3,6 @@ package io.gridcast.storage.transfer;
 import static io.gridcast.storage.transfer.TestCluster.MILLISECOND;
 import static io.gridcast.storage.transfer.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
 import io.gridcast.storage.LsmOptions;
@@ -18,7 +17,6 @@ import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -103,14 +101,17 @@ class ShardStoreTest {
   }
 
   @Test
-  void refusesCheckpointWithAGroupThatIsNotConfigured() {
-    MemoryDisk foreignDisk = new MemoryDisk();
-    Digest root =
-        new ShardManifest(new TreeMap<>(Map.of(GROUP_COUNT, new Digest(1, 2, 3, 4))), new byte[0])
-            .publishFile(foreignDisk, LsmOptions.TINY);
+  void addedGroupChangesTheRootOnlyWithARowAndIsRestoredUnconfigured() {
+    Replica peer = cluster.restoreReplica(1, new MemoryDisk(), Checkpoint.INITIAL);
+    List.of(shard, peer.shard).forEach(store -> store.getGroupStore(0).put(KEY, KEY));
+    shard.addGroup(GROUP_COUNT);
+    assertThat(cluster.writeCheckpoint(replica, 1)).isEqualTo(cluster.writeCheckpoint(peer, 1));
 
-    assertThatThrownBy(() -> cluster.restoreReplica(1, foreignDisk, new Checkpoint(1, root)))
-        .hasMessageContaining("the checkpoint has groups=[12]");
+    shard.getGroupStore(GROUP_COUNT).put(KEY, KEY);
+    Replica joiner =
+        cluster.restoreReplica(2, new MemoryDisk(), cluster.writeCheckpoint(replica, 2));
+    assertThat(joiner.shard.getGroupStore(GROUP_COUNT).get(KEY)).isEqualTo(KEY);
+    assertThat(cluster.writeCheckpoint(joiner, 3)).isEqualTo(cluster.writeCheckpoint(replica, 3));
   }
 
   @Test

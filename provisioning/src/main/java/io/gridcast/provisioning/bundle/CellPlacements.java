@@ -1,0 +1,158 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.client.PlacementCalls;
+import io.gridcast.client.PlacementExchange;
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.SubstationAssignment;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.HostSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one cell's placement equal in the administrator's directory and in the running cell. */
+public final class CellPlacements {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Deployment deployment;
+  private final int cell;
+  private HostBundle cellBundle;
+
+  public CellPlacements(Deployment deployment, int cell) throws IOException {
+    this.deployment = deployment;
+    this.cell = cell;
+    cellBundle = deployment.getCellBundle(cell);
+  }
+
+  /**
+   * Takes the newer placements of all cells, since the directory may be a backup, and returns the
+   * reopened deployment.
+   *
+   * @throws IOException if a cell does not answer
+   */
+  public static Deployment fetchPlacements(Deployment deployment) throws IOException {
+    for (int cell = 0; cell < deployment.getInventory().getCellCount(); cell++) {
+      new CellPlacements(deployment, cell).fetchPlacement();
+    }
+    return Deployment.open(deployment.getDirectory());
+  }
+
+  public Placement getPlacement() {
+    return cellBundle.getPlacement();
+  }
+
+  /** Returns a version, or the id of an assignment, above all earlier ones. */
+  public long getNextVersion() {
+    return PlacementFile.getNextVersion(getPlacement());
+  }
+
+  /** Returns the running cell's placement, and stores it unless the directory's supersedes it. */
+  public Placement fetchPlacement() throws IOException {
+    List<PlacementExchange> exchanges =
+        exchangePlacements(cellBundle.getShardIds(), null, FETCH_TIMEOUT);
+    if (exchanges.stream().noneMatch(PlacementExchange::isComplete)) {
+      throw new IOException(
+          "cell="
+              + cell
+              + " did not send its placement; check `gridcast status` and the ordinary network");
+    }
+    Placement fetched =
+        exchanges.stream()
+            .flatMap(exchange -> Stream.ofNullable(exchange.findNewest()))
+            .reduce((first, second) -> second.supersedes(first) ? second : first)
+            .orElseThrow();
+    if (!getPlacement().supersedes(fetched) && !getPlacement().equals(fetched)) {
+      storePlacement(fetched);
+      copyToHostBundles();
+    }
+    return fetched;
+  }
+
+  /** Signs {@code content} as the next version, and returns once all shards have committed it. */
+  public void publishPlacement(Placement content) throws IOException {
+    publishPlacement(content, cellBundle.getShardIds());
+  }
+
+  /** The same for some {@code shards}. The others get it from their hosts. */
+  public void publishPlacement(Placement content, List<Integer> shards) throws IOException {
+    GroupDescriptor keys =
+        cellBundle.getShardDescriptor(content.shards().get(0)).withRotatedKeys(content.keys());
+    Placement signed =
+        content.signVersion(
+            Deployment.readAuthority(deployment.getDirectory(), keys), getNextVersion());
+    if (signed.encode().length > Placement.MAX_ENCODED_BYTES
+        || signed.substations().size() > SubstationAssignment.MAX_COUNT) {
+      throw new ConfigurationException(
+          "the placement of cell=%s would exceed maxBytes=%s or maxSubstationCount=%s"
+              .formatted(cell, Placement.MAX_ENCODED_BYTES, SubstationAssignment.MAX_COUNT));
+    }
+    storePlacement(signed);
+    try {
+      sendPlacement(shards);
+    } finally {
+      copyToHostBundles();
+    }
+  }
+
+  /** Offers the directory's placement, and returns once all shards have committed it. */
+  public void sendPlacement() throws IOException {
+    sendPlacement(cellBundle.getShardIds());
+  }
+
+  private void sendPlacement(List<Integer> shards) throws IOException {
+    List<PlacementExchange> exchanges = exchangePlacements(shards, getPlacement(), PUBLISH_TIMEOUT);
+    List<Integer> failedShards =
+        IntStream.range(0, shards.size())
+            .filter(index -> !exchanges.get(index).isComplete())
+            .mapToObj(shards::get)
+            .toList();
+    if (!failedShards.isEmpty()) {
+      throw new IOException(
+          ("shards=%s of cell=%s have not yet committed the placement with version=%s; check `gridcast status`."
+                  + " A shard that grows by over 4 groups and over a half does so once 4 of its replicas are rebuilt")
+              .formatted(failedShards, cell, getPlacement().version()));
+    }
+  }
+
+  private List<PlacementExchange> exchangePlacements(
+      List<Integer> shards, @Nullable Placement offer, Duration timeout) throws IOException {
+    ClientBundle administrator = deployment.getClientBundle(Provisioner.ADMINISTRATOR);
+    GroupAccess any = administrator.groups().get(0);
+    List<GroupAccess> accesses =
+        shards.stream()
+            .map(shard -> getPlacement().listAddresses(getPlacement().getShard(shard)))
+            .map(
+                addresses ->
+                    new GroupAccess(any.credential(), any.descriptor().withAddresses(addresses)))
+            .toList();
+    return PlacementCalls.exchangePlacements(
+        administrator,
+        accesses,
+        offer,
+        timeout,
+        all -> all.stream().allMatch(PlacementExchange::isComplete));
+  }
+
+  private void storePlacement(Placement placement) throws IOException {
+    PlacementFile.writePlacement(
+        Deployment.getCellDirectory(deployment.getDirectory(), cell), placement);
+    cellBundle = cellBundle.withPlacement(placement);
+  }
+
+  private void copyToHostBundles() throws IOException {
+    for (HostSpec host : deployment.getInventory().getCellHosts(cell)) {
+      Path bundle = Deployment.getHostDirectory(deployment.getDirectory(), host.name());
+      if (HostBundle.isBundle(bundle)) {
+        PlacementFile.writePlacement(bundle, getPlacement());
+      }
+    }
+  }
+}

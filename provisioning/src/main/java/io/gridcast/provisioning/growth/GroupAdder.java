@@ -1,0 +1,126 @@
+package io.gridcast.provisioning.growth;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.SubstationAssignment;
+import io.gridcast.provisioning.bundle.CellPlacements;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.RecoveryPlan;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds groups to a running deployment, and gives a new substation its group. */
+public final class GroupAdder {
+  private GroupAdder() {}
+
+  /**
+   * Puts each of {@code count} new groups into the smallest shard of a cell, and returns their
+   * assignments once they answer.
+   *
+   * @param requestedCell null for the cell with the fewest groups
+   */
+  public static List<GroupAssignment> addGroups(
+      Deployment stored, int count, @Nullable Integer requestedCell) throws IOException {
+    int cellCount = stored.getInventory().getCellCount();
+    if (requestedCell != null && (requestedCell < 0 || requestedCell >= cellCount)) {
+      throw new ConfigurationException(
+          "cell=" + requestedCell + ": expected 0 to " + (cellCount - 1));
+    }
+    Deployment deployment = CellPlacements.fetchPlacements(stored);
+    Inventory inventory = deployment.getInventory();
+    int cell =
+        requestedCell != null
+            ? requestedCell
+            : Collections.min(
+                IntStream.range(0, cellCount).boxed().toList(),
+                Comparator.comparingInt(other -> inventory.getCellGroups(other).size()));
+    int maxCount =
+        Math.min(
+            Inventory.MAX_GROUPS_PER_CELL - inventory.getCellGroups(cell).size(),
+            Inventory.MAX_GROUPS - inventory.groupCount());
+    if (count < 1 || count > maxCount) {
+      throw new ConfigurationException(
+          "count=%s: expected 1 to %s in cell=%s".formatted(count, maxCount, cell));
+    }
+    CellPlacements placements = new CellPlacements(deployment, cell);
+    Placement placement = placements.getPlacement();
+    long id = placements.getNextVersion();
+    Map<Integer, GroupAssignment> added = new TreeMap<>();
+    for (int group = inventory.groupCount(); added.size() < count; group++) {
+      int shard =
+          Collections.min(
+                  placement.shards(), Comparator.comparingInt(other -> other.groups().size()))
+              .id();
+      GroupAssignment assignment =
+          new GroupAssignment(group, id, shard, shard, GroupAssignment.Phase.COMPLETE);
+      added.put(group, assignment);
+      placement = placement.withAssignment(assignment);
+    }
+    checkFeasible(inventory, cell, placement);
+    try {
+      placements.publishPlacement(placement);
+      Provisioner.open(Deployment.open(deployment.getDirectory())).announceRosters(added.keySet());
+    } catch (IOException e) {
+      throw new IOException(
+          "groups=" + added.keySet() + " are added, but do not answer yet: " + e.getMessage(), e);
+    }
+    return List.copyOf(added.values());
+  }
+
+  /**
+   * Gives a substation that never had a bundle its one requested group, if any, and reopens the
+   * deployment.
+   */
+  public static Deployment assignSubstation(
+      Deployment stored, ClientId substation, List<Integer> groups) throws IOException {
+    if (substation.role() != Role.SUBSTATION || groups.isEmpty()) {
+      return stored;
+    }
+    if (groups.size() > 1) {
+      throw new ConfigurationException(
+          "groups=" + groups + ": a substation is in exactly one group");
+    }
+    int group = groups.get(0);
+    if (stored.getInventory().getClientGroups(substation).contains(group)) {
+      return stored;
+    }
+    Deployment deployment = CellPlacements.fetchPlacements(stored);
+    int cell = deployment.getInventory().getCell(group);
+    int presentGroup = deployment.getInventory().getClientGroups(substation).get(0);
+    if (presentGroup == group) {
+      return deployment;
+    }
+    Provisioner.open(deployment).fetchEntries(substation);
+    if (presentGroup != substation.index() % deployment.getInventory().initialGroupCount()
+        || deployment.getRosterStore(presentGroup).readEntries().containsKey(substation)) {
+      throw new ConfigurationException(
+          substation
+              + " is in group="
+              + presentGroup
+              + ", which holds its data, and cannot change to group="
+              + group);
+    }
+    CellPlacements placements = new CellPlacements(deployment, cell);
+    placements.publishPlacement(
+        placements
+            .getPlacement()
+            .withSubstation(new SubstationAssignment(substation.index(), group)));
+    return Deployment.open(deployment.getDirectory());
+  }
+
+  /** A host would not start again with a placement whose rebuilds miss their deadline. */
+  static void checkFeasible(Inventory inventory, int cell, Placement placement) {
+    RecoveryPlan.compute(inventory.withPlacements(Map.of(cell, placement)), cell).checkFeasible();
+  }
+}

@@ -1,0 +1,143 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.Expiry;
+import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.transfer.Ownership;
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.storage.RowStore;
+
+/** The transitions of one group's {@link Ownership}. See {@code model/group_move.pml}. */
+public final class OwnershipState {
+  private final RowStore store;
+  private Ownership ownership = Ownership.INITIAL;
+  private Runnable listener = () -> {};
+
+  OwnershipState(RowStore store) {
+    this.store = store;
+  }
+
+  /** {@code stateListener} runs after each change of {@link #getState}. */
+  public void setListener(Runnable stateListener) {
+    listener = stateListener;
+  }
+
+  public Ownership.State getState() {
+    return ownership.state();
+  }
+
+  public boolean isAbsent() {
+    return ownership.state() == Ownership.State.ABSENT;
+  }
+
+  /** Returns the move whose snapshot the group awaits, 0 for a restore, or -1 if it takes none. */
+  public long getAdoptableMoveId() {
+    return switch (ownership.state()) {
+      case RESERVED -> ownership.moveId();
+      case SERVING -> 0;
+      default -> -1;
+    };
+  }
+
+  /** Until the move is complete, a repeated command needs the source's answer. */
+  public boolean isDeletedBy(GroupAssignment assignment) {
+    return ownership.state() == Ownership.State.RELEASED
+        && (assignment.phase() == GroupAssignment.Phase.COMPLETE
+            || assignment.id() > ownership.moveId());
+  }
+
+  Ownership getValue() {
+    return ownership;
+  }
+
+  boolean isServing() {
+    return ownership.state() == Ownership.State.SERVING;
+  }
+
+  boolean admitsRequest(Request request) {
+    return isServing() || (!isAbsent() && isTransferRequest(request));
+  }
+
+  /** A group without rows exists only if it {@code isFounder}, and so begins with its shard. */
+  void restoreState(boolean isFounder) {
+    byte[] row = store.get(StateKeys.OWNERSHIP);
+    if (row != null) {
+      setValue(Decoder.decode(row, Ownership::readFrom));
+    } else if (!isFounder && store.get(StateKeys.METADATA) == null) {
+      setValue(new Ownership(Ownership.State.ABSENT, 0));
+    }
+  }
+
+  /** Takes the group's assignment in a committed placement. */
+  void followAssignment(GroupAssignment assignment, int shard, long nowMicros, long epochMicros) {
+    long id = assignment.id();
+    boolean isTarget = assignment.targetShard() == shard;
+    if (isAbsent() && isTarget && id > ownership.moveId()) {
+      writeValue(
+          new Ownership(
+              assignment.isMove() ? Ownership.State.RESERVED : Ownership.State.SERVING, id));
+    } else if (isServing() && assignment.getRoutedShard() == shard) {
+      if (id > ownership.moveId()) {
+        writeValue(new Ownership(Ownership.State.SERVING, id));
+      }
+    } else if (isServing() && !(isTarget && id == ownership.moveId())) {
+      // A truncation or a restore of the hosts has undone the freeze.
+      writeValue(new Ownership(Ownership.State.FROZEN, id, nowMicros, epochMicros));
+    }
+  }
+
+  /** An order takes effect as it commits, so no call enters the queue behind a freeze. */
+  void followOrders(Request request, long nowMicros, long epochMicros) {
+    if (!isTransferRequest(request)
+        || !request.credential().permitsOperation(Operation.Kind.TRANSFER)
+        || Expiry.hasPassed(
+            request.epochMicros(), request.expiryMicros(), nowMicros, epochMicros)) {
+      return;
+    }
+    for (Operation operation : request.operations()) {
+      TransferOrder order;
+      try {
+        order = Decoder.decode(operation.payload(), TransferOrder::readFrom);
+      } catch (MalformedDataException e) {
+        continue; // Its outcome says so.
+      }
+      long id = order.moveId();
+      if (order.step() == TransferOrder.Step.FREEZE
+          && id != 0
+          && ownership.isInState(Ownership.State.SERVING, id)) {
+        writeValue(new Ownership(Ownership.State.FROZEN, id, nowMicros, epochMicros));
+      } else if (order.step() == TransferOrder.Step.RELEASE
+          && ownership.isInState(Ownership.State.FROZEN, id)) {
+        writeValue(new Ownership(Ownership.State.RELEASED, id));
+      }
+    }
+  }
+
+  /** Enters {@code state} after all rows were replaced. The move's id stays, against replays. */
+  void handleReplacedRows(Ownership.State state) {
+    writeValue(new Ownership(state, ownership.moveId()));
+  }
+
+  private void writeValue(Ownership value) {
+    store.put(StateKeys.OWNERSHIP, value.encode());
+    setValue(value);
+  }
+
+  private void setValue(Ownership value) {
+    boolean hasChanged = value.state() != ownership.state();
+    ownership = value;
+    if (hasChanged) {
+      listener.run();
+    }
+  }
+
+  private static boolean isTransferRequest(Request request) {
+    return request.getClient().role() == Role.ADMINISTRATOR
+        && request.operations().stream()
+            .allMatch(operation -> operation.kind() == Operation.Kind.TRANSFER);
+  }
+}

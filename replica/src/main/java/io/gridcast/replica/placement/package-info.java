@@ -1,0 +1,2 @@
+/** How a replica learns, commits and reports its cell's placement. */
+package io.gridcast.replica.placement;

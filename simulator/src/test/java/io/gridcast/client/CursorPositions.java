@@ -1,0 +1,14 @@
+package io.gridcast.client;
+
+/** Builds the cursor that a subscription passes on after a gap, which a test cannot time. */
+public final class CursorPositions {
+  private CursorPositions() {}
+
+  public static BranchPosition getCommittedEntry(ClientCore core) {
+    return core.getCommittedEntry();
+  }
+
+  public static StreamCursor withLastEntry(StreamCursor cursor, BranchPosition position) {
+    return cursor.withLastEntry(position);
+  }
+}

@@ -1,0 +1,310 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.client.BranchPosition;
+import io.gridcast.client.CursorPositions;
+import io.gridcast.client.EventListener;
+import io.gridcast.client.StreamCursor;
+import io.gridcast.client.StreamStart;
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.hostile.AttackOrder;
+import io.gridcast.hostile.HostileReplica;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.GroupCounters;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.simulator.attack.HostileWrapper;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.simulator.cluster.SharedPlacement;
+import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedHost;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.storage.backup.GroupMove;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups are added and moved under traffic. The checkers follow each group across shards. */
+class GrowthScenarioTest implements AutoCloseable {
+  private static final long MAX_PAUSE_NANOS = 2 * Nanos.SECOND;
+  private static final List<AttackKind> ATTACKS =
+      List.of(AttackKind.CORRUPT_STATE, AttackKind.LIE, AttackKind.FALSE_ACK);
+
+  private Scenario scenario;
+  private SharedPlacement placements;
+  private MoveClient administrator;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("gridcast.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("gridcast.seedCount", 12));
+  }
+
+  @AfterEach
+  @Override
+  public void close() {
+    scenario.environment.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void movesThereAndBackWithShortPauses(boolean isVerified, boolean isAttacked) {
+    startCell(1, 2, isVerified, isAttacked ? ATTACKS : List.of());
+    long[] maxLatencyNanos = new long[2];
+    for (SimulatedClient client : scenario.workload.getClients()) {
+      int index = client.getGroup().equals(scenario.group) ? 0 : 1;
+      client.setLatencyListener(
+          nanos -> maxLatencyNanos[index] = Math.max(maxLatencyNanos[index], nanos));
+    }
+    scenario.workload.setRate(200);
+    for (int target : List.of(1, 0, 1)) {
+      scenario.cell.runFor(Nanos.SECOND);
+      signMove(target);
+      runMoveUntil(GroupMove.Step.COMPLETE);
+    }
+    finishRun();
+
+    assertThat(maxLatencyNanos[0]).isLessThan(MAX_PAUSE_NANOS);
+    assertThat(maxLatencyNanos[1]).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void survivesFaultsAtAnyStep(long seed) {
+    startCell(seed, 1 + (int) (seed % 2), seed % 3 == 0, seed % 4 < 2 ? List.of() : ATTACKS);
+    SeededRandom random = scenario.environment.getRandom().split();
+    scenario.workload.setRate(60);
+    for (int target : List.of(1, 0, 1)) {
+      scenario.cell.runFor(Nanos.SECOND);
+      signMove(target);
+      GroupMove move = runMoveUntil(random.chooseElement(List.of(GroupMove.Step.values())));
+      scenario.cell.runFor(random.nextLogUniform(1000, 300 * Nanos.MILLISECOND));
+      injectFault(random);
+      if (random.nextBoolean(0.5)) {
+        administrator.process.kill();
+        scenario.cell.runFor(random.nextUniform(0, 3 * Nanos.SECOND));
+        runMoveUntil(GroupMove.Step.COMPLETE);
+      } else {
+        waitForStep(move, GroupMove.Step.COMPLETE);
+      }
+    }
+    finishRun();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCursorThatWasSavedBetweenFreezeAndArrival(boolean cutsPower) {
+    startCell(1, 2, false, List.of());
+    scenario.workload.setRate(200);
+    signMove(1);
+    SimulatedClient console = scenario.workload.getClients().get(2);
+    StreamCursor earlier = openCursor(console, StreamStart.OLDEST);
+    GroupMove move = runMoveUntil(GroupMove.Step.ADOPTING);
+    administrator.process.pause();
+    if (cutsPower) {
+      cutAllPower();
+    }
+    scenario.cell.runFor(15 * Nanos.SECOND);
+    // A gap's cursor has the newest position of the source's log, which its other group extends.
+    BranchPosition position = CursorPositions.getCommittedEntry(console.getCore());
+    assertThat(position.logIndex()).isGreaterThan(earlier.lastEntry().logIndex() + 100);
+    assertThat(countServingShards()).isZero();
+    administrator.process.resume();
+    waitForStep(move, GroupMove.Step.COMPLETE);
+
+    console.restartProcess();
+    assertThat(
+            openCursor(console, StreamStart.at(CursorPositions.withLastEntry(earlier, position)))
+                .nextSequence())
+        .isEqualTo(earlier.nextSequence());
+    finishRun();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsGroupWhileOneHostIsDown(boolean isVerified) {
+    startCell(1, 1, isVerified, List.of());
+    scenario.cell.getHost(6).cutPower(0);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    scenario.workload.setRate(100);
+    SimulatedGroup added = placements.addGroup(1);
+    // The hosts pass it on to the shard that it concerns.
+    scenario.waitUntil("the commit", new MoveClient(scenario).offerPlacement(0));
+    SimulatedClient client =
+        new SimulatedClient(scenario.environment, added, ClientId.ofSubstation(0));
+    for (int count = 0; count < 100; count++) {
+      scenario.workload.submitMessage(client);
+      scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    }
+    scenario.workload.setRate(0);
+    scenario.assertTimely();
+    assertThat(client.getResultCount()).isGreaterThan(50);
+
+    scenario.cell.getHost(6).endOutage();
+    scenario.waitForConvergence();
+    cutAllPower();
+    finishRun();
+    assertThat(client.isIdle()).isTrue();
+  }
+
+  private void startCell(
+      long seed, int groupsPerShard, boolean isVerified, List<AttackKind> kinds) {
+    scenario =
+        new Scenario(
+            CellSettings.DEFAULT
+                .withLayout(new CellSettings.Layout(2, groupsPerShard, false))
+                .withCheckpointIntervalMicros(ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS),
+            seed,
+            environment -> {
+              environment.useSharedPlacement();
+              if (isVerified) {
+                environment.useVerifiedVersions();
+              }
+            });
+    placements = scenario.environment.findSharedPlacement().orElseThrow();
+    if (kinds.isEmpty()) {
+      return;
+    }
+    List<Attack> attacks = kinds.stream().map(Attack::createDefault).toList();
+    for (SimulatedShard shard : scenario.cell.getShards()) {
+      List<Integer> slots = List.of(2 * shard.getId(), 2 * shard.getId() + 1);
+      shard.setWrapperFactory(
+          replica -> {
+            if (!slots.contains(replica.getSlot())) {
+              return ReplicaWrapper.NONE;
+            }
+            HostileReplica hostile = new HostileReplica();
+            shard.compromiseReplica(replica);
+            hostile.setOrder(
+                new AttackOrder(replica.getIncarnation(), attacks, false, slots, 50, seed));
+            return new HostileWrapper(hostile);
+          });
+    }
+    cutAllPower();
+    scenario.cell.runFor(15 * Nanos.SECOND);
+  }
+
+  private void signMove(int target) {
+    placements.signAssignment(
+        new GroupAssignment(
+            scenario.group.getId(),
+            placements.getNewest().version() + 1,
+            1 - target,
+            target,
+            GroupAssignment.Phase.COPYING));
+  }
+
+  private GroupMove runMoveUntil(GroupMove.Step step) {
+    if (administrator != null) {
+      administrator.process.kill();
+    }
+    administrator = new MoveClient(scenario);
+    GroupMove move = administrator.startMove();
+    waitForStep(move, step);
+    return move;
+  }
+
+  private void waitForStep(GroupMove move, GroupMove.Step step) {
+    scenario.cell.runUntil(
+        () -> {
+          assertThat(countServingShards()).isLessThan(2);
+          return move.getStep().compareTo(step) >= 0;
+        },
+        100 * Nanos.SECOND);
+    assertThat(move.getStep()).isGreaterThanOrEqualTo(step);
+  }
+
+  /** Counts the shards in which a quorum of members, with the hostile ones, would serve. */
+  private long countServingShards() {
+    return scenario.cell.getShards().stream()
+        .filter(
+            shard ->
+                shard.getReplicas().stream()
+                        .filter(
+                            replica ->
+                                replica.isHostile()
+                                    || (shard.isMember(replica)
+                                        && replica.servesGroup(scenario.group.getId())))
+                        .count()
+                    >= Thresholds.QUORUM)
+        .count();
+  }
+
+  private void injectFault(SeededRandom random) {
+    int shard = random.nextInt(2);
+    int slot = 4 + random.nextInt(3);
+    switch (random.nextInt(5)) {
+      case 0 -> cutAllPower();
+      case 1 -> scenario.faults.killReplica(shard, slot);
+      case 2 -> scenario.faults.orderRebuild(slot, shard, slot);
+      case 3 -> scenario.faults.loseReplicaDisk(shard, slot, false);
+      default -> Faults.ALL_HOSTS.forEach(host -> scenario.faults.killReplica(shard, host));
+    }
+  }
+
+  private void cutAllPower() {
+    scenario.cell.getHosts().forEach(host -> host.cutPower(0));
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    scenario.cell.getHosts().forEach(SimulatedHost::endOutage);
+  }
+
+  private StreamCursor openCursor(SimulatedClient client, StreamStart start) {
+    CompletableFuture<StreamCursor> opened = new CompletableFuture<>();
+    EventListener listener =
+        new EventListener() {
+          @Override
+          public void onStart(StreamCursor cursor) {
+            opened.complete(cursor);
+          }
+
+          @Override
+          public void onEvent(Event event) {}
+        };
+    client
+        .getProcess()
+        .submitEvent(
+            () ->
+                client
+                    .getCore()
+                    .subscribe(StreamId.OUTBOX, start, listener, opened::completeExceptionally));
+    scenario.waitUntil("the subscription", opened::isDone);
+    return opened.join();
+  }
+
+  /** Every client gets an answer and all its events, and no history has changed. */
+  private void finishRun() {
+    scenario.runTraffic(20, 15 * Nanos.SECOND);
+    int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
+    scenario.workload.getClients().get(0).restartProcess();
+    scenario.sendMessages(100);
+    scenario.waitUntil("all events", scenario.workload::isIdle);
+    assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
+    assertThat(scenario.getCoverage("HISTORY_CHANGE") + scenario.getCoverage("STREAM_GAP"))
+        .isZero();
+    for (SimulatedShard shard : scenario.cell.getShards()) {
+      for (SimulatedReplica replica : shard.getReplicas()) {
+        if (!replica.isHostile() && shard.isMember(replica)) {
+          assertThat(replica.getGroupCounters())
+              .map(GroupCounters::group)
+              .containsExactlyInAnyOrderElementsOf(
+                  placements.getNewest().getShard(shard.getId()).groups());
+        }
+      }
+    }
+  }
+}
