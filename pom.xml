@@ -24,6 +24,7 @@
     <module>grid</module>
     <module>json</module>
     <module>testkit</module>
+    <module>http</module>
     <module>gateway</module>
     <module>provisioning</module>
     <module>monitoring</module>
@@ -112,6 +113,11 @@
       <dependency>
         <groupId>io.gridcast</groupId>
         <artifactId>gridcast-json</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-json</artifactId>
+      <artifactId>gridcast-http</artifactId>
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>

@@ -9,6 +9,7 @@ import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.OutstationCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
+import io.gridcast.cli.grid.ServeCommand;
 import io.gridcast.cli.grid.StandardOutput;
 import io.gridcast.cli.grid.TagCommand;
 import io.gridcast.cli.grid.WatchCommand;
@@ -148,6 +149,7 @@ public final class GridcastCommand {
     subcommands.add(AlarmCommand.class);
     subcommands.add(WatchCommand.class);
     subcommands.add(CallCommand.class);
+    subcommands.add(ServeCommand.class);
     subcommands.add(GatewayCommand.class);
     subcommands.add(OutstationCommand.class);
 

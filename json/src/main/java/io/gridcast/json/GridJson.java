@@ -12,6 +12,7 @@ import io.gridcast.grid.message.DisconnectCause;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointId;
@@ -41,6 +42,11 @@ public final class GridJson {
 
   public static ObjectNode putSubstationPoint(ObjectNode json, SubstationPoint point) {
     return putPointState(json.put("substation", point.substation()), point.state());
+  }
+
+  public static ObjectNode putHistoryEntry(ObjectNode json, HistoryEntry entry) {
+    json.put("sequence", entry.sequence()).put("time", Values.formatTime(entry.timestampMicros()));
+    return putGridEvent(json, entry.event());
   }
 
   public static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {

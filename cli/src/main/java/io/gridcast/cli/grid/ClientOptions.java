@@ -61,11 +61,18 @@ final class ClientOptions {
 
   /** Like {@link #connectAsNamedClient}, with console 0 as the default. */
   Connection connectAsAnyClient() throws IOException {
-    return openConnection(
-        loadBundle(
-            console == null && substation != null
-                ? ClientId.ofSubstation(substation)
-                : getConsole()));
+    return openConnection(loadNamedBundle());
+  }
+
+  /** Returns --bundle, or else that of --console, or else of --substation, or else of console 0. */
+  ClientBundle loadNamedBundle() throws IOException {
+    return loadBundle(
+        console == null && substation != null ? ClientId.ofSubstation(substation) : getConsole());
+  }
+
+  /** Returns whether --group or --substation names a part of what {@code bundle} may use. */
+  boolean hasTarget(ClientBundle bundle) {
+    return group != null || (substation != null && bundle.getClient().role() != Role.SUBSTATION);
   }
 
   /** Connects as a console; --substation names only the target. */

@@ -7,7 +7,7 @@ import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.SwitchState;
+import io.gridcast.json.CommandValue;
 import io.gridcast.json.Values;
 import java.io.IOException;
 import java.time.Duration;
@@ -90,31 +90,14 @@ public final class ControlCommand extends GridSubcommand {
       throw new IllegalArgumentException(
           "--select-before-operate cannot be combined with --action");
     }
-    boolean isOn = Values.cleanText(value).equalsIgnoreCase("on");
-    boolean isState = isOn || Values.cleanText(value).equalsIgnoreCase("off");
-    Command.Type defaultType = isState ? Command.Type.SINGLE : Command.Type.SET_POINT;
-    Command.Type parsedType =
-        type == null ? defaultType : Values.parseEnum("--type", type, Command.Type.values());
-    // No numbers for states: 1 means on in a single command, but off in an IEC 104 double command.
-    if (!isState
-        && (parsedType != Command.Type.SET_POINT
-            || (type == null && value.matches("\\p{Alpha}+")))) {
-      throw new IllegalArgumentException(
-          "value="
-              + Values.quoteText(value)
-              + " is not on or off"
-              + (type == null ? ", nor a number" : ""));
-    }
-    SwitchState state = isOn ? SwitchState.ON : SwitchState.OFF;
-    Double setPoint = parsedType == Command.Type.SET_POINT ? Values.parseNumber(value) : null;
+    CommandValue parsedValue = CommandValue.parseValue(value, "--type", type);
     PointId pointId = Values.parsePoint(point);
     Duration lifetime =
         Values.parseSeconds("--expiry", expirySeconds, Command.MAX_LIFETIME_MILLIS / 1000.0);
     String operatorName = operator.parseName();
     return substation ->
-        (setPoint == null
-                ? new Command(substation, pointId, parsedAction, parsedType, state)
-                : new Command(substation, pointId, parsedAction, parsedType, setPoint))
+        parsedValue
+            .createCommand(substation, pointId, parsedAction)
             .withLifetime((int) lifetime.toMillis())
             .withOperator(operatorName);
   }

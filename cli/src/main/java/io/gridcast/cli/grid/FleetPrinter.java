@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Writes the events of several groups as JSON Lines, and saves the position after flushed lines.
  */
 final class FleetPrinter implements WatchShutdown.Printer {
-  private static final int IO_THREAD_COUNT = 4;
+  /** A cell's groups share one thread. */
+  static final int IO_THREAD_COUNT = 4;
+
   private static final long POLL_TIMEOUT_MILLIS = 100;
 
   private final GridSubcommand command;

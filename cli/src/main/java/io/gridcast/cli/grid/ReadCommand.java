@@ -5,7 +5,6 @@ import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridQuery;
-import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
@@ -63,7 +62,9 @@ public final class ReadCommand extends GridSubcommand {
       GridClient grid = connection.getGridClient();
       int substation = client.getSubstation(connection);
       if (history) {
-        printJson(connection.awaitResult(grid.readHistory(substation)), ReadCommand::describeEntry);
+        printJson(
+            connection.awaitResult(grid.readHistory(substation)),
+            entry -> GridJson.putHistoryEntry(JsonOutput.createObject(), entry));
       } else if (spellings.isEmpty()) {
         printPoints(connection.awaitResult(grid.listPoints(substation)));
       } else {
@@ -161,11 +162,5 @@ public final class ReadCommand extends GridSubcommand {
       output.writeLine(formatter.apply(row));
     }
     output.flushLines();
-  }
-
-  private static ObjectNode describeEntry(HistoryEntry entry) {
-    ObjectNode object = JsonOutput.createObject().put("sequence", entry.sequence());
-    return GridJson.putGridEvent(
-        object.put("time", Values.formatTime(entry.timestampMicros())), entry.event());
   }
 }

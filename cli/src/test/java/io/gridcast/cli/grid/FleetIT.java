@@ -87,8 +87,11 @@ class FleetIT {
     load.startWriting();
     startAttack();
     checkSnapshotsAcrossRestarts();
+    ServeChecks serve = new ServeChecks(directory, load);
+    serve.checkHistorianAndCommandAcrossKills();
     checkSingleGroupCursor();
     checkUnreachableGroup();
+    serve.checkOperations();
   }
 
   static void waitUntil(Callable<Boolean> condition) throws Exception {

@@ -1,0 +1,56 @@
+package io.gridcast.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.grid.client.FleetClient;
+import io.gridcast.grid.client.GridClient;
+import io.gridcast.json.JsonText;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Waits for the groups' answers, and bounds the threads that one stalled group can hold. */
+final class GroupCalls {
+  static final int MAX_CALLS_PER_GROUP = 64;
+
+  /** A cell that is down has many groups, so those without a connection share this many. */
+  private static final int MAX_UNCONNECTED_CALLS = 64;
+
+  private final FleetClient fleet;
+  private final Map<Integer, Semaphore> groupPermits = new ConcurrentHashMap<>();
+  private final Semaphore unconnectedPermits = new Semaphore(MAX_UNCONNECTED_CALLS);
+
+  GroupCalls(FleetClient fleet) {
+    this.fleet = fleet;
+  }
+
+  <T> T callSubstation(int substation, Function<GridClient, CompletableFuture<T>> call) {
+    return callGroup(fleet.getSubstationClient(substation), call);
+  }
+
+  <T> T callGroup(GridClient grid, Function<GridClient, CompletableFuture<T>> call) {
+    int group = grid.getGroupClient().getGroup();
+    Semaphore permits =
+        grid.getGroupClient().getStatus().isReady()
+            ? groupPermits.computeIfAbsent(group, unused -> new Semaphore(MAX_CALLS_PER_GROUP))
+            : unconnectedPermits;
+    if (!permits.tryAcquire()) {
+      throw new Refusal(
+          HttpStatus.TOO_MANY_REQUESTS_429,
+          "not sent: too many requests are waiting for group=" + group);
+    }
+    try {
+      return call.apply(grid).join();
+    } finally {
+      permits.release();
+    }
+  }
+
+  /** Returns an object that names the group of {@code substation}. */
+  ObjectNode createObject(int substation) {
+    return JsonText.createObject()
+        .put("group", fleet.getSubstationClient(substation).getGroupClient().getGroup());
+  }
+}
