@@ -25,10 +25,14 @@ class GridAllowListTest {
 
   @Test
   void directPartOfAnExtensionUsesOnlyAllowedJdkMembers() throws IOException {
-    // These format what the extension has thrown, which happens only in a worker.
+    // These format what the extension has thrown, which happens only in a worker, or parse the
+    // manifest.
     assertThat(findUnlistedMembers(ExtendedGridStateMachine.class))
         .containsOnlyKeys(
-            "java.lang.Class.getName", "java.lang.Object.getClass", "java.lang.String.replaceAll");
+            "java.lang.Class.getName",
+            "java.lang.Object.getClass",
+            "java.lang.String.replaceAll",
+            "java.util.regex.Pattern.compile");
   }
 
   @Test
