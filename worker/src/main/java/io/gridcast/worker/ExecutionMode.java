@@ -16,6 +16,9 @@ public enum ExecutionMode {
   /** The directory of an {@link #EXTENDED} jar that is its worker's class path. */
   public static final String VERIFIED_PREFIX = "META-INF/gridcast/verified/";
 
+  /** A substation's update with which the worker of an {@link #EXTENDED} jar warms up. */
+  public static final String WARM_UP_ENTRY = "META-INF/gridcast/warm-up";
+
   /** Names the state machine of a jar, or of its verified part. */
   public static final String SERVICE_ENTRY = "META-INF/services/io.gridcast.api.StateMachine";
 

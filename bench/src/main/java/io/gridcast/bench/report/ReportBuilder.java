@@ -147,7 +147,8 @@ public final class ReportBuilder {
     results.generators().forEach(generator -> violations.addAll(generator.violations()));
     long digestComparisonCount = checkReplicas();
     long viewComparisonCount =
-        ViewChecker.checkViews(membership, workload.shards(), groups, violations);
+        ViewChecker.checkViews(
+            membership, workload.shards(), groups, workload.extensionJar() != null, violations);
     List<FaultResult> faultResults = judgeFaults();
     Report.Exclusions exclusions = classifyExclusions();
     MessageCounts counts =

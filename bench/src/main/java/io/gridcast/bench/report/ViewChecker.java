@@ -22,6 +22,7 @@ final class ViewChecker {
       MembershipHistory membership,
       ShardMap shards,
       List<GroupSummary> groups,
+      boolean hasExtension,
       ViolationLog violations) {
     Map<Integer, List<AuditEvent>> events =
         membership.listViews().stream().collect(Collectors.groupingBy(AuditEvent::shard));
@@ -31,12 +32,13 @@ final class ViewChecker {
                 checkGroup(
                     group.streamViews(),
                     events.getOrDefault(shards.getShard(group.group()), List.of()),
+                    hasExtension,
                     violations))
         .sum();
   }
 
   private static long checkGroup(
-      StreamViews stream, List<AuditEvent> events, ViolationLog violations) {
+      StreamViews stream, List<AuditEvent> events, boolean hasExtension, ViolationLog violations) {
     Map<Long, StreamViews.ReceivedView> uncommitted = new TreeMap<>(stream.byNumber());
     View view = View.INITIAL;
     for (AuditEvent event : events) {
@@ -47,7 +49,8 @@ final class ViewChecker {
           received == null
               ? timeMicros <= stream.firstMicros() || timeMicros >= stream.lastMicros()
               : received.checksum() == StreamViews.computeChecksum(view)
-                  && received.previousMicros() <= timeMicros
+                  // Behind a deferred call, a view and its predecessors get the decision's time.
+                  && (hasExtension || received.previousMicros() <= timeMicros)
                   && timeMicros <= received.nextMicros();
       if (!isConsistent) {
         violations.add(

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.extension.ExtensionManifest;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.JarInstrumenter;
@@ -47,6 +49,9 @@ final class ExtensionJars {
     Map<String, byte[]> entries = Jars.readEntries(gridJar);
     entries.put(ExtensionManifest.ENTRY, readManifest(extensionJar, verifiedEntries));
     verifiedEntries.putAll(entries);
+    verifiedEntries.put(
+        ExecutionMode.WARM_UP_ENTRY,
+        new PointUpdate(PointId.ofNumber(0), 1).withAlarm(true).encode());
     registerService(verifiedEntries, ExtendedGridStateMachine.VerifiedPart.class);
     JarInstrumenter.instrumentEntries(extensionJar, verifiedEntries);
 

@@ -1,12 +1,16 @@
 package io.gridcast.replica.process.worker;
 
+import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.replica.execution.WorkerSession;
+import io.gridcast.replica.execution.WorkerWarmUp;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.worker.ApplicationLoader;
+import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.budget.BudgetedApplication;
 import io.gridcast.worker.budget.CallBudget;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -32,8 +36,14 @@ public final class WorkerMain {
     try {
       ReplicaChannel channel = new ReplicaChannel();
       CryptoProvider.install();
-      BudgetedApplication application =
-          new BudgetedApplication(ApplicationLoader.loadVerifiedPart(jar), channel::reportAbort);
+      StateMachine loaded = ApplicationLoader.loadVerifiedPart(jar);
+      BudgetedApplication application = new BudgetedApplication(loaded, channel::reportAbort);
+      try (InputStream update =
+          loaded.getClass().getResourceAsStream("/" + ExecutionMode.WARM_UP_ENTRY)) {
+        if (update != null) {
+          WorkerWarmUp.runCalls(application, update.readAllBytes());
+        }
+      }
       WorkerSession session =
           new WorkerSession(
               application, application::isDamaged, channel, createCpuClock(application));
