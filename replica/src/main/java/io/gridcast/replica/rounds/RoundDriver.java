@@ -1,6 +1,7 @@
 package io.gridcast.replica.rounds;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
@@ -45,6 +46,11 @@ public final class RoundDriver implements Rounds.DecisionListener {
    * One call delays its sender's next requests by at most 8 s, so they are not dropped as too old.
    */
   private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /**
+   * A substation does not choose an extension's calls, so their cost must not delay its telemetry.
+   */
+  private static final long MAX_EXTENDED_SUBSTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final long NOT_STARTED = Long.MAX_VALUE;
 
@@ -350,7 +356,11 @@ public final class RoundDriver implements Rounds.DecisionListener {
   /** Routes what the worker's calls cost. */
   private final class CostRouter implements Speculation.Listener {
     @Override
-    public void onWorkMeasured(ClientId sender, long workNanos) {
+    public void onWorkMeasured(ClientId sender, long measuredNanos) {
+      long workNanos =
+          isExtended && sender.role() == Role.SUBSTATION
+              ? Math.min(measuredNanos, MAX_EXTENDED_SUBSTATION_NANOS)
+              : measuredNanos;
       long nowNanos = context.getPorts().clock().getAsLong();
       backlogs.addWork(sender, workNanos, nowNanos);
       ordering.chargeWork(sender, Math.min(workNanos, MAX_CHARGED_NANOS), nowNanos);

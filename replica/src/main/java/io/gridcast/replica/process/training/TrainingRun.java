@@ -99,8 +99,8 @@ public final class TrainingRun {
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
     for (int index = 0; index < REQUESTS_PER_PHASE; index++) {
       clients.get(index % clients.size()).submitRequest(updates);
-      if (mode == ExecutionMode.VERIFIED) {
-        updates = List.of(); // They are not in its format, and each may cost a new worker.
+      if (mode != ExecutionMode.DIRECT) {
+        updates = List.of(); // Each may fail in the user's code, and cost a new worker.
       }
     }
   }
