@@ -135,7 +135,7 @@ final class ReplicaScript implements Network {
                 () -> nowNanos,
                 () -> 0,
                 new Random(1)::nextLong,
-                HostPort.NONE),
+                HostPort.NONE, () -> false),
             (group, version) -> new GridStateMachine());
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.host;
 
+import java.time.Duration;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
@@ -130,6 +131,9 @@ final class HostConfigurator {
         JavaCommands.createReplicaCommand(
             options, List.of("@" + replicaConfigs.resolve(SIZING_FILE_NAME)), replicaConfigs));
     command.addAll(listSharedFlushOptions(bundle, options));
+    Duration maxWarmUp =
+        JvmProfile.getMaxWarmUp(countShardSubstations(bundle), recovery.getRebuildDeadline());
+    command.addAll(List.of("--max-warm-up-ms", Long.toString(maxWarmUp.toMillis())));
     return command;
   }
 
@@ -147,14 +151,15 @@ final class HostConfigurator {
     return List.of("--flushed-device", Long.toString(FileSystemDisk.getDeviceNumber(directory)));
   }
 
-  private static List<String> getSizingFlags(HostBundle bundle) {
+  /** Returns the mean number of substations in a shard of the host's largest size. */
+  private static int countShardSubstations(HostBundle bundle) {
     Inventory inventory = bundle.inventory();
-    ResourceLimits limits = ResourceLimits.compute(bundle);
-    List<String> flags =
-        new ArrayList<>(
-            JvmProfile.getSizingFlags(
-                limits.groupCount() * inventory.substationCount() / inventory.groupCount()));
+    return ResourceLimits.compute(bundle).groupCount() * inventory.substationCount() / inventory.groupCount();
+  }
 
+  private static List<String> getSizingFlags(HostBundle bundle) {
+    ResourceLimits limits = ResourceLimits.compute(bundle);
+    List<String> flags = new ArrayList<>(JvmProfile.getSizingFlags(countShardSubstations(bundle)));
     flags.add("-Xmx" + limits.getReplicaHeapMib() + "m");
     flags.add("-D" + WorkerPool.HEAP_MIB_PROPERTY + "=" + limits.getWorkerHeapMib());
     return flags;

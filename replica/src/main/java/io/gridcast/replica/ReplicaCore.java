@@ -188,12 +188,7 @@ public final class ReplicaCore implements ReplicaHandler {
       runTick(nowNanos);
     }
     if (delivery != null) {
-      boolean isReadyToJoin =
-          context.isMember()
-              || (groups.values().stream().allMatch(group -> group.getRoundDriver().isReadyToJoin())
-                  && (peers.areAllConnected()
-                      || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos)));
-      delivery.applyEntries(isReadyToJoin, nowNanos);
+      delivery.applyEntries(context.isMember() || isReadyToJoin(nowNanos), nowNanos);
       pollGroups(delivery, nowNanos);
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.requestLeases(nowNanos);
@@ -206,6 +201,13 @@ public final class ReplicaCore implements ReplicaHandler {
       peers.maintainLinks(nowNanos);
     }
     return context.takeNextPollNanos();
+  }
+
+  private boolean isReadyToJoin(long nowNanos) {
+    // A cold member is better than a vacant slot, so only a swap waits for the warm-up.
+    return !(context.isSuccessor() && ports.isWarmingUp().getAsBoolean())
+        && groups.values().stream().allMatch(group -> group.getRoundDriver().isReadyToJoin())
+        && (peers.areAllConnected() || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos));
   }
 
   private void pollGroups(DeliveryQueue queue, long nowNanos) {

@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import java.util.function.BooleanSupplier;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.storage.ShardStore;
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
+ * @param isWarmingUp whether the process is still compiling the code of a member
  */
 public record ReplicaPorts(
     VerificationKey key,
@@ -28,7 +30,8 @@ public record ReplicaPorts(
     LongSupplier clock,
     LongSupplier coreWait,
     LongSupplier random,
-    HostPort host) {
+    HostPort host,
+    BooleanSupplier isWarmingUp) {
 
   public ReplicaPorts withWormhole(WormholePort port) {
     return new ReplicaPorts(
@@ -42,6 +45,6 @@ public record ReplicaPorts(
         clock,
         coreWait,
         random,
-        host);
+        host, isWarmingUp);
   }
 }

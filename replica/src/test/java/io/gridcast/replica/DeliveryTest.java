@@ -154,7 +154,7 @@ class DeliveryTest {
                 () -> nowNanos,
                 () -> 0,
                 () -> 0,
-                HostPort.NONE),
+                HostPort.NONE, () -> false),
             (group, version) -> new Application());
     view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
     core.onNotice(

@@ -1,5 +1,7 @@
 package io.gridcast.replica.process;
 
+import java.util.Collections;
+import java.time.Duration;
 import io.gridcast.storage.StoreOptions;
 import java.io.File;
 import java.util.ArrayList;
@@ -98,6 +100,8 @@ public final class JvmProfile {
   /** This many substations send about 400 messages a second. */
   private static final int MIN_BUSY_SUBSTATION_COUNT = 64;
 
+  private static final Duration MAX_WARM_UP = Duration.ofSeconds(3);
+
   private JvmProfile() {}
 
   /**
@@ -120,6 +124,13 @@ public final class JvmProfile {
     return substationCount < MIN_BUSY_SUBSTATION_COUNT
         ? List.of()
         : Stream.concat(C2_FLAGS.stream(), LARGE_HEAP_FLAGS.stream()).toList();
+  }
+
+  /** A small shard gets no warm-up, since the interpreter keeps up with its requests. */
+  public static Duration getMaxWarmUp(int substationCount, Duration rebuildDeadline) {
+    return substationCount < MIN_BUSY_SUBSTATION_COUNT
+        ? Duration.ZERO
+        : Collections.min(List.of(MAX_WARM_UP, rebuildDeadline.dividedBy(4)));
   }
 
   /** No C2: a change of role would invalidate its code. See journal/coordinator-handover.md. */

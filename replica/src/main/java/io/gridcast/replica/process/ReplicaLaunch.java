@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import java.time.Duration;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint selects the ports on which the replica listens
  * @param socket the Unix socket of the wormhole
  * @param flushedDevice the number of the device on which the shared flush is valid
+ * @param maxWarmUp how long the synthetic warm-up may take, and so delay a swap; zero for none
  * @param previousDirectory the read-only data directory that a rebuild replaced, if any
  */
 public record ReplicaLaunch(
@@ -29,6 +31,7 @@ public record ReplicaLaunch(
     Path directory,
     Path image,
     long flushedDevice,
+    Duration maxWarmUp,
     @Nullable Path previousDirectory) {
   /**
    * Parses pairs of an option and its value. An empty {@code --previous-directory} means none.
@@ -48,6 +51,7 @@ public record ReplicaLaunch(
     NamedValues options = new NamedValues(values);
     String previousDirectory = options.takeOptional("--previous-directory");
     String flushedDevice = options.takeOptional("--flushed-device");
+    String maxWarmUpMillis = options.takeOptional("--max-warm-up-ms");
     ReplicaLaunch launch =
         new ReplicaLaunch(
             options.take("--config", Path::of),
@@ -59,6 +63,7 @@ public record ReplicaLaunch(
             options.take("--directory", Path::of),
             options.take("--image", Path::of),
             flushedDevice == null ? FileSystemDisk.NO_DEVICE : Long.parseLong(flushedDevice),
+            Duration.ofMillis(maxWarmUpMillis == null ? 0 : Long.parseLong(maxWarmUpMillis)),
             previousDirectory == null ? null : Path.of(previousDirectory));
     options.rejectUnknown();
     return launch;

@@ -1,5 +1,8 @@
 package io.gridcast.replica.process.training;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import io.gridcast.protocol.link.Network;
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
@@ -28,20 +31,22 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 
-/** Sends a {@link TrainingRun}'s requests. It waits for replies, and does not check them. */
+/** Sends synthetic requests, one at a time. It counts the replies, and does not check them. */
 final class TrainingClient implements LinkListener {
-  private final EventLoop loop = EventLoop.start("gridcast-training-client");
-  private final Identity identity = Identity.generate();
   private final Credential credential;
-  private final TlsNetwork network;
+  private final Signer signer;
+  private final Network network;
+  private final Executor loop;
   private final List<Link> links = new ArrayList<>();
-  private final Semaphore answeredRequests = new Semaphore(0);
-  private final Set<Long> answeredIds = new HashSet<>();
+  private final Set<Long> answeredIds = ConcurrentHashMap.newKeySet();
   private long sequence;
 
-  TrainingClient(ClientId client, Signer authority, GroupDescriptor descriptor) {
-    credential = Credential.issue(authority, descriptor.group(), client, 0, identity.getKey());
-    network = new TlsNetwork(loop.createHandle(), new TlsContext(identity), descriptor.addresses());
+  /** {@code loop} runs tasks on the thread that owns {@code network}. */
+  TrainingClient(Credential credential, Signer signer, Network network, Executor loop) {
+    this.credential = credential;
+    this.signer = signer;
+    this.network = network;
+    this.loop = loop;
   }
 
   void connect(int slot) {
@@ -61,35 +66,20 @@ final class TrainingClient implements LinkListener {
         });
   }
 
-  /**
-   * Sends one request with a message of each kind, and waits for its first reply. Without {@code
-   * updates}, it does not call the application.
-   */
-  void submitRequest(List<byte[]> updates) throws InterruptedException {
-    List<Operation> operations = new ArrayList<>();
-    for (byte[] update : updates) {
-      operations.add(new Operation(Operation.Kind.UPDATE, update));
-    }
-
-    operations.add(
-        new Operation(Operation.Kind.MULTICAST, new byte[sequence % 2 == 0 ? 200 : 8192]));
-    if (!updates.isEmpty()) {
-      operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
-    }
-    operations.add(
-        new Operation(
-            Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));
-    operations.add(new Operation(Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(1).toBytes()));
+  void submitRequest(List<Operation> operations) {
     Request request = new Request(credential, 1, ++sequence, Long.MAX_VALUE, 0, false, operations);
 
     byte[] frame =
         ClientFrame.CompactSubmit.compress(
-                SignedRequest.sign(request, HistoryId.UPGRADED, identity), false)
+                SignedRequest.sign(request, HistoryId.UPGRADED, signer), false)
             .encode();
     // A request that reaches too few members for direct votes is proposed.
-    long recipientCount = sequence % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
+    long recipientCount = (sequence + credential.client().index()) % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
     loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
-    answeredRequests.acquire();
+  }
+
+  boolean isAnswered() {
+    return answeredIds.size() == sequence;
   }
 
   @Override
@@ -97,9 +87,8 @@ final class TrainingClient implements LinkListener {
 
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
-    if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply reply
-        && answeredIds.add(reply.requestId())) {
-      answeredRequests.release();
+    if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply reply) {
+      answeredIds.add(reply.requestId());
     }
   }
 

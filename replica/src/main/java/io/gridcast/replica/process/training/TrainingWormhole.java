@@ -1,5 +1,9 @@
 package io.gridcast.replica.process.training;
 
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.Objects;
+import java.io.UncheckedIOException;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
@@ -33,21 +37,25 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Plays the wormholes for the replicas of a {@link TrainingRun}. It trusts them and stores nothing,
+ * Plays the wormholes for the replicas of a {@link TrainingRun} or a {@link SyntheticShard}. It trusts them and stores nothing,
  * and only drives them through the notices that a real cell sends.
  */
 final class TrainingWormhole {
   private final Identity identity = Identity.generate();
-  private final Map<Integer, SocketChannel> socketsBySlot = new TreeMap<>();
+  private final Map<Integer, Consumer<WormholeNotice>> receiversBySlot = new TreeMap<>();
+  private final List<Consumer<WormholeNotice>> welcomedReceivers = new ArrayList<>();
   private final Map<WormholeCall, Set<Integer>> votersByVote = new HashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
 
-  private final long startNanos = BootClock.getNanos();
+  private final LongSupplier clock;
+  private final long startNanos;
   private final Digest application;
   private View view = View.INITIAL;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
 
-  TrainingWormhole(Digest application) {
+  TrainingWormhole(Digest application, LongSupplier clock) {
+    this.clock = clock;
+    this.startNanos = clock.getAsLong();
     this.application = application;
   }
 
@@ -71,10 +79,11 @@ final class TrainingWormhole {
       try (server;
           SocketChannel socket = server.accept()) {
         socket.write(ByteBuffer.wrap(IncarnationKey.generateKey().encode()));
+        addReplica(slot, notice -> writeNotice(socket, notice));
         ByteBuffer frame = ByteBuffer.allocate(WormholeCall.FRAME_BYTES);
         while (socket.read(frame) >= 0) {
           if (!frame.hasRemaining()) {
-            handleCall(slot, socket, WormholeCall.readFrom(new Decoder(frame.array())));
+            handleCall(slot, WormholeCall.readFrom(new Decoder(frame.array())));
             frame.clear();
           }
         }
@@ -82,18 +91,20 @@ final class TrainingWormhole {
     };
   }
 
-  private synchronized void handleCall(int slot, SocketChannel socket, WormholeCall call)
-      throws IOException {
+  synchronized void addReplica(int slot, Consumer<WormholeNotice> receiver) {
+    receiversBySlot.put(slot, receiver);
+  }
+
+  synchronized void handleCall(int slot, WormholeCall call) {
+    Consumer<WormholeNotice> receiver = Objects.requireNonNull(receiversBySlot.get(slot));
     if (call instanceof WormholeCall.Hello hello) {
       commitView(slot, new Member(Member.State.JOINING, 1, hello.key()));
-      sendNotice(
-          socket,
-          new WormholeNotice.Welcome(
+      receiver.accept(new WormholeNotice.Welcome(
               HistoryId.UPGRADED, view, log.size(), checkpoint, application));
       for (LogEntry entry : log.subList((int) checkpoint.index(), log.size())) {
-        sendNotice(socket, entry);
+        receiver.accept(entry);
       }
-      socketsBySlot.put(slot, socket);
+      welcomedReceivers.add(receiver);
     } else if (call instanceof WormholeCall.Synced && !view.isMember(slot)) {
       commitView(slot, new Member(Member.State.MEMBER, 1, view.slots().get(slot).key()));
     } else if (call instanceof WormholeCall.CertificateRequest request) {
@@ -109,7 +120,7 @@ final class TrainingWormhole {
               request.nonceRoot(),
               slot,
               new byte[0]);
-      sendNotice(socket, new WormholeNotice.Certificate(certificate.signWith(identity)));
+      receiver.accept(new WormholeNotice.Certificate(certificate.signWith(identity)));
     } else if (call instanceof WormholeCall.Vote vote) {
       if (vote.viewNumber() == view.number()
           && vote.checkpointIndex() == checkpoint.index()
@@ -134,24 +145,26 @@ final class TrainingWormhole {
     return voters.size() >= Thresholds.QUORUM;
   }
 
-  private void commitView(int slot, Member member) throws IOException {
+  private void commitView(int slot, Member member) {
     view = view.replaceSlot(slot, member);
 
     commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), 0, view, 0));
   }
 
-  private void commitEntry(LogEntry entry) throws IOException {
+  private void commitEntry(LogEntry entry) {
     log.add(entry);
-    for (SocketChannel socket : socketsBySlot.values()) {
-      sendNotice(socket, entry);
-    }
+    welcomedReceivers.forEach(receiver -> receiver.accept(entry));
   }
 
   private long getTimestampMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(BootClock.getNanos() - startNanos);
+    return TimeUnit.NANOSECONDS.toMicros(clock.getAsLong() - startNanos);
   }
 
-  private static void sendNotice(SocketChannel socket, WormholeNotice notice) throws IOException {
-    socket.write(ByteBuffer.wrap(new Encoder(128).putBytes(notice.encode()).toBytes()));
+  private static void writeNotice(SocketChannel socket, WormholeNotice notice) {
+    try {
+      socket.write(ByteBuffer.wrap(new Encoder(128).putBytes(notice.encode()).toBytes()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
