@@ -103,9 +103,9 @@ final class Containment implements AutoCloseable {
         });
     tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
     if (cpuGroups != null) {
-      CpuShares cpuShares = new CpuShares(cpuGroups::setShare);
+      CpuShares cpuShares = new CpuShares(cpuGroups::setShare, bundle.inventory().recovery().getRebuildDeadline());
       tasks.repeatTask(
-          CpuShares.POLL_INTERVAL,
+          cpuShares::getPollInterval,
           () -> cpuShares.updateShares(bundle, adminClient.getStatus().cell()));
     }
   }

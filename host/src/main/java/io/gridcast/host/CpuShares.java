@@ -1,5 +1,7 @@
 package io.gridcast.host;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -21,11 +23,20 @@ import java.util.Set;
  * <p>A suspect gets an eighth of a share, since its rebuild can wait long for the cell's budget. A
  * replica that merely timed out is spared: it may be correct, and short of CPU.
  *
- * <p>A state transfer needs one or two cores to meet its deadline. The joiners and sources of a
+ * <p>A starting JVM uses several cores for seconds. While its shard can spare it, it yields them to
+ * the host's members. An unused endpoint has that small share already.
+ *
+ * <p>A longer state transfer needs one or two cores to meet its deadline. The joiners and sources of a
  * host divide additional shares, so that together they get at most a third of a saturated host.
  */
 final class CpuShares {
-  static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds the time for which a new member keeps {@link #STARTING_SHARE}. */
+  private static final Duration STARTING_POLL_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration MAX_STARTING_TIME = Duration.ofSeconds(5);
+  private static final double STARTING_SHARE = 0.25;
   private static final double SUSPECT_SHARE = 0.125;
   private static final Set<String> THROTTLED_REASONS =
       Set.of(AccusationReason.FLOODING.name(), AccusationReason.BAD_DATA.name());
@@ -49,6 +60,7 @@ final class CpuShares {
    *
    * @param joinerEndpoint the endpoint of the local joiner that is within its deadline, or -1
    * @param hasJoiner whether any host has such a joiner
+   * @param canDelayJoiner whether the local slot is not overdue, and the correct members are a quorum
    */
   record Observation(
       int shard,
@@ -57,7 +69,14 @@ final class CpuShares {
       Member.State state,
       String suspicion,
       int joinerEndpoint,
-      boolean hasJoiner) {
+      boolean hasJoiner,
+      boolean canDelayJoiner) {
+    /** Returns whether no message waits for the replica on {@code localEndpoint}. */
+    boolean isDispensable(int localEndpoint) {
+      return (localEndpoint != endpoint || state != Member.State.MEMBER)
+          && canDelayJoiner;
+    }
+
     /** Returns the transfer work on {@code localEndpoint}, as a fraction of a joiner's. */
     double getTransferDemand(int localEndpoint) {
       if (localEndpoint == joinerEndpoint) {
@@ -72,15 +91,30 @@ final class CpuShares {
   private final ShareSetter setter;
   private final Map<ReplicaEndpoint, Double> shares = new HashMap<>();
 
-  CpuShares(ShareSetter setter) {
+  private final long startingNanos;
+
+  /** By shard, when its local joiner stops counting as starting. */
+  private final Map<Integer, Long> startingEndNanos = new HashMap<>();
+
+  private boolean hasStartingJoiner;
+
+  CpuShares(ShareSetter setter, Duration rebuildDeadline) {
     this.setter = setter;
+    startingNanos = Math.min(MAX_STARTING_TIME.toNanos(), rebuildDeadline.toNanos() / 8);
+  }
+
+  Duration getPollInterval() {
+    return hasStartingJoiner ? STARTING_POLL_INTERVAL : POLL_INTERVAL;
   }
 
   void updateShares(HostBundle bundle, CellStatus status) throws IOException {
-    updateShares(status.shards().stream().map(shard -> createObservation(bundle, shard)).toList());
+    updateShares(
+        status.shards().stream().map(shard -> createObservation(bundle, shard)).toList(),
+        BootClock.getNanos());
   }
 
-  void updateShares(List<Observation> observations) throws IOException {
+  void updateShares(List<Observation> observations, long nowNanos) throws IOException {
+    hasStartingJoiner = false;
     double totalGroupCount = 0;
     double totalDemand = 0;
     for (Observation observation : observations) {
@@ -94,12 +128,16 @@ final class CpuShares {
           observation.state == Member.State.MEMBER
               && THROTTLED_REASONS.contains(observation.suspicion);
       double baseShare = observation.groupCount / (totalGroupCount / observations.size());
+      boolean isStarting = updateStarting(observation, nowNanos);
       for (int index = 0; index < Member.ENDPOINT_COUNT; index++) {
         ReplicaEndpoint endpoint = new ReplicaEndpoint(observation.shard, index);
         double share =
             isSuspect && index == observation.endpoint
                 ? SUSPECT_SHARE
                 : baseShare + joinerShare * observation.getTransferDemand(index);
+        if (isStarting && observation.isDispensable(index)) {
+          share = STARTING_SHARE * baseShare;
+        }
         double oldShare = shares.getOrDefault(endpoint, 1.0);
         if (Math.abs(share - oldShare) > MIN_CHANGE * oldShare) {
           setter.setShare(endpoint, share);
@@ -107,6 +145,18 @@ final class CpuShares {
         }
       }
     }
+  }
+
+  /** Returns false once the shard's local joiner has run for the starting time. */
+  private boolean updateStarting(Observation observation, long nowNanos) {
+    if (observation.joinerEndpoint < 0) {
+      startingEndNanos.remove(observation.shard);
+      return true;
+    }
+    boolean isStarting =
+        nowNanos < startingEndNanos.computeIfAbsent(observation.shard, unused -> nowNanos + startingNanos);
+    hasStartingJoiner |= isStarting;
+    return isStarting;
   }
 
   private static Observation createObservation(HostBundle bundle, ShardStatus shard) {
@@ -119,7 +169,8 @@ final class CpuShares {
         slot.state(),
         slot.suspicion(),
         hasTimelyJoiner(slot) ? joinerEndpoint : -1,
-        shard.slots().stream().anyMatch(CpuShares::hasTimelyJoiner));
+        shard.slots().stream().anyMatch(CpuShares::hasTimelyJoiner),
+ !slot.overdue() && shard.slots().stream().filter(other -> other.state() == Member.State.MEMBER).count() >= Thresholds.QUORUM + Thresholds.MAX_HOSTILE);
   }
 
   /** A hostile joiner could otherwise keep the additional shares by never finishing. */

@@ -1,5 +1,6 @@
 package io.gridcast.host;
 
+import java.util.function.Supplier;
 import io.gridcast.wormhole.admin.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,10 @@ final class PeriodicTasks implements AutoCloseable {
   }
 
   void repeatTask(Duration interval, Task task) {
+    repeatTask(() -> interval, task);
+  }
+
+  void repeatTask(Supplier<Duration> interval, Task task) {
     Host.startDaemonThread(
         () -> {
           while (!closed) {
@@ -30,7 +35,7 @@ final class PeriodicTasks implements AutoCloseable {
             } catch (RuntimeException | Error e) {
               onFailure.accept(e);
             }
-            LockSupport.parkNanos(interval.toNanos());
+            LockSupport.parkNanos(interval.get().toNanos());
           }
         });
   }

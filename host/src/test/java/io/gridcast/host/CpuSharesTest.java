@@ -1,5 +1,8 @@
 package io.gridcast.host;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.host.CpuShares.Observation;
@@ -15,36 +18,38 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CpuSharesTest {
+  private static final Duration DEADLINE = Duration.ofSeconds(120);
+
 
   @ParameterizedTest
   @ValueSource(strings = {"FLOODING", "BAD_DATA"})
   void throttlesAMemberWithEvidenceAgainstItUntilItLeavesTheView(String evidence)
       throws IOException {
     List<String> shares = new ArrayList<>();
-    CpuShares cpuShares = new CpuShares((endpoint, share) -> shares.add(endpoint + "=" + share));
+    CpuShares cpuShares = new CpuShares((endpoint, share) -> shares.add(endpoint + "=" + share), DEADLINE);
     for (String suspicion : List.of("", "SILENT", "SLOW", "CRASH_LOOP")) {
       cpuShares.updateShares(
-          List.of(new Observation(3, 1, 0, Member.State.MEMBER, suspicion, -1, false)));
+          List.of(new Observation(3, 1, 0, Member.State.MEMBER, suspicion, -1, false, false)), 0);
       assertThat(shares).as(suspicion).isEmpty();
     }
 
     cpuShares.updateShares(
-        List.of(new Observation(3, 1, 0, Member.State.MEMBER, evidence, -1, false)));
+        List.of(new Observation(3, 1, 0, Member.State.MEMBER, evidence, -1, false, false)), 0);
     assertThat(shares).containsExactly("3_0=0.125");
 
     cpuShares.updateShares(
-        List.of(new Observation(3, 1, 0, Member.State.JOINING, evidence, -1, false)));
+        List.of(new Observation(3, 1, 0, Member.State.JOINING, evidence, -1, false, false)), 0);
     assertThat(shares).containsExactly("3_0=0.125", "3_0=1.0");
   }
 
   @Test
   void dividesTheSharesByTheGroupsOfEachShard() throws IOException {
     Map<ReplicaEndpoint, Double> shares = new HashMap<>();
-    new CpuShares(shares::put)
+    new CpuShares(shares::put, DEADLINE)
         .updateShares(
             List.of(
-                new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false),
-                new Observation(1, 3, 0, Member.State.MEMBER, "", -1, false)));
+                new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false, false),
+                new Observation(1, 3, 0, Member.State.MEMBER, "", -1, false, false)), 0);
 
     assertThat(shares)
         .containsEntry(new ReplicaEndpoint(0, 0), 0.5)
@@ -56,17 +61,17 @@ class CpuSharesTest {
     Map<ReplicaEndpoint, Double> shares = new HashMap<>();
     List<Observation> observations = new ArrayList<>();
     for (int shard = 0; shard < 60; shard++) {
-      observations.add(new Observation(shard, 1, 0, Member.State.MEMBER, "", -1, false));
+      observations.add(new Observation(shard, 1, 0, Member.State.MEMBER, "", -1, false, false));
     }
-    CpuShares cpuShares = new CpuShares(shares::put);
-    observations.set(3, new Observation(3, 1, 0, Member.State.JOINING, "", 0, true));
-    cpuShares.updateShares(observations);
+    CpuShares cpuShares = new CpuShares(shares::put, DEADLINE);
+    observations.set(3, new Observation(3, 1, 0, Member.State.JOINING, "", 0, true, false));
+    cpuShares.updateShares(observations, 0);
     assertThat(shares).isEqualTo(Map.of(new ReplicaEndpoint(3, 0), 31.0));
 
-    observations.set(3, new Observation(3, 1, 0, Member.State.MEMBER, "", -1, false));
-    observations.set(4, new Observation(4, 1, 0, Member.State.MEMBER, "", 1, true));
-    observations.set(5, new Observation(5, 1, 1, Member.State.MEMBER, "", -1, true));
-    cpuShares.updateShares(observations);
+    observations.set(3, new Observation(3, 1, 0, Member.State.MEMBER, "", -1, false, false));
+    observations.set(4, new Observation(4, 1, 0, Member.State.MEMBER, "", 1, true, false));
+    observations.set(5, new Observation(5, 1, 1, Member.State.MEMBER, "", -1, true, false));
+    cpuShares.updateShares(observations, 0);
     assertThat(shares)
         .isEqualTo(
             Map.of(
@@ -78,5 +83,44 @@ class CpuSharesTest {
                 21.0,
                 new ReplicaEndpoint(5, 1),
                 6.0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 5", "8, 1"})
+  void throttlesAStartingSuccessorForABoundedTime(int deadlineSeconds, int startingSeconds)
+      throws IOException {
+    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
+    CpuShares cpuShares = new CpuShares(shares::put, Duration.ofSeconds(deadlineSeconds));
+    ReplicaEndpoint successor = new ReplicaEndpoint(0, 1);
+    cpuShares.updateShares(List.of(new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false, true)), 0);
+    assertThat(shares).isEqualTo(Map.of(successor, 0.25));
+
+    List<Observation> rebuild = List.of(new Observation(0, 1, 0, Member.State.MEMBER, "", 1, true, true));
+    long endNanos = TimeUnit.SECONDS.toNanos(startingSeconds);
+    cpuShares.updateShares(rebuild, 0);
+    cpuShares.updateShares(rebuild, endNanos - 1);
+    assertThat(shares).containsEntry(successor, 0.25);
+
+    cpuShares.updateShares(rebuild, endNanos);
+    assertThat(shares).containsEntry(successor, 1.4);
+  }
+
+  @Test
+  void endsTheThrottleWhenTheShardNeedsOrAdmitsTheJoiner() throws IOException {
+    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
+    CpuShares cpuShares = new CpuShares(shares::put, DEADLINE);
+    ReplicaEndpoint joiner = new ReplicaEndpoint(0, 0);
+    Observation starting = new Observation(0, 1, 0, Member.State.JOINING, "", 0, true, true);
+    for (Observation next :
+        List.of(
+            new Observation(0, 1, 0, Member.State.JOINING, "", 0, true, false),
+            new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false, true))) {
+      cpuShares.updateShares(List.of(starting), 0);
+      assertThat(shares).containsEntry(joiner, 0.25);
+      assertThat(cpuShares.getPollInterval()).isEqualTo(Duration.ofMillis(100));
+
+      cpuShares.updateShares(List.of(next), 0);
+      assertThat(shares.get(joiner)).isGreaterThanOrEqualTo(1);
+    }
   }
 }
