@@ -286,6 +286,11 @@ final class ReplicaLink {
   /** Replaces any connection by one that is dialed at a random time within {@code spreadNanos}. */
   void redialWithin(long spreadNanos, long nowNanos) {
     close(0, nowNanos);
+    dialWithin(spreadNanos, nowNanos);
+  }
+
+  /** Like {@link #resetBackoff}, but dials at a random time within {@code spreadNanos}. */
+  void dialWithin(long spreadNanos, long nowNanos) {
     resetBackoff(nowNanos + random.nextLong(spreadNanos));
   }
 }

@@ -10,6 +10,7 @@ import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -493,7 +494,11 @@ final class ReplicaLinks implements LinkListener {
           && (key.equals(before.key()) || after.state() != Member.State.DOWN)) {
         links[slot].close(0, nowNanos);
       }
-      links[slot].resetBackoff(nowNanos);
+      if (after.state() == Member.State.MEMBER || isSearching(nowNanos)) {
+        links[slot].resetBackoff(nowNanos);
+      } else { // All clients get the view together, and none needs this link yet.
+        links[slot].dialWithin(Budgets.SUCCESSOR_DIAL_NANOS, nowNanos);
+      }
     }
     updateLinkMasks();
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Member;
 import org.junit.jupiter.api.Test;
 
 class LinkRecoveryTest {
@@ -22,6 +24,23 @@ class LinkRecoveryTest {
     fixture.group.announceView();
     fixture.runFor(MILLI);
     assertThat(successor.connectionCount).isEqualTo(1);
+  }
+
+  @Test
+  void spreadsTheDialsOfAJoinerOverTime() {
+    int earlyCount = 0;
+    for (int incarnation = 2; incarnation < 42; incarnation++) {
+      ScriptedReplica joiner = fixture.group.replaceIncarnation(3);
+      fixture.group.view =
+          fixture.group.view.replaceSlot(
+              3, new Member(Member.State.JOINING, incarnation, joiner.identity.getKey()));
+      fixture.group.announceView();
+      fixture.runFor(Budgets.SUCCESSOR_DIAL_NANOS / 2);
+      earlyCount += joiner.connectionCount;
+      fixture.runFor(Budgets.SUCCESSOR_DIAL_NANOS / 2 + MILLI);
+      assertThat(joiner.connectionCount).isEqualTo(1);
+    }
+    assertThat(earlyCount).isBetween(10, 30);
   }
 
   @Test

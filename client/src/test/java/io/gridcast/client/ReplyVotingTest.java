@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.time.Duration;
@@ -83,7 +84,8 @@ class ReplyVotingTest {
             2, new Member(Member.State.JOINING, 2, joiner.identity.getKey()));
     fixture.group.announceView();
     fixture.group.isCommitting = false;
-    fixture.runFor(10 * MILLI);
+    fixture.runFor(Budgets.SUCCESSOR_DIAL_NANOS + 10 * MILLI);
+    assertThat(joiner.connectionCount).isEqualTo(1);
     CoreFixture.Call call = fixture.submit();
     fixture.runFor(MILLI);
     List.of(0, 1, 2).forEach(this::forgeReply);

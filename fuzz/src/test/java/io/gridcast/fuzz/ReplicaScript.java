@@ -135,7 +135,8 @@ final class ReplicaScript implements Network {
                 () -> nowNanos,
                 () -> 0,
                 new Random(1)::nextLong,
-                HostPort.NONE, () -> false),
+                HostPort.NONE,
+                () -> false),
             (group, version) -> new GridStateMachine());
   }
 

@@ -103,7 +103,8 @@ final class Containment implements AutoCloseable {
         });
     tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
     if (cpuGroups != null) {
-      CpuShares cpuShares = new CpuShares(cpuGroups::setShare, bundle.inventory().recovery().getRebuildDeadline());
+      CpuShares cpuShares =
+          new CpuShares(cpuGroups::setShare, bundle.inventory().recovery().getRebuildDeadline());
       tasks.repeatTask(
           cpuShares::getPollInterval,
           () -> cpuShares.updateShares(bundle, adminClient.getStatus().cell()));

@@ -1,13 +1,13 @@
 package io.gridcast.host;
 
 import io.gridcast.base.BootClock;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,8 +26,9 @@ import java.util.Set;
  * <p>A starting JVM uses several cores for seconds. While its shard can spare it, it yields them to
  * the host's members. An unused endpoint has that small share already.
  *
- * <p>A longer state transfer needs one or two cores to meet its deadline. The joiners and sources of a
- * host divide additional shares, so that together they get at most a third of a saturated host.
+ * <p>A longer state transfer needs one or two cores to meet its deadline. The joiners and sources
+ * of a host divide additional shares, so that together they get at most a third of a saturated
+ * host.
  */
 final class CpuShares {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -60,7 +61,8 @@ final class CpuShares {
    *
    * @param joinerEndpoint the endpoint of the local joiner that is within its deadline, or -1
    * @param hasJoiner whether any host has such a joiner
-   * @param canDelayJoiner whether the local slot is not overdue, and the correct members are a quorum
+   * @param canDelayJoiner whether the local slot is not overdue, and the correct members are a
+   *     quorum
    */
   record Observation(
       int shard,
@@ -73,8 +75,7 @@ final class CpuShares {
       boolean canDelayJoiner) {
     /** Returns whether no message waits for the replica on {@code localEndpoint}. */
     boolean isDispensable(int localEndpoint) {
-      return (localEndpoint != endpoint || state != Member.State.MEMBER)
-          && canDelayJoiner;
+      return (localEndpoint != endpoint || state != Member.State.MEMBER) && canDelayJoiner;
     }
 
     /** Returns the transfer work on {@code localEndpoint}, as a fraction of a joiner's. */
@@ -154,7 +155,9 @@ final class CpuShares {
       return true;
     }
     boolean isStarting =
-        nowNanos < startingEndNanos.computeIfAbsent(observation.shard, unused -> nowNanos + startingNanos);
+        nowNanos
+            < startingEndNanos.computeIfAbsent(
+                observation.shard, unused -> nowNanos + startingNanos);
     hasStartingJoiner |= isStarting;
     return isStarting;
   }
@@ -170,7 +173,9 @@ final class CpuShares {
         slot.suspicion(),
         hasTimelyJoiner(slot) ? joinerEndpoint : -1,
         shard.slots().stream().anyMatch(CpuShares::hasTimelyJoiner),
- !slot.overdue() && shard.slots().stream().filter(other -> other.state() == Member.State.MEMBER).count() >= Thresholds.QUORUM + Thresholds.MAX_HOSTILE);
+        !slot.overdue()
+            && shard.slots().stream().filter(other -> other.state() == Member.State.MEMBER).count()
+                >= Thresholds.QUORUM + Thresholds.MAX_HOSTILE);
   }
 
   /** A hostile joiner could otherwise keep the additional shares by never finishing. */

@@ -1,6 +1,5 @@
 package io.gridcast.host;
 
-import java.time.Duration;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -154,7 +154,9 @@ final class HostConfigurator {
   /** Returns the mean number of substations in a shard of the host's largest size. */
   private static int countShardSubstations(HostBundle bundle) {
     Inventory inventory = bundle.inventory();
-    return ResourceLimits.compute(bundle).groupCount() * inventory.substationCount() / inventory.groupCount();
+    return ResourceLimits.compute(bundle).groupCount()
+        * inventory.substationCount()
+        / inventory.groupCount();
   }
 
   private static List<String> getSizingFlags(HostBundle bundle) {

@@ -1,11 +1,11 @@
 package io.gridcast.host;
 
-import java.util.function.Supplier;
 import io.gridcast.wormhole.admin.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Repeats a host's measurements, each on its own thread, until {@link #close}. */
 final class PeriodicTasks implements AutoCloseable {

@@ -1,32 +1,32 @@
 package io.gridcast.host;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.host.CpuShares.Observation;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CpuSharesTest {
   private static final Duration DEADLINE = Duration.ofSeconds(120);
-
 
   @ParameterizedTest
   @ValueSource(strings = {"FLOODING", "BAD_DATA"})
   void throttlesAMemberWithEvidenceAgainstItUntilItLeavesTheView(String evidence)
       throws IOException {
     List<String> shares = new ArrayList<>();
-    CpuShares cpuShares = new CpuShares((endpoint, share) -> shares.add(endpoint + "=" + share), DEADLINE);
+    CpuShares cpuShares =
+        new CpuShares((endpoint, share) -> shares.add(endpoint + "=" + share), DEADLINE);
     for (String suspicion : List.of("", "SILENT", "SLOW", "CRASH_LOOP")) {
       cpuShares.updateShares(
           List.of(new Observation(3, 1, 0, Member.State.MEMBER, suspicion, -1, false, false)), 0);
@@ -49,7 +49,8 @@ class CpuSharesTest {
         .updateShares(
             List.of(
                 new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false, false),
-                new Observation(1, 3, 0, Member.State.MEMBER, "", -1, false, false)), 0);
+                new Observation(1, 3, 0, Member.State.MEMBER, "", -1, false, false)),
+            0);
 
     assertThat(shares)
         .containsEntry(new ReplicaEndpoint(0, 0), 0.5)
@@ -92,10 +93,12 @@ class CpuSharesTest {
     Map<ReplicaEndpoint, Double> shares = new HashMap<>();
     CpuShares cpuShares = new CpuShares(shares::put, Duration.ofSeconds(deadlineSeconds));
     ReplicaEndpoint successor = new ReplicaEndpoint(0, 1);
-    cpuShares.updateShares(List.of(new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false, true)), 0);
+    cpuShares.updateShares(
+        List.of(new Observation(0, 1, 0, Member.State.MEMBER, "", -1, false, true)), 0);
     assertThat(shares).isEqualTo(Map.of(successor, 0.25));
 
-    List<Observation> rebuild = List.of(new Observation(0, 1, 0, Member.State.MEMBER, "", 1, true, true));
+    List<Observation> rebuild =
+        List.of(new Observation(0, 1, 0, Member.State.MEMBER, "", 1, true, true));
     long endNanos = TimeUnit.SECONDS.toNanos(startingSeconds);
     cpuShares.updateShares(rebuild, 0);
     cpuShares.updateShares(rebuild, endNanos - 1);

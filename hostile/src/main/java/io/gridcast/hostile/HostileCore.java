@@ -62,7 +62,8 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.clock(),
                 ports.coreWait(),
                 ports.random(),
-                ports.host(), ports.isWarmingUp()));
+                ports.host(),
+                ports.isWarmingUp()));
     if (core instanceof ReplicaCore product) {
       for (int group : attacker.settings.listGroups()) {
         attacker.roundsByGroup.put(group, product.getExecutor(group).getRounds());

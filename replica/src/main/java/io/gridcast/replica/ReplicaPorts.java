@@ -1,12 +1,12 @@
 package io.gridcast.replica;
 
-import java.util.function.BooleanSupplier;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -45,6 +45,7 @@ public record ReplicaPorts(
         clock,
         coreWait,
         random,
-        host, isWarmingUp);
+        host,
+        isWarmingUp);
   }
 }

@@ -53,6 +53,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,7 @@ class DeliveryTest {
   private final List<Long> releasedIndexes = new ArrayList<>();
   private final List<byte[]> sentFrames = new ArrayList<>();
   private long extraRetainedBytes;
+  private boolean isWarmingUp;
 
   private final MemoryDisk stateDisk = new MemoryDisk();
   private final List<LogEntry> entries = new ArrayList<>();
@@ -114,6 +116,11 @@ class DeliveryTest {
   }
 
   private void startJoiner(Checkpoint checkpoint, long viewIndex) {
+    startJoiner(checkpoint, viewIndex, joiner -> View.INITIAL.replaceSlot(0, joiner));
+  }
+
+  private void startJoiner(
+      Checkpoint checkpoint, long viewIndex, Function<Member, View> viewFactory) {
     lastIndex = checkpoint.index();
     Network network = new UnusedNetwork();
     stateService =
@@ -154,13 +161,46 @@ class DeliveryTest {
                 () -> nowNanos,
                 () -> 0,
                 () -> 0,
-                HostPort.NONE, () -> false),
+                HostPort.NONE,
+                () -> isWarmingUp),
             (group, version) -> new Application());
-    view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
+    view = viewFactory.apply(new Member(Member.State.JOINING, 1, key));
     core.onNotice(
         new WormholeNotice.Welcome(HistoryId.UPGRADED, view, viewIndex, checkpoint, Digest.ZERO),
         nowNanos);
     runUntilIdle();
+  }
+
+  @Test
+  void successorRequestsItsSwapOnlyAfterItsWarmUp() {
+    startWarmingSuccessor();
+
+    isWarmingUp = false;
+    runUntilIdle();
+    assertThat(calls).contains(new WormholeCall.Synced(1));
+  }
+
+  @Test
+  void warmUpDoesNotDelayTheAdmissionToAVacantSlot() {
+    startWarmingSuccessor();
+
+    view = view.replaceSuccessor(0, Member.NONE);
+    commitView(0, Member.State.JOINING);
+    assertThat(calls).contains(new WormholeCall.Synced(2));
+  }
+
+  private void startWarmingSuccessor() {
+    isWarmingUp = true;
+    Member predecessor =
+        new Member(Member.State.MEMBER, 0, new VerificationKey(new Digest(9, 0, 0, 0)), 1);
+    startJoiner(
+        Checkpoint.INITIAL,
+        1,
+        joiner -> View.INITIAL.replaceSlot(0, predecessor).replaceSuccessor(0, joiner));
+    commitEntry(new LogEntry.ViewCommitted(++lastIndex, 0, 0, view, 0));
+    runUntilIdle();
+    assertThat(core.getAppliedIndex()).isEqualTo(1);
+    assertThat(calls).noneMatch(WormholeCall.Synced.class::isInstance);
   }
 
   @Test

@@ -150,6 +150,7 @@ class HostRosterScenarioTest {
           public List<RosterUpdate> readRosterUpdates(int group) {
             return roster;
           }
-        }, ports.isWarmingUp());
+        },
+        ports.isWarmingUp());
   }
 }

@@ -44,7 +44,8 @@ record SealGate(int group, BooleanSupplier isOpen) implements ReplicaWrapper {
             ports.clock(),
             ports.coreWait(),
             ports.random(),
-            ports.host(), ports.isWarmingUp()));
+            ports.host(),
+            ports.isWarmingUp()));
   }
 
   private static <T> T mapResult(

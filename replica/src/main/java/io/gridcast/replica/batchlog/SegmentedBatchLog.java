@@ -21,6 +21,10 @@ public final class SegmentedBatchLog implements BatchLog {
   public static final int DEFAULT_SEGMENT_BYTES = 4 << 20;
 
   static final String PREFIX = "batches-";
+
+  /** 15 s of a busy shard, so that a joiner's replay does not make members wait for the disk. */
+  private static final int DEFAULT_CACHED_BYTES = 16 << 20;
+
   private static final int MAX_SPARE_SEGMENTS = 8;
 
   /** Full segments may take twice the size of their needed batches, and this many more. */
@@ -62,7 +66,7 @@ public final class SegmentedBatchLog implements BatchLog {
         new QueuedDisk(disk, queue),
         predecessorDisk,
         DEFAULT_SEGMENT_BYTES,
-        DEFAULT_SEGMENT_BYTES,
+        DEFAULT_CACHED_BYTES,
         queue);
   }
 

@@ -1,10 +1,10 @@
 package io.gridcast.replica.process;
 
-import java.util.Collections;
-import java.time.Duration;
 import io.gridcast.storage.StoreOptions;
 import java.io.File;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -70,6 +70,10 @@ public final class JvmProfile {
           "-XX:Tier4InvocationThreshold=1500",
           "-XX:Tier4CompileThreshold=10000",
           "-XX:Tier3InvokeNotifyFreqLog=8",
+          // Compile untaken branches too. Otherwise an attack or a view deoptimizes the hot methods
+          // of all members at once. See journal/warm-successors.md.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500",
           "-XX:MaxInlineLevel=5",
@@ -86,8 +90,10 @@ public final class JvmProfile {
           "-XX:ParallelGCThreads=4",
           "-D" + StoreOptions.CACHE_BYTES_PROPERTY + "=" + (64 << 20),
           "-Xms320m",
-          "-XX:NewSize=128m",
-          "-XX:MaxNewSize=128m");
+          // A pause copies what survives, and nearly all of that lives until the next checkpoint.
+          "-XX:NewSize=24m",
+          "-XX:MaxNewSize=24m",
+          "-XX:MaxTenuringThreshold=0");
 
   /**
    * By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK
@@ -164,8 +170,9 @@ public final class JvmProfile {
     // Otherwise the provider runs its self-tests twice at once, in the common pool as well.
     arguments.add("-Djava.util.concurrent.ForkJoinPool.common.parallelism=0");
     if (hasAotCache()) {
-      // Replay would compile what was hot in the training run, most of which is start-up code.
+      // The cached profiles saved no CPU time. See journal/warm-successors.md.
       arguments.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining"));
+      arguments.add("-XX:+UseCompactObjectHeaders");
     }
     if (Runtime.version().feature() >= 24) {
       arguments.add("--enable-native-access=ALL-UNNAMED");

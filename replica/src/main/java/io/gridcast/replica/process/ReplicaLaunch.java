@@ -1,12 +1,12 @@
 package io.gridcast.replica.process;
 
-import java.time.Duration;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -135,7 +135,8 @@ public final class ReplicaProcess {
                           .listEndpointAddresses();
                   network.setAddresses(newAddresses);
                   state.setReplicaAddresses(newAddresses);
-                }), warmUp::isRunning);
+                }),
+            warmUp::isRunning);
     ReplicaHandler core =
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);

@@ -42,7 +42,6 @@ public final class StartupCache {
     arguments.add(
         (JvmProfile.hasAotCache() ? "-XX:AOTCacheOutput=" : "-XX:ArchiveClassesAtExit=")
             + scratchDirectory.resolve(ARCHIVE_NAME));
-    arguments.addAll(List.of(System.getenv().getOrDefault("XT","-Dx").split(" ")));
     arguments.add(TrainingRun.class.getName());
     arguments.add(scratchDirectory.toString());
     arguments.add(imageDirectory.toAbsolutePath().toString());

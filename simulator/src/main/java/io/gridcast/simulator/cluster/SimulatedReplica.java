@@ -385,7 +385,8 @@ public final class SimulatedReplica {
               public void exportCounters(List<GroupCounters> counters) {
                 groupCounters = counters;
               }
-            }, () -> false);
+            },
+            () -> false);
     handler =
         wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
     environment

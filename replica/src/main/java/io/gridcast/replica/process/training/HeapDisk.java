@@ -1,13 +1,14 @@
 package io.gridcast.replica.process.training;
 
-import java.util.Arrays;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The files of a {@link SyntheticShard}'s replica. Only one thread may use them. */
 final class HeapDisk implements Disk {
   private final Map<String, HeapFile> files = new TreeMap<>();

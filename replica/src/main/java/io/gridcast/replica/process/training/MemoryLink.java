@@ -1,11 +1,12 @@
 package io.gridcast.replica.process.training;
 
-import java.util.concurrent.Executor;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.wormhole.api.VerificationKey;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import io.gridcast.wormhole.api.VerificationKey;
+
 /** One end of a link within a {@link SyntheticShard}. Its events run on that shard's queue. */
 final class MemoryLink implements Link {
   /** The identity and the listener of one end. */

@@ -5,6 +5,7 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+
 /**
  * Writes a row and sends an event of each kind. A joiner warms the image's application by applying
  * the log, and synthetic messages never reach it.

@@ -1,40 +1,41 @@
 package io.gridcast.replica.process.training;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import io.gridcast.api.ClientId;
-import java.util.Collections;
-import io.gridcast.protocol.Credential;
 import io.gridcast.base.Digest;
-import io.gridcast.storage.Disk;
-import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.replica.HostPort;
-import io.gridcast.protocol.crypto.Identity;
-import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
-import io.gridcast.protocol.link.Link;
-import io.gridcast.protocol.link.LinkListener;
-import java.util.List;
-import java.util.function.LongConsumer;
-import io.gridcast.storage.LsmOptions;
-import io.gridcast.storage.transfer.LsmService;
-import io.gridcast.protocol.link.Network;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Placement;
-import java.util.Queue;
-import java.util.Random;
+import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.protocol.link.Network;
+import io.gridcast.replica.HostPort;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
-import io.gridcast.storage.transfer.StatePorts;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.transfer.LsmService;
+import io.gridcast.storage.transfer.StatePorts;
 import io.gridcast.wormhole.api.Thresholds;
-import java.util.concurrent.TimeUnit;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
 /**
  * A quorum of real replica cores with a few clients, on one thread and in virtual time. It has its
  * own keys, and no socket or file, so it shares only compiled code with the process's replica.
@@ -121,7 +122,8 @@ final class SyntheticShard {
                 this::getNanos,
                 () -> 0,
                 random::nextLong,
-                HostPort.NONE, () -> false),
+                HostPort.NONE,
+                () -> false),
             (group, version) -> new SyntheticApplication());
     wormhole.addReplica(slot, notice -> events.add(() -> core.onNotice(notice, nowNanos)));
     endpoints.add(new MemoryLink.Endpoint(key, core));

@@ -1,35 +1,26 @@
 package io.gridcast.replica.process.training;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import io.gridcast.protocol.link.Network;
-import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
-import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
-import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.protocol.crypto.Identity;
-import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
-import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** Sends synthetic requests, one at a time. It counts the replies, and does not check them. */
 final class TrainingClient implements LinkListener {
@@ -74,7 +65,8 @@ final class TrainingClient implements LinkListener {
                 SignedRequest.sign(request, HistoryId.UPGRADED, signer), false)
             .encode();
     // A request that reaches too few members for direct votes is proposed.
-    long recipientCount = (sequence + credential.client().index()) % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
+    long recipientCount =
+        (sequence + credential.client().index()) % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
     loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
   }
 

@@ -1,20 +1,19 @@
 package io.gridcast.replica.process.training;
 
-import java.util.ArrayList;
-import io.gridcast.base.BootClock;
-import io.gridcast.protocol.Credential;
-import io.gridcast.base.Encoder;
-import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.StreamId;
-import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.api.ClientId;
+import io.gridcast.base.BootClock;
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.transport.EventLoop;
+import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
@@ -27,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -44,7 +44,7 @@ import java.util.jar.JarFile;
  */
 public final class TrainingRun {
   private static final int JOINER_SLOT = Thresholds.QUORUM;
-  private static final int REQUESTS_PER_PHASE = Integer.getInteger("xn",14);
+  private static final int REQUESTS_PER_PHASE = 2 * Thresholds.SLOT_COUNT;
   private static final long CHECKPOINT_INTERVAL_MICROS = 100_000;
 
   /** The body of a thread. */

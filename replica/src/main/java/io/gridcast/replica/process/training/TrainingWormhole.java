@@ -1,10 +1,5 @@
 package io.gridcast.replica.process.training;
 
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.Objects;
-import java.io.UncheckedIOException;
-import io.gridcast.base.BootClock;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
@@ -21,6 +16,7 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -32,13 +28,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * Plays the wormholes for the replicas of a {@link TrainingRun} or a {@link SyntheticShard}. It trusts them and stores nothing,
- * and only drives them through the notices that a real cell sends.
+ * Plays the wormholes for the replicas of a {@link TrainingRun} or a {@link SyntheticShard}. It
+ * trusts them and stores nothing, and only drives them through the notices that a real cell sends.
  */
 final class TrainingWormhole {
   private final Identity identity = Identity.generate();
@@ -99,7 +98,8 @@ final class TrainingWormhole {
     Consumer<WormholeNotice> receiver = Objects.requireNonNull(receiversBySlot.get(slot));
     if (call instanceof WormholeCall.Hello hello) {
       commitView(slot, new Member(Member.State.JOINING, 1, hello.key()));
-      receiver.accept(new WormholeNotice.Welcome(
+      receiver.accept(
+          new WormholeNotice.Welcome(
               HistoryId.UPGRADED, view, log.size(), checkpoint, application));
       for (LogEntry entry : log.subList((int) checkpoint.index(), log.size())) {
         receiver.accept(entry);

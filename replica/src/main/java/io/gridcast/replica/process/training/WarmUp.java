@@ -1,15 +1,16 @@
 package io.gridcast.replica.process.training;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.replica.process.worker.DaemonThreads;
 import java.time.Duration;
-import io.gridcast.base.BootClock;
+
 /**
  * Has a new process compile the code that reads requests, votes, proposes and replies, which a
  * joiner does not run. See journal/warm-successors.md.
  */
 public final class WarmUp {
   /** A method is compiled after 128 to 256 calls, and a quarter of the requests are proposed. */
-  static final int REQUEST_COUNT = Integer.getInteger("xw", 512);
+  static final int REQUEST_COUNT = 512;
 
   private final long deadlineNanos;
   private volatile boolean hasEnded;
@@ -20,9 +21,11 @@ public final class WarmUp {
     this.deadlineNanos = deadlineNanos;
   }
 
-  /** Starts a warm-up of at most {@code maxDuration} on its own thread, which calls {@code onEnd}. */
+  /**
+   * Starts a warm-up of at most {@code maxDuration} on its own thread, which calls {@code onEnd}.
+   */
   public static WarmUp start(Duration maxDuration, Runnable onEnd) {
-    WarmUp warmUp = new WarmUp(BootClock.getNanos() + (REQUEST_COUNT == 0 ? 0 : maxDuration.toNanos()));
+    WarmUp warmUp = new WarmUp(BootClock.getNanos() + maxDuration.toNanos());
     if (warmUp.isRunning()) {
       DaemonThreads.startThread(
           "warm-up",
@@ -40,7 +43,6 @@ public final class WarmUp {
       while (answeredCount < REQUEST_COUNT && isRunning()) {
         answeredCount += shard.orderRequests();
       }
-      System.err.println("XW " + answeredCount + " left " + (deadlineNanos - BootClock.getNanos())/1000000);
     } catch (RuntimeException e) {
       System.err.println("replica: continuing without a warm-up: " + e);
     } finally {
