@@ -408,7 +408,8 @@ public final class CellLog {
       byteCount += payload.length;
       consensus.appendRecord(List.of(), payload, getCellMicros());
     }
-    roundBudget.take(Math.min(2, (byteCount / SHARED_ROUND_BYTES + 1) / 2), nowNanos);
+    int maxExtraCount = Math.min(2, settings.shards().size()); // Each shard pays for a round.
+    roundBudget.take(Math.min(maxExtraCount, (byteCount / SHARED_ROUND_BYTES + 1) / 2), nowNanos);
     return Long.MAX_VALUE;
   }
 
