@@ -34,7 +34,8 @@ final class Cleanup implements AutoCloseable {
   /** Deletes the host's file in /dev/shm. Call it before adding the step that stops the host. */
   void addSyncMarker(HostBundle host) throws IOException {
     Path file =
-        SyncMarker.getFile(WormholeKeys.read(host.getKeyFile()).getControlKey(), host.getSlot());
+        SyncMarker.getFile(
+            WormholeKeys.read(host.getKeyFile()).controlKeys().get(0), host.getSlot());
     addStep(() -> Files.deleteIfExists(file));
   }
 

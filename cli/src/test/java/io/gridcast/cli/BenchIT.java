@@ -111,7 +111,7 @@ class BenchIT {
     List<Path> markers = new ArrayList<>();
     for (Path host : FileTrees.listDirectory(hosts)) {
       HostBundle bundle = HostBundle.open(host);
-      byte[] controlKey = WormholeKeys.read(bundle.getKeyFile()).getControlKey();
+      byte[] controlKey = WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0);
       markers.add(SyncMarker.getFile(controlKey, bundle.getSlot()));
     }
     return markers;

@@ -73,6 +73,7 @@ public final class Host implements AutoCloseable {
     this.appliedVersion = bundle.getPlacement().version();
     Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
     syncBundle(bundle);
+    ActiveKeys activeKeys = new ActiveKeys(bundle, options.log());
     this.rosterCollector = new RosterCollector(bundle, options.log());
     rosterCollector.collectUpdates();
     ImageCaches.prepareImages(bundle, options.log());
@@ -91,6 +92,7 @@ public final class Host implements AutoCloseable {
                     .accept(
                         "warning: a measurement failed on " + bundle.host().name() + ": " + cause));
     HostAlarms alarms = new HostAlarms(bundle, BootClock::getNanos);
+    tasks.repeatTask(ActiveKeys.POLL_INTERVAL, () -> activeKeys.updateKeys(adminClient));
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
     tasks.repeatTask(CapacityMonitor.POLL_INTERVAL, () -> capacityMonitor.updateRate(adminClient));
     if (containment != null) {

@@ -57,7 +57,7 @@ final class HostConfigurator {
             inventory.getCoreSettings(bundle.host()),
             bundle.getCellId(),
             ControlAddresses.resolveAddresses(inventory.getCellHosts(bundle.host().cell())),
-            bundle.getKeyFile(),
+            ActiveKeys.getFile(bundle),
             bundle.getWormholeDataDirectory(),
             bundle.getReplicasDirectory(),
             SocketDirectories.getShortPath(bundle.getRunDirectory()),

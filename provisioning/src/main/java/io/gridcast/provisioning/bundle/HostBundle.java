@@ -285,12 +285,16 @@ public record HostBundle(
 
   /** With another key the host would run, but clients would reject its view certificates. */
   public void checkKeyFile() throws IOException {
-    WormholeKeys keys = WormholeKeys.read(getKeyFile());
+    checkKeys(WormholeKeys.read(getKeyFile()));
+  }
+
+  /** The same for {@code keys}, which were read from that file. */
+  public void checkKeys(WormholeKeys keys) {
     int keySlot = getCurrentWormholeKeys().indexOf(keys.getKey());
     if (keySlot != getSlot()) {
       String owner =
           keySlot < 0
-              ? "another cell"
+              ? "another cell, or to another version of " + getPlacementFile()
               : "host=" + inventory.getCellHosts(host.cell()).get(keySlot).name();
       throw new ConfigurationException(
           "file=%s with public_key=%s belongs to %s, not to host=%s of cellId=%s"

@@ -106,6 +106,19 @@ public record AdminClient(Path socket, Duration timeout) {
         Long.class);
   }
 
+  /**
+   * Has the wormhole read its key file again.
+   *
+   * @return a mask of the hosts whose newest control key was this wormhole's at some time between
+   *     the last call and this one
+   */
+  public int reloadKeys() throws IOException {
+    return sendRequest(
+            new AdminRequest(AdminRequest.Operation.RELOAD_KEYS, 0, 0, false, Digest.ZERO, 0),
+            Long.class)
+        .intValue();
+  }
+
   /** The answer is the text of a refusal, and if that is empty, the result. */
   private <T> T sendRequest(AdminRequest request, Class<T> resultType) throws IOException {
     try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.InetSocketAddress;
@@ -57,31 +58,47 @@ public final class ConfigWriter {
     for (int index = 0; index < config.replicaCommand().size(); index++) {
       values.put("replica_command." + index, config.replicaCommand().get(index));
     }
-    writeProperties(path, values);
+    writePrivateFile(path, formatProperties(values));
   }
 
   /** Writes fresh keys for the hosts of a new cell, and returns their public keys. */
   public static List<VerificationKey> generateKeyFiles(List<Path> keyFiles) throws IOException {
-    HexFormat hex = HexFormat.of();
-    byte[] controlKey = new byte[Digest.BYTES];
-    new SecureRandom().nextBytes(controlKey);
+    byte[] controlKey = generateControlKey();
     List<VerificationKey> publicKeys = new ArrayList<>();
     for (Path keyFile : keyFiles) {
-      KeyPair pair = generateKeyPair();
-      byte[] x509 = pair.getPublic().getEncoded(); // Ends with the raw key (RFC 8410).
-      String publicKey = hex.formatHex(x509, x509.length - Digest.BYTES, x509.length);
-      writeProperties(
-          keyFile,
-          Map.of(
-              "control_secret",
-              hex.formatHex(controlKey),
-              "signing_secret",
-              hex.formatHex(pair.getPrivate().getEncoded()),
-              "public_key",
-              publicKey));
-      publicKeys.add(VerificationKey.parseHex(publicKey));
+      WormholeKeys keys = generateKeys(controlKey);
+      writePrivateFile(keyFile, formatKeys(keys));
+      publicKeys.add(keys.publicKey());
     }
     return publicKeys;
+  }
+
+  public static byte[] generateControlKey() {
+    byte[] controlKey = new byte[Digest.BYTES];
+    new SecureRandom().nextBytes(controlKey);
+    return controlKey;
+  }
+
+  /** Returns {@code controlKey} with a new signing key. */
+  public static WormholeKeys generateKeys(byte[] controlKey) {
+    KeyPair pair = generateKeyPair();
+    byte[] x509 = pair.getPublic().getEncoded(); // Ends with the raw key (RFC 8410).
+    String publicKey = HexFormat.of().formatHex(x509, x509.length - Digest.BYTES, x509.length);
+    return new WormholeKeys(
+        List.of(controlKey), pair.getPrivate(), VerificationKey.parseHex(publicKey));
+  }
+
+  /** Returns the content of a key file. */
+  public static String formatKeys(WormholeKeys keys) throws IOException {
+    HexFormat hex = HexFormat.of();
+    Map<String, Object> values = new HashMap<>();
+    values.put("control_secret", hex.formatHex(keys.controlKeys().get(0)));
+    if (keys.controlKeys().size() > 1) {
+      values.put("previous_control_secret", hex.formatHex(keys.controlKeys().get(1)));
+    }
+    values.put("signing_secret", hex.formatHex(keys.privateKey().getEncoded()));
+    values.put("public_key", keys.publicKey());
+    return formatProperties(values);
   }
 
   private static KeyPair generateKeyPair() {
@@ -92,17 +109,23 @@ public final class ConfigWriter {
     }
   }
 
-  /** Replaces {@code path} with a file that only its owner can read, with the keys in order. */
-  private static void writeProperties(Path path, Map<String, Object> values) throws IOException {
+  private static String formatProperties(Map<String, Object> values) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("version", WormholeConfig.VERSION);
     values.forEach((key, value) -> properties.setProperty(key, value.toString()));
     StringWriter text = new StringWriter();
     properties.store(text, null);
+    return text.toString()
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .sorted()
+        .collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private static void writePrivateFile(Path path, String text) throws IOException {
     Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
     Path temporary = Files.createTempFile(Files.createDirectories(directory), "wormhole", ".tmp");
-    Files.write(
-        temporary, text.toString().lines().filter(line -> !line.startsWith("#")).sorted().toList());
+    Files.writeString(temporary, text);
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
   }
 }

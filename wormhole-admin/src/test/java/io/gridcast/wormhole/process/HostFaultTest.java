@@ -56,7 +56,8 @@ class HostFaultTest {
   @Test
   void sendsFewFramesToSilentHosts() throws Exception {
     long startNanos = BootClock.getNanos();
-    ControlChannel channel = new ControlChannel(cell.configs.get(0), new byte[32], host -> true);
+    ControlChannel channel =
+        new ControlChannel(cell.configs.get(0), List.of(new byte[32]), host -> true);
     for (int count = 0; count < 10_000; count++) {
       channel.sendFrame(1, new byte[1000]);
     }

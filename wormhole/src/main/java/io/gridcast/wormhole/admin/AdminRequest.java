@@ -21,6 +21,7 @@ public record AdminRequest(
     ORDER_REPLAY,
     SET_TRANSFER_RATE,
     RECOVER_SHARD,
-    REPLACE_DIRECTORY
+    REPLACE_DIRECTORY,
+    RELOAD_KEYS
   }
 }

@@ -10,35 +10,27 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
 
-/** One wormhole's secrets: its Ed25519 key, and the cell's key for the control channel. */
-public final class WormholeKeys implements Signer {
+/** One wormhole's secrets. During a rotation, the cell's previous control key follows the new. */
+public record WormholeKeys(
+    List<byte[]> controlKeys, PrivateKey privateKey, VerificationKey publicKey) implements Signer {
   private static final String ALGORITHM = "Ed25519";
-
-  private final byte[] controlKey;
-  private final PrivateKey privateKey;
-  private final VerificationKey publicKey;
-
-  private WormholeKeys(byte[] controlKey, PrivateKey privateKey, VerificationKey publicKey) {
-    this.controlKey = controlKey;
-    this.privateKey = privateKey;
-    this.publicKey = publicKey;
-  }
 
   public static WormholeKeys read(Path path) throws IOException {
     PropertiesFile file = new PropertiesFile(path);
-    WormholeKeys keys =
-        new WormholeKeys(
-            file.getValue("control_secret", text -> Digest.parseHex(text).encode()),
-            file.getValue("signing_secret", WormholeKeys::parsePrivateKey),
-            file.getValue("public_key", VerificationKey::parseHex));
+    Function<String, byte[]> parser = text -> Digest.parseHex(text).encode();
+    List<byte[]> controlKeys = new ArrayList<>(List.of(file.getValue("control_secret", parser)));
+    if (file.containsKey("previous_control_secret")) {
+      controlKeys.add(file.getValue("previous_control_secret", parser));
+    }
+    PrivateKey privateKey = file.getValue("signing_secret", WormholeKeys::parsePrivateKey);
+    VerificationKey publicKey = file.getValue("public_key", VerificationKey::parseHex);
     file.rejectUnreadKeys();
-    return keys;
-  }
-
-  public byte[] getControlKey() {
-    return controlKey.clone();
+    return new WormholeKeys(List.copyOf(controlKeys), privateKey, publicKey);
   }
 
   @Override

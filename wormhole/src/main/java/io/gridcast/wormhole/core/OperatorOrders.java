@@ -136,7 +136,7 @@ public final class OperatorOrders {
         && context.state().nowMicros - joiner.createdAtMicros < maxJoinMicros
         && (joiner.incarnation == 0
             || joiner.image.equals(rollout.pinnedImage)
-            || !rollout.failure.isEmpty());
+            || rollout.isHalted(slot));
   }
 
   private ShardState getShard(int shardId) {

@@ -27,7 +27,7 @@ final class Rollout implements Encodable {
   /** Why the last proposed pin was refused, or empty. */
   String refusal = "";
 
-  /** The failure that stopped the pinned image's rollout, or empty. */
+  /** Why an upgrade has stopped the pinned image's rollout in every slot, or empty. */
   String failure = "";
 
   /** The last image that was pinned before {@code pinnedImage}, and whose rollout did not fail. */
@@ -69,12 +69,12 @@ final class Rollout implements Encodable {
         && awaitsHost(check.host())) {
       confirmedHostMask |= 1 << check.host();
       if (!check.error().isEmpty()) {
-        endProposal("host=" + check.host() + ": " + check.error());
+        endProposal("host=" + check.host() + ": " + check.error(), shards);
       }
     } else if (command instanceof Command.CommitPin commit
         && commit.pinCount() == pinCount
         && hasProposal()) {
-      endProposal(findIncompatibility(shards));
+      endProposal(findIncompatibility(shards), shards);
     }
   }
 
@@ -88,7 +88,7 @@ final class Rollout implements Encodable {
             && occupant.image.equals(shard.slots[slotIndex].provenImage);
     if (occupant.stopCause == Command.StopCause.REPLAY) {
       return pinnedImage;
-    } else if (failure.isEmpty()) {
+    } else if (!isHalted(shard.slots[slotIndex])) {
       return isRestart && shard.canRun(occupant.image) ? occupant.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
@@ -109,16 +109,30 @@ final class Rollout implements Encodable {
     return mayRunPrevious ? previousImage : pinnedImage;
   }
 
-  /**
-   * Stops the rollout if the slot has failed on a newly pinned image before it has worked on it.
-   */
+  boolean isHalted(SlotState slot) {
+    return !failure.isEmpty() || !slot.rolloutFailure.isEmpty();
+  }
+
+  /** Returns why the rollout has halted in some slot, or an empty string. */
+  String findFailure(Collection<ShardState> shards) {
+    return shards.stream()
+        .flatMap(shard -> Arrays.stream(shard.slots).map(slot -> slot.rolloutFailure))
+        .reduce(failure, (first, next) -> first.isEmpty() ? next : first);
+  }
+
+  /** The occupant may be hostile, so only its slot falls back, and not from a quorum's image. */
   void recordFailure(ShardState shard, int slotIndex, Occupant occupant) {
-    if (failure.isEmpty()
+    int memberCount = 0;
+    for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
+      boolean hasImage = shard.slots[index].current.image.equals(pinnedImage);
+      memberCount += hasImage && index != slotIndex && shard.view.isMember(index) ? 1 : 0;
+    }
+    if ((memberCount < Thresholds.QUORUM || occupant.stopCause == Command.StopCause.IMAGE_REFUSED)
         && !ignoresFailures
         && occupant.image.equals(pinnedImage)
         && !shard.slots[slotIndex].provenImage.equals(pinnedImage)
         && pinCount > 1) {
-      failure =
+      shard.slots[slotIndex].rolloutFailure =
           "image=%s failed in shard=%s slot=%s with cause=%s"
               .formatted(pinnedImage.digest(), shard.id, slotIndex, occupant.stopCause);
     }
@@ -168,14 +182,15 @@ final class Rollout implements Encodable {
     encoder.put(previousImage);
   }
 
-  private void endProposal(String reason) {
+  private void endProposal(String reason, Collection<ShardState> shards) {
     if (reason.isEmpty()) {
-      if (failure.isEmpty() && !pinnedImage.equals(proposedImage)) {
+      if (findFailure(shards).isEmpty() && !pinnedImage.equals(proposedImage)) {
         previousImage = pinnedImage;
       }
       pinnedImage = proposedImage;
       ignoresFailures = proposalIgnoresFailures;
       failure = "";
+      shards.forEach(shard -> Arrays.stream(shard.slots).forEach(slot -> slot.rolloutFailure = ""));
     }
     refusal = reason;
     proposedImage = Image.NONE;

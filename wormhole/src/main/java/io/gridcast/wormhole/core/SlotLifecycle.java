@@ -146,6 +146,7 @@ final class SlotLifecycle {
     slot.successor = successor;
     slot.rebuildKind = kind;
     slot.rebuildCount++;
+    slot.rolloutFailure = kind == RebuildKind.REACTIVE ? slot.rolloutFailure : "";
     slot.ordered &= kind != RebuildKind.ORDERED;
     slot.deadlineStartMicros = slot.overdue ? slot.deadlineStartMicros : cell.nowMicros;
     slot.provenImage = shard.view.isMember(index) ? slot.current.image : slot.provenImage;

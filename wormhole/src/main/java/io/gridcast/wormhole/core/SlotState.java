@@ -46,6 +46,9 @@ final class SlotState implements Encodable {
   /** The image of the last member that has ended, unless it crashed soon after its start. */
   Image provenImage = Image.NONE;
 
+  /** Why the slot avoids the pinned image until its next planned or ordered rebuild, or empty. */
+  String rolloutFailure = "";
+
   /** The size of the state that the slot's member reported, or the shard's at that member's end. */
   long stateBytes;
 
@@ -94,6 +97,7 @@ final class SlotState implements Encodable {
     slot.rebuildCount = decoder.getLong();
     slot.overdue = decoder.getBoolean();
     slot.suspicion = Rollout.getText(decoder);
+    slot.rolloutFailure = Rollout.getText(decoder);
     slot.suspectIncarnation = decoder.getLong();
     slot.ordered = decoder.getBoolean();
     slot.orderCount = decoder.getLong();
@@ -108,6 +112,7 @@ final class SlotState implements Encodable {
   public void writeTo(Encoder encoder) {
     encoder.putLong(deadlineStartMicros).putLong(lastIncarnation).putEnum(rebuildKind);
     Rollout.putText(encoder.putLong(rebuildCount).putBoolean(overdue), suspicion);
+    Rollout.putText(encoder, rolloutFailure);
     encoder.putLong(suspectIncarnation).putBoolean(ordered).putLong(orderCount);
     encoder.put(provenImage).putLong(stateBytes).put(current).putBoolean(successor != null);
     if (successor != null) {

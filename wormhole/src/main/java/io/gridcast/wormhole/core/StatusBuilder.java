@@ -53,7 +53,7 @@ final class StatusBuilder {
         new RolloutStatus(
             rollout.pinnedImage.digest(),
             rollout.pinnedImage.manifest().getTargetApplication(),
-            !rollout.failure.isEmpty(),
+            !rollout.findFailure(state.shards.values()).isEmpty(),
             rollout.pinCount,
             rollout.hasProposal(),
             rollout.refusal),
@@ -77,7 +77,7 @@ final class StatusBuilder {
         log.getForkEvidence(),
         log.describeColdStart(),
         unreachableHosts,
-        state.rollout.failure,
+        state.rollout.findFailure(state.shards.values()),
         Arrays.stream(state.transferRates).boxed().toList(),
         replicas.stream().map(this::diagnoseShard).toList());
   }

@@ -15,6 +15,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The UDP socket on the control network. It has no connections, so it recovers with the link. */
@@ -26,7 +27,7 @@ final class ControlChannel {
 
   private final WormholeConfig config;
   private final ControlFilter filter;
-  private final FrameAuthenticator authenticator;
+  final FrameAuthenticator authenticator;
   private final DatagramChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(2 * WormholePorts.MAX_FRAME_BYTES);
   private final TokenBucket[] challengeBudgets = new TokenBucket[Thresholds.SLOT_COUNT];
@@ -39,10 +40,11 @@ final class ControlChannel {
   private long secondStartNanos = BootClock.getNanos();
   private long secondStartBytes;
 
-  ControlChannel(WormholeConfig config, byte[] key, ControlFilter filter) throws IOException {
+  ControlChannel(WormholeConfig config, List<byte[]> keys, ControlFilter filter)
+      throws IOException {
     this.config = config;
     this.filter = filter;
-    authenticator = new FrameAuthenticator(config.core().host(), key);
+    authenticator = new FrameAuthenticator(config.core().host(), keys);
     Arrays.setAll(
         challengeBudgets, host -> new TokenBucket(CHALLENGES_PER_SECOND, 2, BootClock.getNanos()));
     InetSocketAddress address = config.controlAddresses().get(config.core().host());

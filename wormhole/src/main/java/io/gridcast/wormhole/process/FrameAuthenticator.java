@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each process has a random session id and numbers its datagrams. A receiver accepts a new
  * session only from a datagram that echoes its current challenge, which it then replaces, so no
- * datagram of an earlier session, or sent to an earlier receiver, is accepted again.
+ * datagram of an earlier session, or sent to an earlier receiver, is accepted again. A datagram has
+ * a tag for each of its sender's keys, and begins with their count.
  */
 final class FrameAuthenticator {
   private static final String ALGORITHM = "HmacSHA256";
-  private static final int VERSION = 1;
+
   private static final int HEADER_BYTES = 3 + 4 * Long.BYTES;
   private static final int TAG_BYTES = 16;
 
@@ -38,42 +40,44 @@ final class FrameAuthenticator {
   }
 
   private final int host;
-  private final Mac mac;
+  private List<Mac> macs = List.of();
+  private int rotatedHostMask;
   private final SecureRandom random = new SecureRandom();
   private final long session = random.nextLong() | 1;
   private final Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
 
-  FrameAuthenticator(int host, byte[] key) {
+  FrameAuthenticator(int host, List<byte[]> keys) {
     this.host = host;
-    try {
-      mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(key, ALGORITHM));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK provides " + ALGORITHM, e);
-    }
+    setKeys(keys);
     for (int index = 0; index < peers.length; index++) {
       peers[index] = new Peer();
       peers[index].localChallenge = random.nextLong() | 1;
     }
   }
 
+  /** Returns the hosts that have used the first of the last call's keys as their own first. */
+  int setKeys(List<byte[]> keys) {
+    macs = keys.stream().map(FrameAuthenticator::createMac).toList();
+    int hostMask = rotatedHostMask;
+    rotatedHostMask = 1 << host;
+    return hostMask;
+  }
+
   byte[] sealFrame(int receiver, byte[] frame) {
     Peer peer = peers[receiver];
-    ByteBuffer datagram = ByteBuffer.allocate(HEADER_BYTES + frame.length + TAG_BYTES);
-    datagram.put((byte) VERSION).put((byte) host).put((byte) receiver);
+    int tagOffset = HEADER_BYTES + frame.length;
+    ByteBuffer datagram = ByteBuffer.allocate(tagOffset + macs.size() * TAG_BYTES);
+    datagram.put((byte) macs.size()).put((byte) host).put((byte) receiver);
     datagram.putLong(session).putLong(++peer.sentCount);
     datagram.putLong(peer.localChallenge).putLong(peer.remoteChallenge).put(frame);
-    return datagram.put(computeTag(datagram.array())).array();
+    macs.forEach(mac -> datagram.put(computeTag(mac, datagram.array(), tagOffset)));
+    return datagram.array();
   }
 
   /** Returns null unless a wormhole of this cell sealed {@code datagram} for this host. */
   @Nullable Opened openDatagram(byte[] datagram) {
-    int tagOffset = datagram.length - TAG_BYTES;
-    if (tagOffset < HEADER_BYTES
-        || datagram[0] != VERSION
-        || datagram[2] != host
-        || !MessageDigest.isEqual(
-            computeTag(datagram), Arrays.copyOfRange(datagram, tagOffset, datagram.length))) {
+    int tagOffset = datagram.length == 0 ? 0 : datagram.length - (datagram[0] & 3) * TAG_BYTES;
+    if (tagOffset < HEADER_BYTES || datagram[2] != host || !verifyTags(datagram, tagOffset)) {
       return null;
     }
     int sender = datagram[1];
@@ -111,8 +115,31 @@ final class FrameAuthenticator {
     return true;
   }
 
-  private byte[] computeTag(byte[] datagram) {
-    mac.update(datagram, 0, datagram.length - TAG_BYTES);
+  private boolean verifyTags(byte[] datagram, int tagOffset) {
+    for (int keyIndex = 0; keyIndex < macs.size(); keyIndex++) {
+      byte[] tag = computeTag(macs.get(keyIndex), datagram, tagOffset);
+      for (int offset = tagOffset; offset < datagram.length; offset += TAG_BYTES) {
+        if (MessageDigest.isEqual(tag, Arrays.copyOfRange(datagram, offset, offset + TAG_BYTES))) {
+          rotatedHostMask |= keyIndex == 0 && offset == tagOffset ? 1 << datagram[1] : 0;
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static byte[] computeTag(Mac mac, byte[] datagram, int length) {
+    mac.update(datagram, 0, length);
     return Arrays.copyOf(mac.doFinal(), TAG_BYTES);
+  }
+
+  private static Mac createMac(byte[] key) {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(key, ALGORITHM));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK provides " + ALGORITHM, e);
+    }
   }
 }

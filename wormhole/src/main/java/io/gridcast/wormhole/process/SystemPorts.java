@@ -40,7 +40,7 @@ final class SystemPorts implements WormholePorts {
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
   private final AuditLog auditLog;
-  private final Signer signer;
+  volatile Signer signer;
   private final SyncMarker syncMarker;
   private final Executor signingWorker;
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);

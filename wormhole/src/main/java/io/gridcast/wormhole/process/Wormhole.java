@@ -41,7 +41,7 @@ public final class Wormhole {
     WormholeKeys keys = WormholeKeys.read(config.keyFile());
     loop = new EventLoop();
     // The bind comes first: a second process with this configuration fails before it touches files.
-    channel = new ControlChannel(config, keys.getControlKey(), filter);
+    channel = new ControlChannel(config, keys.controlKeys(), filter);
     PrivateFiles.createDirectory(config.runDirectory());
     Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
@@ -55,7 +55,7 @@ public final class Wormhole {
             supervisor,
             new AuditLog(config.getAuditFile(), diskWorker),
             keys,
-            new SyncMarker(SyncMarker.getFile(keys.getControlKey(), config.core().host())));
+            new SyncMarker(SyncMarker.getFile(keys.controlKeys().get(0), config.core().host())));
     storage =
         new FileStorage(
             config.dataDirectory(),
@@ -116,8 +116,19 @@ public final class Wormhole {
           runOnLoop(() -> core.getOrders().replaceDirectory(request.shard(), request.slot()));
       case RECOVER_SHARD ->
           callOnLoop(() -> core.getOrders().recoverShard(request.shard(), request.force()));
+      case RELOAD_KEYS -> reloadKeys();
       case FORCE_COLD_START -> runOnLoop(core.getLog()::forceColdStart);
     };
+  }
+
+  private long reloadKeys() {
+    try {
+      WormholeKeys keys = WormholeKeys.read(config.keyFile());
+      ports.signer = keys;
+      return callOnLoop(() -> channel.authenticator.setKeys(keys.controlKeys()));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new RefusedException("cannot read the keys: " + e);
+    }
   }
 
   private void setTransferRate(long bytesPerSecond) {

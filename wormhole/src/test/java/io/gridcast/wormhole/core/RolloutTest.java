@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -12,8 +11,10 @@ import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RolloutTest {
@@ -83,18 +84,19 @@ class RolloutTest {
 
   @ParameterizedTest
   @ValueSource(longs = {100_000_000, 400_000_000})
-  void haltsAtFirstSlotThatFailsBeforeOrAfterAdmission(long lifetimeNanos) {
+  void returnsEachSlotFromAnImageThatFailsBeforeOrAfterAdmission(long lifetimeNanos) {
     cell.hosts.forEach(host -> failNewImage(host, lifetimeNanos));
     pinImage(NEW_IMAGE);
-    cell.runFor(25_000);
-    cell.waitUntil(5000, cell::isComplete);
-    assertThat(cell.hosts)
-        .filteredOn(
-            host ->
-                host.launches.stream()
-                    .anyMatch(launch -> launch.image().equals(NEW_IMAGE.digest())))
-        .hasSize(1);
-    assertThat(countSlots(FIRST_IMAGE)).isEqualTo(7);
+
+    for (int elapsedMillis = 0; elapsedMillis < 25_000; elapsedMillis += 10) {
+      cell.runFor(10);
+      assertThat(countSlots(NEW_IMAGE)).isLessThanOrEqualTo(1);
+      assertThat(IntStream.range(0, 7).filter(cell.getShard(0).view()::isMember))
+          .hasSizeGreaterThanOrEqualTo(6);
+    }
+    cell.waitUntil(5000, () -> cell.isComplete() && countSlots(FIRST_IMAGE) == 7);
+
+    assertThat(getVersions()).containsExactly(OLD_VERSION);
     assertThat(cell.getShard(0).slots()).allMatch(slot -> slot.rebuildCount() > 0);
     assertThat(cell.getCoordinator().core.getStatus().diagnostics().rolloutFailure()).isNotEmpty();
 
@@ -104,7 +106,6 @@ class RolloutTest {
 
   /** Only the first incarnation on the new image exits, and no correct one does. */
   @Test
-  @ExpectedFailure("hostile-exit-halts-rollout")
   void oneHostileExitDoesNotKeepTheOldImageInTheOtherSlots() {
     for (SimulatedHost host : cell.hosts) {
       failNewImage(host, 100_000_000);
@@ -121,6 +122,25 @@ class RolloutTest {
     cell.runFor(45_000);
 
     assertThat(countSlots(NEW_IMAGE)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0,100000000", "0,1,400000000", "3,5,100000000", "4,6,400000000"})
+  void slotsThatAlwaysExitOnTheNewImageStopNeitherTheOthersNorItsActivation(
+      int firstSlot, int secondSlot, long lifetimeNanos) {
+    failNewImage(cell.hosts.get(firstSlot), lifetimeNanos);
+    failNewImage(cell.hosts.get(secondSlot), lifetimeNanos);
+    pinImage(NEW_IMAGE);
+
+    cell.waitUntil(
+        2 * cell.getCoordinator().core.getStatus().exposureBoundMillis(),
+        () -> getVersions().contains(NEW_VERSION));
+
+    for (int slot = 0; slot < 7; slot++) {
+      if (slot != firstSlot && slot != secondSlot) {
+        assertThat(cell.getReplica(0, slot).launch.image()).isEqualTo(NEW_IMAGE.digest());
+      }
+    }
   }
 
   @Test

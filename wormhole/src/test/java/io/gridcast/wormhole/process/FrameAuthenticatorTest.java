@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,8 +12,8 @@ class FrameAuthenticatorTest {
   private static final byte[] KEY = new Digest(1, 2, 3, 4).encode();
   private static final byte[] FRAME = {42};
 
-  private final FrameAuthenticator sender = new FrameAuthenticator(0, KEY);
-  private final FrameAuthenticator receiver = new FrameAuthenticator(1, KEY);
+  private final FrameAuthenticator sender = new FrameAuthenticator(0, List.of(KEY));
+  private final FrameAuthenticator receiver = new FrameAuthenticator(1, List.of(KEY));
 
   @BeforeEach
   void connect() {
@@ -44,7 +45,7 @@ class FrameAuthenticatorTest {
   void rejectsOtherKeyAndOtherReceiver() {
     assertThat(
             receiver.openDatagram(
-                new FrameAuthenticator(0, Digest.ZERO.encode()).sealFrame(1, FRAME)))
+                new FrameAuthenticator(0, List.of(Digest.ZERO.encode())).sealFrame(1, FRAME)))
         .isNull();
     assertThat(receiver.openDatagram(sender.sealFrame(2, FRAME))).isNull();
   }
@@ -52,13 +53,41 @@ class FrameAuthenticatorTest {
   @Test
   void rejectsReplayAfterEitherSideRestarts() {
     byte[] recorded = sender.sealFrame(1, FRAME);
-    FrameAuthenticator restartedReceiver = new FrameAuthenticator(1, KEY);
+    FrameAuthenticator restartedReceiver = new FrameAuthenticator(1, List.of(KEY));
     assertThat(restartedReceiver.openDatagram(recorded).fresh()).isFalse();
     exchangeChallenge(sender, restartedReceiver);
     assertThat(restartedReceiver.openDatagram(recorded).fresh()).isFalse();
 
-    exchangeChallenge(new FrameAuthenticator(0, KEY), receiver);
+    exchangeChallenge(new FrameAuthenticator(0, List.of(KEY)), receiver);
     assertThat(receiver.openDatagram(recorded).fresh()).isFalse();
+  }
+
+  @Test
+  void losesNoFrameInARotationAndThenRejectsTheOldKey() {
+    byte[] newKey = Digest.ZERO.encode();
+    byte[] oldDatagram = sender.sealFrame(1, FRAME);
+    for (List<byte[]> keys : List.of(List.of(newKey, KEY), List.of(newKey))) {
+      for (FrameAuthenticator rotating : List.of(sender, receiver)) {
+        byte[] inFlight = sender.sealFrame(1, FRAME);
+        rotating.setKeys(keys);
+        assertThat(receiver.openDatagram(inFlight).frame()).isEqualTo(FRAME);
+        assertThat(receiver.openDatagram(sender.sealFrame(1, FRAME)).fresh()).isTrue();
+        assertThat(sender.openDatagram(receiver.sealFrame(0, FRAME)).fresh()).isTrue();
+      }
+    }
+    assertThat(receiver.openDatagram(oldDatagram)).isNull();
+  }
+
+  @Test
+  void reportsOnlyTheHostsThatHaveTheNewKey() {
+    List<byte[]> keys = List.of(Digest.ZERO.encode(), KEY);
+    receiver.setKeys(keys);
+    receiver.openDatagram(sender.sealFrame(1, FRAME));
+    assertThat(receiver.setKeys(keys)).isEqualTo(0b10);
+
+    sender.setKeys(keys);
+    receiver.openDatagram(sender.sealFrame(1, FRAME));
+    assertThat(receiver.setKeys(keys)).isEqualTo(0b11);
   }
 
   private static void exchangeChallenge(FrameAuthenticator from, FrameAuthenticator to) {

@@ -1,0 +1,128 @@
+package io.gridcast.host;
+
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.AdminClient;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the key file that the wormhole reads. It follows the bundle's, which an operator can
+ * replace at any time, and adds the previous control key until every host of the cell has the new
+ * one.
+ */
+final class ActiveKeys {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final HostBundle bundle;
+  private final Consumer<String> log;
+  private WormholeKeys active;
+  private boolean isLoaded;
+  private int rotatedHostMask;
+  private String lastProgress = "";
+
+  /** The key file of {@code bundle} must have been checked. */
+  ActiveKeys(HostBundle bundle, Consumer<String> log) throws IOException {
+    this.bundle = bundle;
+    this.log = log;
+    WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
+    active = Files.exists(getFile(bundle)) ? WormholeKeys.read(getFile(bundle)) : configured;
+    writeKeys(listControlKeys(configured), configured);
+    isLoaded = true; // The wormhole reads the file at its start.
+  }
+
+  /** Its name has the cell's id, so that a new deployment inherits no key. */
+  static Path getFile(HostBundle bundle) {
+    return bundle.directory().resolve("active-" + bundle.getCellId() + ".key");
+  }
+
+  void updateKeys(AdminClient wormhole) throws IOException {
+    try {
+      followBundle();
+    } catch (IOException | IllegalArgumentException | ConfigurationException e) {
+      // The operator may be half way through copying the files.
+      reportProgress("keeps its keys, since " + e.getMessage());
+    }
+    if (isLoaded && active.controlKeys().size() == 1) {
+      return;
+    }
+
+    int reportedMask;
+    try {
+      reportedMask = wormhole.reloadKeys();
+    } catch (IOException e) {
+      return; // The wormhole is down, and the next poll tries again.
+    }
+    if (!isLoaded) {
+      isLoaded = true; // The mask describes the keys before this call.
+      reportProgress(
+          "signs with public_key="
+              + active.publicKey()
+              + (active.controlKeys().size() == 1
+                  ? ", and accepts only its newest control key"
+                  : ""));
+      return;
+    }
+    rotatedHostMask |= reportedMask;
+    List<String> waitingHosts =
+        IntStream.range(0, Thresholds.SLOT_COUNT)
+            .filter(slot -> (rotatedHostMask & (1 << slot)) == 0)
+            .mapToObj(
+                slot -> bundle.inventory().getCellHosts(bundle.host().cell()).get(slot).name())
+            .toList();
+    if (waitingHosts.isEmpty()) {
+      writeKeys(List.of(active.controlKeys().get(0)), active);
+    } else {
+      reportProgress(
+          "accepts the previous control key until hosts=" + waitingHosts + " have the new one");
+    }
+  }
+
+  private void followBundle() throws IOException {
+    WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
+    if (!configured.publicKey().equals(active.publicKey()) || !hasActiveControlKey(configured)) {
+      // Clients accept only the signing key that the present placement names.
+      HostBundle.open(bundle.directory()).checkKeys(configured);
+      writeKeys(listControlKeys(configured), configured);
+    } else if (Files.notExists(getFile(bundle))) {
+      writeKeys(active.controlKeys(), active);
+    }
+  }
+
+  /** After an unfinished rotation, only the oldest key is known to every host. */
+  private List<byte[]> listControlKeys(WormholeKeys configured) {
+    List<byte[]> keys = active.controlKeys();
+    return hasActiveControlKey(configured)
+        ? keys
+        : List.of(configured.controlKeys().get(0), keys.get(keys.size() - 1));
+  }
+
+  private boolean hasActiveControlKey(WormholeKeys configured) {
+    return Arrays.equals(configured.controlKeys().get(0), active.controlKeys().get(0));
+  }
+
+  private void writeKeys(List<byte[]> controlKeys, WormholeKeys signer) throws IOException {
+    WormholeKeys keys = new WormholeKeys(controlKeys, signer.privateKey(), signer.publicKey());
+    InheritedOwnership.writeFile(getFile(bundle), ConfigWriter.formatKeys(keys));
+    active = keys;
+    isLoaded = false;
+    rotatedHostMask = 0;
+  }
+
+  private void reportProgress(String progress) {
+    if (!progress.equals(lastProgress)) {
+      lastProgress = progress;
+      log.accept(bundle.host().name() + " " + progress);
+    }
+  }
+}
