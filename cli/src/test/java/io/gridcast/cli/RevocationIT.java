@@ -13,7 +13,6 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +73,7 @@ class RevocationIT {
   void revokedConsoleIsAddedAgainToItsOwnGroups() throws Exception {
     runClientCommand(directory, "add", 12, "--groups", 1);
     runClientCommand(directory, "revoke", 12);
+    assertThat(directory.resolve("clients/console-12.withdrawn")).doesNotExist();
     runClientCommand(directory, "add", 12);
 
     assertThat(ClientBundle.read(getBundleFile(directory, 12)).groups())
@@ -138,11 +138,13 @@ class RevocationIT {
 
   @Test
   void outdatedCopyRevokesAGroupThatWasAddedOffline() throws Exception {
+    Path offline = copyAdministratorFiles("offline-17");
     runClientCommand(directory, "add", 17, "--groups", 0);
     Path backup = copyAdministratorFiles("backup-17");
-    Path offline = copyAdministratorFiles("offline-17");
-    makeGroup1Unreachable(offline.resolve("clients/administrator-0.bundle"));
-    assertThat(runClientCommand(offline, "add", 17, "--groups", 1).exitCode()).isZero();
+    assertThat(runClientCommand(backup, "add", 17, "--groups", 1, "--offline").errors())
+        .contains("omit --offline");
+    assertThat(runClientCommand(offline, "add", 17, "--groups", 1, "--offline").exitCode())
+        .isZero();
 
     assertThat(runClientCommand(backup, "revoke", 17).exitCode()).isZero();
 
@@ -155,7 +157,7 @@ class RevocationIT {
     runClientCommand(directory, "add", 18, "--groups", 1);
     makeGroup1Unreachable(backup.resolve("clients/administrator-0.bundle"));
 
-    assertThat(runClientCommand(backup, "add", 18, "--groups", 1).exitCode()).isZero();
+    assertThat(runClientCommand(backup, "add", 18, "--groups", 1, "--offline").exitCode()).isZero();
 
     assertThat(listUsableGroups(getBundleFile(backup, 18), 18)).containsExactly(1);
     assertThat(listUsableGroups(getBundleFile(directory, 18), 18)).isEmpty();
@@ -166,7 +168,8 @@ class RevocationIT {
     Path backup = copyAdministratorFiles("backup-21");
     Path offline = copyAdministratorFiles("offline-21");
     makeGroup1Unreachable(offline.resolve("clients/administrator-0.bundle"));
-    assertThat(runClientCommand(offline, "add", 21, "--groups", 1).exitCode()).isZero();
+    assertThat(runClientCommand(offline, "add", 21, "--groups", 1, "--offline").exitCode())
+        .isZero();
 
     assertThat(runClientCommand(backup, "add", 21, "--groups", 1).exitCode()).isZero();
 
@@ -196,7 +199,6 @@ class RevocationIT {
   }
 
   @Test
-  @ExpectedFailure("add-groups-from-backup-offline")
   void addingAGroupOfflineFromABackupSucceedsOnlyWithAUsableBundle() throws Exception {
     runClientCommand(directory, "add", 22, "--groups", 0);
     Path backup = copyAdministratorFiles("backup-22");

@@ -9,10 +9,12 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterPage;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Signer;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +147,26 @@ public final class GroupClient implements AutoCloseable {
       ClientId client, SendOptions options) {
     return submit(Operations.createRosterRead(client), options)
         .thenApply(result -> Operations.decodeRosterEntry(result.value()));
+  }
+
+  /** Returns all entries of this group's roster. Only an administrator may read them. */
+  public CompletableFuture<List<RosterEntry>> listRosterEntries(SendOptions options) {
+    return appendRosterPages(new ArrayList<>(), options);
+  }
+
+  private CompletableFuture<List<RosterEntry>> appendRosterPages(
+      List<RosterEntry> entries, SendOptions options) {
+    ClientId last = entries.isEmpty() ? null : entries.get(entries.size() - 1).client();
+    return submit(Operations.createRosterList(last), options)
+        .thenCompose(
+            result -> {
+              List<RosterEntry> page =
+                  Decoder.decode(result.value(), RosterPage::readFrom).entries();
+              entries.addAll(page);
+              return page.size() < RosterPage.MAX_ENTRIES
+                  ? CompletableFuture.completedFuture(entries)
+                  : appendRosterPages(entries, options);
+            });
   }
 
   /**

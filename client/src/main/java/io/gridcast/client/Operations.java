@@ -9,6 +9,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.StreamId;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the operations that the replicas themselves interpret. */
 public final class Operations {
@@ -35,6 +36,12 @@ public final class Operations {
   static Operation createRosterRead(ClientId client) {
     return new Operation(
         Operation.Kind.READ_ROSTER, ClientIds.write(new Encoder(8), client).toBytes());
+  }
+
+  static Operation createRosterList(@Nullable ClientId after) {
+    return new Operation(
+        Operation.Kind.LIST_ROSTER,
+        after == null ? new byte[0] : ClientIds.write(new Encoder(8), after).toBytes());
   }
 
   static Optional<RosterEntry> decodeRosterEntry(byte[] value) {

@@ -1,7 +1,6 @@
 package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeKeys;
@@ -49,7 +48,7 @@ final class ActiveKeys {
   void updateKeys(AdminClient wormhole) throws IOException {
     try {
       followBundle();
-    } catch (IOException | IllegalArgumentException | ConfigurationException e) {
+    } catch (IOException | IllegalArgumentException e) {
       // The operator may be half way through copying the files.
       reportProgress("keeps its keys, since " + e.getMessage());
     }

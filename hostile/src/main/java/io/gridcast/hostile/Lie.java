@@ -144,7 +144,14 @@ final class Lie implements Behaviour {
       case LOCATE_STREAM -> new Encoder(16).putLong(1).putLong(falseNumber).toBytes();
       case READ_CHECKSUMS -> new Encoder(4).putInt((int) falseNumber).toBytes();
       case READ_SEQUENCES -> new OutboxSequences(List.of(falseNumber)).encode();
-      case MULTICAST, ACKNOWLEDGE, REVOKE, PROVISION, UPDATE_ROSTER, READ_ROSTER, TRANSFER ->
+      case MULTICAST,
+          ACKNOWLEDGE,
+          REVOKE,
+          PROVISION,
+          UPDATE_ROSTER,
+          READ_ROSTER,
+          LIST_ROSTER,
+          TRANSFER ->
           new byte[0];
     };
   }

@@ -89,7 +89,7 @@ public record Credential(
         || switch (kind) {
           case QUERY, LOCATE_STREAM, READ_ROSTER, READ_CHECKSUMS, READ_SEQUENCES, ACKNOWLEDGE ->
               true;
-          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER, TRANSFER -> false;
+          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER, LIST_ROSTER, TRANSFER -> false;
         };
   }
 

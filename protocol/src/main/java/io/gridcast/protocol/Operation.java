@@ -42,7 +42,11 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
     /** Like {@code READ_CHECKSUMS}, but returns their {@link OutboxSequences}. */
     READ_SEQUENCES,
     /** Administrators only: a step of a backup or a restore. */
-    TRANSFER
+    TRANSFER,
+    /**
+     * Administrators only: returns a {@link RosterPage}, which follows a client id if there is one.
+     */
+    LIST_ROSTER
   }
 
   public static Operation readFrom(Decoder decoder) {

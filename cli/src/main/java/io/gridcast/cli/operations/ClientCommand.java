@@ -20,11 +20,16 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Adds and revokes clients. */
+/** Adds, rotates, revokes and lists clients. */
 @Command(
     name = "client",
-    description = "Add or revoke a substation or a console.",
-    subcommands = {ClientCommand.Add.class, ClientCommand.Revoke.class})
+    description = "Add, rotate, revoke or list substations and consoles.",
+    subcommands = {
+      ClientCommand.Add.class,
+      ClientRotateCommand.class,
+      ClientCommand.Revoke.class,
+      ClientListCommand.class
+    })
 public final class ClientCommand {
   private ClientCommand() {}
 
@@ -45,7 +50,7 @@ public final class ClientCommand {
       name = "add",
       description = {
         "Issue a client's bundle with a new key, and print its path.",
-        "An earlier bundle is revoked first, which needs the ordinary network. A console that only gains --groups keeps its key."
+        "An earlier bundle is revoked first. A console that only gains --groups keeps its key. Needs the ordinary network."
       })
   static final class Add extends OperatorCommand {
     @Mixin private DeploymentOption directory = new DeploymentOption();
@@ -68,6 +73,11 @@ public final class ClientCommand {
             "Whether the groups refuse the console's updates and multicasts. Default: as its last bundle, or else no.")
     private @Nullable Boolean requestedReadOnly;
 
+    @Option(
+        names = "--offline",
+        description = "Ask no group. Only for a client that this directory has as new or revoked.")
+    private boolean isOffline;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       DirectoryLock lock = directory.lockDeployment(this::printNote);
@@ -77,6 +87,24 @@ public final class ClientCommand {
                 directory.openDeployment(), clientOption.getClient(), requestedGroups));
       }
       return 0;
+    }
+
+    /**
+     * A replacement goes on without some groups, so that it revokes a stolen bundle in the others.
+     */
+    private void fetchEntries(Provisioner provisioner, ClientId client) throws IOException {
+      try {
+        provisioner.fetchEntries(client);
+      } catch (IOException e) {
+        Set<Integer> groups = provisioner.listProvisionedGroups(client);
+        if (groups.isEmpty() || !groups.containsAll(requestedGroups)) {
+          throw new IOException(
+              "no bundle was issued, since "
+                  + e.getMessage()
+                  + "; repeat the command, or add a new client with --offline",
+              e);
+        }
+      }
     }
 
     private void addClient(Deployment deployment) throws IOException {
@@ -93,10 +121,13 @@ public final class ClientCommand {
       }
       Provisioner provisioner = Provisioner.open(deployment);
       Set<Integer> recordedGroups = provisioner.listLatestGroups(client);
-      try {
-        provisioner.fetchEntries(client);
-      } catch (IOException e) {
-        printNote("the rosters of this directory are taken as current, since " + e.getMessage());
+      if (!isOffline) {
+        fetchEntries(provisioner, client);
+      } else if (!provisioner.listProvisionedGroups(client).isEmpty()
+          || provisioner.isRevocationPending(client)) {
+        throw new ConfigurationException(
+            client
+                + " has a bundle, and only its groups know whether that is valid; omit --offline");
       }
       Set<Integer> provisionedGroups = provisioner.listProvisionedGroups(client);
       Set<Integer> groups = new TreeSet<>(requestedGroups);
@@ -125,16 +156,11 @@ public final class ClientCommand {
       registry.setReadOnly(client, isReadOnly);
       deployment.issueClientBundle(client, List.copyOf(groups));
       announcedGroups.addAll(groups);
-      try {
+      if (isOffline) {
+        printNote(
+            client + " is provisioned, and any earlier bundle revoked, from its first message on");
+      } else {
         provisioner.announceRosters(announcedGroups);
-      } catch (IOException e) {
-        printNote(client + " is provisioned from its first message on, since " + e.getMessage());
-        if (provisionedGroups.isEmpty()) {
-          printNote(
-              "any bundle that another copy of this directory has issued to "
-                  + client
-                  + " stays valid until the command is repeated with the network");
-        }
       }
       printLine(registry.getBundleFile(client).toString());
     }

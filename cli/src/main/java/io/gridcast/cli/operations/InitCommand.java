@@ -1,9 +1,12 @@
 package io.gridcast.cli.operations;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.CellPlacements;
+import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.RecoveryPlan;
@@ -13,8 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Turns an inventory into bundles. */
@@ -31,6 +38,11 @@ public final class InitCommand extends OperatorCommand {
   @Mixin private DeploymentOption deployment = new DeploymentOption();
   @Mixin private ApplicationOption application = new ApplicationOption();
 
+  @Option(
+      names = "--offline",
+      description = "Do not ask the groups whether they already have the inventory's new clients.")
+  private boolean isOffline;
+
   @Override
   @SuppressWarnings("try") // The locks are only held.
   public Integer call() throws IOException, InterruptedException {
@@ -41,6 +53,9 @@ public final class InitCommand extends OperatorCommand {
     int clientCount = inventory.substationCount() + inventory.consoleCount();
     try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
+      if (!isOffline && Deployment.isDeployment(directory)) {
+        fetchNewClients(Deployment.open(directory), inventory);
+      }
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
       List<Integer> runningCells = fetchChangedCells(directory, inventory);
       Deployment created =
@@ -81,5 +96,26 @@ public final class InitCommand extends OperatorCommand {
       }
     }
     return cells;
+  /**
+   * The directory may be a backup, whose bundle for a client in service the groups would refuse.
+   */
+  private static void fetchNewClients(Deployment existing, Inventory inventory) throws IOException {
+    Set<ClientId> newClients = new HashSet<>(inventory.getClients());
+    existing.getInventory().getClients().forEach(newClients::remove);
+    new ClientList(existing).listClients().forEach(newClients::remove);
+    Set<Integer> groups = new TreeSet<>();
+    newClients.forEach(client -> groups.addAll(existing.getInventory().listPossibleGroups(client)));
+    if (groups.isEmpty() || existing.isDevelopment()) {
+      return;
+    }
+    try {
+      Provisioner.open(existing).fetchRosters(groups);
+    } catch (IOException e) {
+      throw new IOException(
+          "the inventory has new clients, and "
+              + e.getMessage()
+              + "; if the directory is no backup, use --offline",
+          e);
+    }
   }
 }

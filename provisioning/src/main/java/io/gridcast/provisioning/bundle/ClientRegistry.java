@@ -33,6 +33,9 @@ public final class ClientRegistry {
   private static final Pattern REVOCATION_FILE =
       Pattern.compile("(substation|console)-(\\d{1,10})" + Pattern.quote(REVOCATION_SUFFIX));
   private static final int VERSION = 1;
+  private static final int REVOCATION_VERSION = 2;
+
+  private record Revocation(long minimumGeneration, List<Integer> groups) {}
 
   private final Path deploymentDirectory;
   private final Path directory;
@@ -60,23 +63,51 @@ public final class ClientRegistry {
 
   /** Returns the lowest generation of the client's credentials that is not revoked. */
   public long getMinimumGeneration(ClientId client) {
-    Path file = getRevocationFile(client);
-    if (!Files.exists(file)) {
-      return 0;
-    }
-    return TomlSection.read(
-        file,
-        section -> {
-          section.getInt("version", VERSION, VERSION);
-          return section.getLong("minimum_generation", 1, Long.MAX_VALUE);
-        });
+    return readRevocation(client).minimumGeneration;
   }
 
   /** Records a revocation, so that the client's next bundle gets {@code minimumGeneration}. */
   public void recordRevocation(ClientId client, long minimumGeneration) throws IOException {
+    writeRevocation(client, new Revocation(minimumGeneration, listRevokedGroups(client)));
+  }
+
+  /** Returns the groups that the next bundle of a revoked client gets. */
+  List<Integer> listRevokedGroups(ClientId client) {
+    return readRevocation(client).groups;
+  }
+
+  void setRevokedGroups(ClientId client, List<Integer> groups) throws IOException {
+    if (!groups.equals(listRevokedGroups(client))) {
+      writeRevocation(client, new Revocation(getMinimumGeneration(client), groups));
+    }
+  }
+
+  private Revocation readRevocation(ClientId client) {
+    Path file = getRevocationFile(client);
+    if (!Files.exists(file)) {
+      return new Revocation(0, List.of());
+    }
+    return TomlSection.read(
+        file,
+        section -> {
+          boolean hasGroups =
+              section.getInt("version", VERSION, REVOCATION_VERSION) == REVOCATION_VERSION;
+          return new Revocation(
+              section.getLong("minimum_generation", 1, Long.MAX_VALUE),
+              hasGroups ? section.getIntList("groups", 0, inventory.groupCount() - 1) : List.of());
+        });
+  }
+
+  private void writeRevocation(ClientId client, Revocation revocation) throws IOException {
     InheritedOwnership.writeFile(
         getRevocationFile(client),
-        "version = " + VERSION + "\nminimum_generation = " + minimumGeneration + "\n");
+        "version = "
+            + REVOCATION_VERSION
+            + "\nminimum_generation = "
+            + revocation.minimumGeneration
+            + "\ngroups = "
+            + revocation.groups
+            + "\n");
   }
 
   /**
@@ -138,6 +169,12 @@ public final class ClientRegistry {
             .filter(bundle -> !isRevoked(bundle))
             .map(bundle -> Identity.parsePrivateKey(bundle.privateKey()))
             .orElseGet(Identity::generate);
+    return issueBundle(client, identity, generations);
+  }
+
+  synchronized ClientBundle issueBundle(
+      ClientId client, Identity identity, Map<GroupDescriptor, Long> generations)
+      throws IOException {
     boolean isReadOnly = isReadOnly(client);
     List<GroupAccess> groups = new ArrayList<>();
     for (Map.Entry<GroupDescriptor, Long> entry : generations.entrySet()) {

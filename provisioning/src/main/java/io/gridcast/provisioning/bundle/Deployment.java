@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.base.Digest;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,17 +274,7 @@ public final class Deployment {
 
   /** Returns whether the bundle here is the one that the groups of {@code client} accept. */
   public boolean hasCurrentBundle(ClientId client) throws IOException {
-    Map<Integer, Long> generations = new HashMap<>();
-    clients
-        .findBundle(client)
-        .filter(bundle -> !clients.isRevoked(bundle))
-        .ifPresent(
-            bundle ->
-                bundle
-                    .groups()
-                    .forEach(
-                        access ->
-                            generations.put(access.getGroup(), access.credential().generation())));
+    Map<Integer, Long> generations = getBundleGenerations(client);
     boolean isProvisioned = false;
     for (int group : inventory.listPossibleGroups(client)) {
       RosterEntry entry = getRosterStore(group).readEntries().get(client);
@@ -294,6 +286,14 @@ public final class Deployment {
       }
     }
     return isProvisioned;
+  }
+
+  /** Returns, by group, the generations of the client's bundle here, unless that is revoked. */
+  private Map<Integer, Long> getBundleGenerations(ClientId client) throws IOException {
+    return clients.findBundle(client).filter(bundle -> !clients.isRevoked(bundle)).stream()
+        .flatMap(bundle -> bundle.groups().stream())
+        .collect(
+            Collectors.toMap(GroupAccess::getGroup, access -> access.credential().generation()));
   }
 
   public RosterStore getRosterStore(int group) throws IOException {
@@ -326,8 +326,10 @@ public final class Deployment {
   /** A group that has withdrawn a console's credential alone needs a higher generation. */
   ClientBundle writeClientBundle(ClientId client, List<Integer> groups) throws IOException {
     Map<GroupDescriptor, Long> generations = new LinkedHashMap<>();
-    long minimumGeneration = clients.getMinimumGeneration(client);
+    Map<Integer, Long> issuedGenerations = getBundleGenerations(client);
     for (int group : groups) {
+      long minimumGeneration =
+          issuedGenerations.getOrDefault(group, clients.getMinimumGeneration(client));
       RosterEntry entry = getRosterStore(group).readEntries().get(client);
       generations.put(
           getGroupDescriptor(group),

@@ -110,8 +110,8 @@ final class InventoryClients {
     if (entries.stream().anyMatch(RosterEntry::isProvisioned)
         || (!entries.isEmpty() && Withdrawal.findWithdrawal(deployment, client).isEmpty())) {
       List<Integer> groups = List.copyOf(new Provisioner(deployment).listLatestGroups(client));
-      new Withdrawal(groups, false).writeFile(deployment, client);
       registry.recordRevocation(client, Provisioner.getNextGeneration(entries));
+      new Withdrawal(groups, false).writeFile(deployment, client);
       log.accept(
           client
               + " is revoked once a host of each of its groups has the new roster directory, or"

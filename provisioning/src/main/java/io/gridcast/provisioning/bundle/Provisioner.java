@@ -9,7 +9,6 @@ import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.ConfigurationException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,25 +20,18 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Adds and revokes clients, both in the administrator's directory and in the running groups. */
 public final class Provisioner {
   public static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
 
-  /** Short, since adding a client also works on a machine that is offline. */
-  private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(5);
-
-  /** Above the timeout of the calls themselves, whose failure says more. */
-  private static final Duration REVOCATION_CONNECT_TIMEOUT =
-      SendOptions.DEFAULT.timeout().multipliedBy(2);
+  /** A roster update is never too late, and on a slow link the default expiry would pass. */
+  private static final SendOptions OPTIONS =
+      SendOptions.DEFAULT.withExpiry(SendOptions.DEFAULT.timeout());
 
   private final Deployment deployment;
-
-  /**
-   * Whether no group of the last call was connected, so that an announcement need not wait again.
-   */
-  private boolean isOffline;
 
   private interface GroupCall<T> {
     CompletableFuture<T> startCall(int group, GroupClient groupClient) throws IOException;
@@ -105,7 +97,32 @@ public final class Provisioner {
    * @throws IOException if a group did not answer in time; the others' entries are kept
    */
   public void fetchEntries(ClientId client) throws IOException {
-    fetchEntries(client, ANNOUNCEMENT_CONNECT_TIMEOUT);
+    callGroups(
+        deployment.getInventory().listPossibleGroups(client),
+        (group, groupClient) -> groupClient.readRosterEntry(client, OPTIONS),
+        (group, answer) -> deployment.addRosterEntries(group, answer.stream().toList()));
+  }
+
+  /** Like {@link #fetchEntries}, for all clients of {@code groups}. */
+  public void fetchRosters(Collection<Integer> groups) throws IOException {
+    callGroups(
+        groups,
+        (group, groupClient) -> groupClient.listRosterEntries(OPTIONS),
+        deployment::addRosterEntries);
+  }
+
+  /**
+   * Makes the rosters of this directory and of all groups equal. The hosts thereby get, signed, the
+   * revocations that a rotated bundle's first use has caused.
+   */
+  public void synchronizeRosters() throws IOException {
+    Set<Integer> groups =
+        IntStream.range(0, deployment.getInventory().groupCount())
+            .boxed()
+            .collect(Collectors.toSet());
+    fetchRosters(groups);
+    deployment.writeRosters();
+    announceRosters(groups);
   }
 
   /**
@@ -116,7 +133,7 @@ public final class Provisioner {
   public Set<Integer> revokeClient(ClientId client) throws IOException {
     try {
       try {
-        fetchEntries(client, REVOCATION_CONNECT_TIMEOUT);
+        fetchEntries(client);
       } catch (IOException e) {
         // One group's outage must not keep a stolen bundle valid in the others.
         if (!findEntries(client).isEmpty()) {
@@ -125,7 +142,7 @@ public final class Provisioner {
         throw e;
       }
       sendRevocation(client);
-      fetchEntries(client, REVOCATION_CONNECT_TIMEOUT);
+      fetchEntries(client);
       if (!listProvisionedGroups(client).isEmpty()) {
         throw new IOException("another administrator has added it again");
       }
@@ -169,10 +186,7 @@ public final class Provisioner {
    * @throws IOException if one did not confirm
    */
   public void announceRosters(Set<Integer> groups) throws IOException {
-    if (isOffline) {
-      throw new IOException("groups=" + groups + " did not confirm: no member was connected");
-    }
-    sendRosters(groups, List.of(), ANNOUNCEMENT_CONNECT_TIMEOUT);
+    sendRosters(groups, List.of());
   }
 
   /** Returns the client's entry for each group. Unlike its bundle, these are never given away. */
@@ -198,7 +212,7 @@ public final class Provisioner {
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);
     // A group without an entry would still accept a credential that was issued offline.
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
-    sendRosters(groups, List.of(revocation), REVOCATION_CONNECT_TIMEOUT);
+    sendRosters(groups, List.of(revocation));
     recordRevocation(revocation, groups);
   }
 
@@ -209,69 +223,44 @@ public final class Provisioner {
     }
   }
 
-  private void fetchEntries(ClientId client, Duration connectTimeout) throws IOException {
-    callGroups(
-        deployment.getInventory().listPossibleGroups(client),
-        connectTimeout,
-        (group, groupClient) -> groupClient.readRosterEntry(client, SendOptions.DEFAULT),
-        (group, answer) -> {
-          if (answer.isPresent()) {
-            deployment.addRosterEntries(group, List.of(answer.get()));
-          }
-        });
-  }
-
   /** Sends whole rosters, so that a group also learns what it missed earlier. */
-  private void sendRosters(
-      Collection<Integer> groups, List<RosterEntry> newEntries, Duration connectTimeout)
+  private void sendRosters(Collection<Integer> groups, List<RosterEntry> newEntries)
       throws IOException {
     callGroups(
         groups,
-        connectTimeout,
         (group, groupClient) -> {
           List<RosterEntry> entries = new ArrayList<>(newEntries);
           entries.addAll(deployment.getRosterStore(group).readEntries().values());
-          return groupClient.updateRoster(entries, SendOptions.DEFAULT);
+          return groupClient.updateRoster(entries, OPTIONS);
         },
         (group, result) -> {});
   }
 
   /** Calls {@code groups} concurrently, and throws at the end if any of them failed. */
   private <T> void callGroups(
-      Collection<Integer> groups,
-      Duration connectTimeout,
-      GroupCall<T> call,
-      AnswerHandler<T> handler)
-      throws IOException {
+      Collection<Integer> groups, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
     ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
     Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
     List<Integer> failedGroups = new ArrayList<>();
     String cause = "";
-    int disconnectedCount = 0;
+
     try (ClientRuntime runtime = ClientRuntime.start()) {
-      Map<Integer, GroupClient> groupClients = new TreeMap<>();
+
       for (int group : groups) {
-        GroupClient groupClient = runtime.connect(administrator, group);
-        groupClients.put(group, groupClient);
-        results.put(group, call.startCall(group, groupClient));
+
+        results.put(group, call.startCall(group, runtime.connect(administrator, group)));
       }
-      GroupCalls.failDisconnectedCalls(
-          results,
-          group ->
-              Objects.requireNonNull(groupClients.get(group)).getStatus().connectedMemberCount()
-                  > 0,
-          connectTimeout);
       for (Map.Entry<Integer, CompletableFuture<T>> result : results.entrySet()) {
         try {
           handler.handleAnswer(result.getKey(), result.getValue().join());
         } catch (CompletionException e) {
           failedGroups.add(result.getKey());
-          disconnectedCount += e.getCause() instanceof TimeoutException ? 1 : 0;
+
           cause = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
         }
       }
     }
-    isOffline = disconnectedCount == groups.size();
+
     if (!failedGroups.isEmpty()) {
       throw new IOException("groups=" + failedGroups + " did not confirm: " + cause);
     }

@@ -24,7 +24,11 @@ final class RosterBuilder {
           new RosterEntry(client, registry.getMinimumGeneration(client), false),
           inventory.listPossibleGroups(client));
     }
+    ClientList clients = new ClientList(deployment);
     for (ClientBundle bundle : registry.listBundles()) {
+      if (clients.awaitsFirstUse(bundle)) {
+        continue; // Its entries would revoke the bundle that is in service.
+      }
       for (GroupAccess access : bundle.groups()) {
         addEntry(registry.getRosterEntry(bundle, access.getGroup()), List.of(access.getGroup()));
       }

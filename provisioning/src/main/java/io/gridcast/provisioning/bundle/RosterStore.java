@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,10 +55,27 @@ public final class RosterStore {
         .toList();
   }
 
-  /** Keeps those of {@code updates} that add an entry, up to the first forged one. */
+  /**
+   * Keeps those of {@code updates} that add an entry, or sign one under a newer authority key, up
+   * to the first forged one.
+   */
   public void addUpdates(List<RosterUpdate> updates) throws IOException {
-    Map<ClientId, RosterEntry> entries = readEntries();
+    List<RosterUpdate> stored = readFiles();
+    Map<Integer, Map<ClientId, RosterEntry>> entriesByAuthority = new HashMap<>();
     for (RosterUpdate update : updates) {
+      if (!descriptor
+          .rotatedKeys()
+          .acceptsIssuer(update.getSignedRequest().request().credential())) {
+        continue;
+      }
+      Map<ClientId, RosterEntry> entries =
+          entriesByAuthority.computeIfAbsent(
+              getAuthorityNumber(update),
+              number ->
+                  mergeEntries(
+                      stored.stream()
+                          .filter(other -> getAuthorityNumber(other) >= number)
+                          .toList()));
       if (update.getEntries().stream()
           .anyMatch(entry -> entry.supersedes(entries.get(entry.client())))) {
         if (!isAuthentic(update)) {
@@ -81,9 +99,17 @@ public final class RosterStore {
 
   /** Returns each client's greatest entry, sorted by client so that the authority's is the last. */
   public Map<ClientId, RosterEntry> readEntries() throws IOException {
+    return mergeEntries(readFiles());
+  }
+
+  private static int getAuthorityNumber(RosterUpdate update) {
+    return update.getSignedRequest().request().credential().authorityNumber();
+  }
+
+  private static Map<ClientId, RosterEntry> mergeEntries(List<RosterUpdate> updates) {
     Map<ClientId, RosterEntry> entries =
         new TreeMap<>(Comparator.comparingInt(ClientId::index).thenComparing(ClientId::role));
-    for (RosterUpdate update : readFiles()) {
+    for (RosterUpdate update : updates) {
       update.getEntries().forEach(entry -> entry.mergeInto(entries));
     }
     return entries;

@@ -22,7 +22,8 @@ record Withdrawal(List<Integer> groups, boolean isPending) {
   static Optional<Withdrawal> findWithdrawal(Deployment deployment, ClientId client) {
     Path file = getFile(deployment, client);
     if (!Files.exists(file)) {
-      return Optional.empty();
+      List<Integer> groups = deployment.getClientRegistry().listRevokedGroups(client);
+      return groups.isEmpty() ? Optional.empty() : Optional.of(new Withdrawal(groups, false));
     }
     return TomlSection.read(
         file,
@@ -35,13 +36,21 @@ record Withdrawal(List<Integer> groups, boolean isPending) {
         });
   }
 
+  /** A finished revocation keeps the groups in its own record, and needs no marker. */
   void writeFile(Deployment deployment, ClientId client) throws IOException {
+    ClientRegistry registry = deployment.getClientRegistry();
+    if (!isPending && registry.getMinimumGeneration(client) > 0) {
+      registry.setRevokedGroups(client, groups);
+      Files.deleteIfExists(getFile(deployment, client));
+      return;
+    }
     InheritedOwnership.writeFile(
         getFile(deployment, client),
         "version = " + VERSION + "\ngroups = " + groups + "\npending = " + isPending + "\n");
   }
 
   static void deleteFile(Deployment deployment, ClientId client) throws IOException {
+    deployment.getClientRegistry().setRevokedGroups(client, List.of());
     Files.deleteIfExists(getFile(deployment, client));
   }
 

@@ -13,7 +13,6 @@ import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
@@ -25,10 +24,9 @@ import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
@@ -299,20 +297,23 @@ class DeploymentTest {
   }
 
   @Test
-  @ExpectedFailure("init-from-backup-issues-revoked-bundle")
-  void backupIssuesNoBundleThatTheGroupsRefuse(@TempDir Path backup) throws IOException {
-    ClientId client = ClientId.ofSubstation(4);
+  void rotatedBundleRevokesNothingUntilOneGroupHasSeenIt() throws IOException {
+    ClientId console = ClientId.ofConsole(0);
     Deployment deployment = Deployment.create(directory, INVENTORY, null);
-    FileTrees.copyTree(directory, backup.resolve("fleet"));
-    deployment.getClientRegistry().recordRevocation(client, 1); // As `client add` does.
-    deployment.issueClientBundle(client, List.of(1));
+    String oldKey = deployment.getClientBundle(console).privateKey();
+    new ClientList(deployment).rotateBundle(console);
 
-    Deployment restored =
-        Deployment.create(backup.resolve("fleet"), INVENTORY.withClients(5, 1, 2), null);
+    deployment = Deployment.create(directory, INVENTORY, null);
+    ClientBundle rotated = deployment.getClientBundle(console);
+    long generation = rotated.getGroup(0).credential().generation();
+    assertThat(generation).isPositive();
+    assertThat(rotated.privateKey()).isNotEqualTo(oldKey);
+    assertThat(new ClientList(deployment).getGenerations(console)).isEqualTo(Map.of(0, 0L, 1, 0L));
 
-    assertThat(restored.getClientRegistry().findBundle(client))
-        .matches(
-            bundle -> bundle.isEmpty() || !deployment.getClientRegistry().isRevoked(bundle.get()));
+    deployment.addRosterEntries(1, List.of(new RosterEntry(console, generation, true)));
+    deployment.writeRosters();
+    assertThat(new ClientList(deployment).getGenerations(console))
+        .isEqualTo(Map.of(0, generation, 1, generation));
   }
 
   @Test
@@ -331,24 +332,6 @@ class DeploymentTest {
         .matches(
             entry ->
                 entry.generation() <= bundleInService.getGroup(group).credential().generation());
-  }
-
-  @Test
-  void additionSpendsItsWholeOfflineTimeOnTheFirstConnection() throws IOException {
-    int basePort = 1030; // Below the ranges in which tests start cells.
-    Provisioner provisioner =
-        Provisioner.open(Deployment.create(directory, Inventory.createLocal(1, basePort), null));
-    Duration offlineTime = Duration.ofSeconds(5);
-
-    long startNanos = System.nanoTime();
-    assertThatThrownBy(() -> provisioner.fetchEntries(ClientId.ofConsole(0)))
-        .hasMessageContaining("no member was connected");
-    long fetchEndNanos = System.nanoTime();
-    assertThatThrownBy(() -> provisioner.announceRosters(Set.of(0)))
-        .hasMessageContaining("no member was connected");
-
-    assertThat(Duration.ofNanos(fetchEndNanos - startNanos)).isGreaterThanOrEqualTo(offlineTime);
-    assertThat(Duration.ofNanos(System.nanoTime() - fetchEndNanos)).isLessThan(offlineTime);
   }
 
   private static List<Integer> listProvisionedGroups(Deployment deployment, ClientId client)

@@ -109,7 +109,7 @@ final class AdoptedRows {
     return store.scan(new byte[] {key[0]}, StateKeys.getSectionEnd(key), Integer.MAX_VALUE);
   }
 
-  private static ClientId decodeClient(byte[] key) {
+  static ClientId decodeClient(byte[] key) {
     return Decoder.decode(Arrays.copyOfRange(key, 1, key.length), ClientIds::read);
   }
 }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -80,6 +81,17 @@ final class OperationRunner {
                   payload,
                   TransferOrder::readFrom,
                   order -> adoption.answerOrder(order, origin.timestampMicros()))
+              : createFailure(sender + " is not an administrator");
+      case LIST_ROSTER ->
+          sender.role() == Role.ADMINISTRATOR
+              ? runWithArgument(
+                  payload,
+                  decoder ->
+                      payload.length == 0
+                          ? Optional.<ClientId>empty()
+                          : Optional.of(ClientIds.read(decoder)),
+                  after ->
+                      new Outcome(true, sessions.getRoster().readPage(after.orElse(null)).encode()))
               : createFailure(sender + " is not an administrator");
       case READ_ROSTER ->
           sender.role() == Role.ADMINISTRATOR

@@ -5,10 +5,15 @@ import io.gridcast.api.Enrollment;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterPage;
 import io.gridcast.storage.RowStore;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated record of the clients that have or had a credential for the group. */
@@ -78,6 +83,25 @@ final class Roster {
   @Nullable RosterEntry findEntry(ClientId client) {
     Row row = findRow(client);
     return row == null ? null : row.published;
+  }
+
+  /** Returns the published entries that follow that of {@code after}, or the first ones. */
+  RosterPage readPage(@Nullable ClientId after) {
+    byte[] anyKey = StateKeys.getRosterKey(RosterEntry.AUTHORITY.client());
+    List<RosterEntry> entries = new ArrayList<>();
+    for (ClientId client = after; entries.size() < RosterPage.MAX_ENTRIES; ) {
+      byte[] start =
+          client == null
+              ? Arrays.copyOf(anyKey, 1)
+              : Arrays.copyOf(StateKeys.getRosterKey(client), anyKey.length + 1);
+      List<Map.Entry<byte[], byte[]>> rows = store.scan(start, StateKeys.getSectionEnd(anyKey), 1);
+      if (rows.isEmpty()) {
+        break;
+      }
+      client = AdoptedRows.decodeClient(rows.get(0).getKey());
+      Optional.ofNullable(findEntry(client)).ifPresent(entries::add);
+    }
+    return new RosterPage(entries);
   }
 
   void clearCache() {

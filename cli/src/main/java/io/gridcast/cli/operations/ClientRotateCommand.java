@@ -1,0 +1,63 @@
+package io.gridcast.cli.operations;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.cli.DeploymentOption;
+import io.gridcast.grid.message.Command;
+import io.gridcast.provisioning.bundle.ClientList;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.files.DirectoryLock;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Replaces clients' keys without stopping them. */
+@Command(
+    name = "rotate",
+    description = {
+      "Issue a client's bundle with a new key, and print its path.",
+      "The earlier bundle stays valid until the new one is first used. Needs the ordinary network."
+    })
+final class ClientRotateCommand extends OperatorCommand {
+  /** One client, or all. */
+  static final class Selection {
+    @ArgGroup private ClientCommand.@Nullable ClientOption client;
+
+    @Option(names = "--all", description = "Every substation and console that is not revoked.")
+    boolean selectsAll;
+  }
+
+  @Mixin private DeploymentOption directory = new DeploymentOption();
+
+  @ArgGroup(multiplicity = "1")
+  private Selection selection = new Selection();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    DirectoryLock lock = directory.lockDeployment(this::printNote);
+    try (lock) {
+      Deployment deployment = directory.openDeployment();
+      Provisioner provisioner = Provisioner.open(deployment);
+      ClientId named = selection.client == null ? null : selection.client.getClient();
+      if (named == null) {
+        provisioner.synchronizeRosters();
+      } else {
+        provisioner.fetchEntries(named);
+      }
+
+      ClientList clients = new ClientList(deployment);
+      for (ClientId client : named == null ? clients.listClients() : List.of(named)) {
+        if (named != null
+            || !(clients.getGenerations(client).isEmpty()
+                || provisioner.isRevocationPending(client))) {
+          clients.rotateBundle(client);
+          printLine(deployment.getClientRegistry().getBundleFile(client).toString());
+        }
+      }
+    }
+    return 0;
+  }
+}
