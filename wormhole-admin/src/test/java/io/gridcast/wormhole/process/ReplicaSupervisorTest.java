@@ -27,7 +27,7 @@ class ReplicaSupervisorTest {
     try (ProcessCell cell = new ProcessCell(root, List.of(0, 1), command)) {
       config = cell.configs.get(0);
     }
-    PrivateFiles.createDirectory(config.logDirectory());
+    ReplicaDirectories.createPrivateDirectory(config.logDirectory());
     supervisor = new ReplicaSupervisor(config, startLoop());
     startReplica(ENDPOINT, 1);
     waitUntil(() -> supervisor.getReplicaPid(ENDPOINT, 1) != 0);

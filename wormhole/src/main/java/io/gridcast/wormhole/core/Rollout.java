@@ -86,9 +86,17 @@ final class Rollout implements Encodable {
         !hostReturned
             && !occupant.wipePending
             && occupant.image.equals(shard.slots[slotIndex].provenImage);
+    int pinnedCount = 0;
+    for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
+      boolean hasImage = shard.slots[index].current.image.equals(pinnedImage);
+      pinnedCount += hasImage && shard.view.isMember(index) ? 1 : 0;
+    }
+    // A hostile slot could otherwise prevent the activation, by falling back again and again.
+    boolean isRequired =
+        pinnedCount >= Thresholds.QUORUM && occupant.stopCause != Command.StopCause.IMAGE_REFUSED;
     if (occupant.stopCause == Command.StopCause.REPLAY) {
       return pinnedImage;
-    } else if (!isHalted(shard.slots[slotIndex])) {
+    } else if (isRequired || !isHalted(shard.slots[slotIndex])) {
       return isRestart && shard.canRun(occupant.image) ? occupant.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
@@ -120,15 +128,9 @@ final class Rollout implements Encodable {
         .reduce(failure, (first, next) -> first.isEmpty() ? next : first);
   }
 
-  /** The occupant may be hostile, so only its slot falls back, and not from a quorum's image. */
+  /** Halts the rollout only in this slot, since its occupant may be hostile. */
   void recordFailure(ShardState shard, int slotIndex, Occupant occupant) {
-    int memberCount = 0;
-    for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
-      boolean hasImage = shard.slots[index].current.image.equals(pinnedImage);
-      memberCount += hasImage && index != slotIndex && shard.view.isMember(index) ? 1 : 0;
-    }
-    if ((memberCount < Thresholds.QUORUM || occupant.stopCause == Command.StopCause.IMAGE_REFUSED)
-        && !ignoresFailures
+    if (!ignoresFailures
         && occupant.image.equals(pinnedImage)
         && !shard.slots[slotIndex].provenImage.equals(pinnedImage)
         && pinCount > 1) {
@@ -199,20 +201,14 @@ final class Rollout implements Encodable {
   private String findIncompatibility(Collection<ShardState> shards) {
     int stateVersion = proposedImage.manifest().stateVersion();
     if (stateVersion != pinnedImage.manifest().stateVersion()) {
-      return "the image has stateVersion="
-          + stateVersion
-          + ", the cell stateVersion="
-          + pinnedImage.manifest().stateVersion()
-          + "; that change needs a full stop and `gridcast upgrade`";
+      return "the image has stateVersion=%s, the cell stateVersion=%s; that change needs a full stop and `gridcast upgrade`"
+          .formatted(stateVersion, pinnedImage.manifest().stateVersion());
     }
     for (ShardState shard : shards) {
       for (Digest version : shard.applications.values()) {
         if (!proposedImage.hasApplication(version)) {
-          return "the image lacks an application version that the log of shard="
-              + shard.id
-              + " needs; build one with `gridcast image build --keep "
-              + version
-              + "`";
+          return "the image lacks an application version that the log of shard=%s needs; build one with `gridcast image build --keep %s`"
+              .formatted(shard.id, version);
         }
       }
     }

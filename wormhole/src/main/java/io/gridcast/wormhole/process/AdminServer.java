@@ -38,7 +38,7 @@ final class AdminServer implements Runnable {
   }
 
   private ServerSocketChannel bindListener() throws IOException {
-    PrivateFiles.createDirectory(Objects.requireNonNull(socket.getParent()));
+    ReplicaDirectories.createPrivateDirectory(Objects.requireNonNull(socket.getParent()));
     ServerSocketChannel channel = ReplicaSupervisor.bindSocket(socket, "rw-------");
     channel.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
     return channel;

@@ -17,6 +17,7 @@ import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** The UDP socket on the control network. It has no connections, so it recovers with the link. */
 final class ControlChannel {
@@ -26,7 +27,7 @@ final class ControlChannel {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final WormholeConfig config;
-  private final ControlFilter filter;
+  private final IntPredicate filter;
   final FrameAuthenticator authenticator;
   private final DatagramChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(2 * WormholePorts.MAX_FRAME_BYTES);
@@ -40,8 +41,7 @@ final class ControlChannel {
   private long secondStartNanos = BootClock.getNanos();
   private long secondStartBytes;
 
-  ControlChannel(WormholeConfig config, List<byte[]> keys, ControlFilter filter)
-      throws IOException {
+  ControlChannel(WormholeConfig config, List<byte[]> keys, IntPredicate filter) throws IOException {
     this.config = config;
     this.filter = filter;
     authenticator = new FrameAuthenticator(config.core().host(), keys);
@@ -68,7 +68,7 @@ final class ControlChannel {
 
   void sendFrame(int host, byte[] frame) {
     long nowNanos = BootClock.getNanos();
-    if (!filter.allows(host) || !limiter.tryAdmitFrame(host, nowNanos)) {
+    if (!filter.test(host) || !limiter.tryAdmitFrame(host, nowNanos)) {
       return;
     }
     int byteCount;
@@ -115,7 +115,7 @@ final class ControlChannel {
         if (opened != null && challengeBudgets[opened.sender()].tryTake(1, BootClock.getNanos())) {
           sendFrame(opened.sender(), new byte[0]);
         }
-      } else if (opened.frame().length > 0 && filter.allows(opened.sender())) {
+      } else if (opened.frame().length > 0 && filter.test(opened.sender())) {
         core.getLog().onFrame(opened.sender(), opened.frame());
       }
     }

@@ -45,7 +45,7 @@ final class FileStorage implements Storage, AutoCloseable {
       BiConsumer<Runnable, Runnable> logWriter,
       BiConsumer<Runnable, Runnable> snapshotWriter)
       throws IOException {
-    this.directory = PrivateFiles.createDirectory(directory);
+    this.directory = ReplicaDirectories.createPrivateDirectory(directory);
     this.logWriter = logWriter;
     this.snapshotWriter = snapshotWriter;
     DataFile.syncDirectory(directory); // An earlier boot may have left an entry unsynced.

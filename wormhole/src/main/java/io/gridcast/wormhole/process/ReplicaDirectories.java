@@ -8,6 +8,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,7 @@ final class ReplicaDirectories {
 
     trashDirectory = config.replicasDirectory().resolve("trash");
     spareDirectory = config.replicasDirectory().resolve("spare");
-    for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
+    for (Path path : listDirectory(createPrivateDirectory(trashDirectory), "*")) {
       startErasure(path);
     }
     flushFile = new FlushFile(config.replicasDirectory().resolve("flush"), Duration.ofHours(1));
@@ -62,7 +63,7 @@ final class ReplicaDirectories {
 
   /** Creates the endpoint's directory unless it exists. This makes an earlier erasure durable. */
   void createDirectory(ReplicaEndpoint endpoint) throws IOException {
-    PrivateFiles.createDirectory(config.replicasDirectory());
+    createPrivateDirectory(config.replicasDirectory());
     Files.createDirectories(config.getReplicaDirectory(endpoint));
     DataFile.syncDirectory(config.replicasDirectory());
   }
@@ -81,10 +82,8 @@ final class ReplicaDirectories {
       return;
     }
     TreeEraser.grantOwnerAccess(root);
-    Path container =
-        PrivateFiles.createDirectory(trashDirectory).resolve("erased-" + UUID.randomUUID());
-    Files.move(
-        PrivateFiles.createDirectory(spareDirectory), container, StandardCopyOption.ATOMIC_MOVE);
+    Path container = createPrivateDirectory(trashDirectory).resolve("erased-" + UUID.randomUUID());
+    Files.move(createPrivateDirectory(spareDirectory), container, StandardCopyOption.ATOMIC_MOVE);
     Files.move(root, container.resolve("data"), StandardCopyOption.ATOMIC_MOVE);
     startErasure(container);
     tryCreateSpareDirectory();
@@ -92,7 +91,7 @@ final class ReplicaDirectories {
 
   private synchronized void tryCreateSpareDirectory() {
     try {
-      PrivateFiles.createDirectory(spareDirectory);
+      createPrivateDirectory(spareDirectory);
     } catch (IOException ignored) {
       // The disk is full. The end of an erasure frees space, and tries again.
     }
@@ -114,5 +113,10 @@ final class ReplicaDirectories {
       stream.forEach(paths::add);
     }
     return paths;
+  }
+
+  static Path createPrivateDirectory(Path directory) throws IOException {
+    return Files.setPosixFilePermissions(
+        Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
@@ -36,13 +37,13 @@ public final class Wormhole {
   private final WormholeCore core;
   private long transferBytesPerSecond;
 
-  Wormhole(WormholeConfig config, ControlFilter filter) throws IOException {
+  Wormhole(WormholeConfig config, IntPredicate filter) throws IOException {
     this.config = config;
     WormholeKeys keys = WormholeKeys.read(config.keyFile());
     loop = new EventLoop();
     // The bind comes first: a second process with this configuration fails before it touches files.
     channel = new ControlChannel(config, keys.controlKeys(), filter);
-    PrivateFiles.createDirectory(config.runDirectory());
+    ReplicaDirectories.createPrivateDirectory(config.runDirectory());
     Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
     diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.

@@ -11,6 +11,7 @@ import java.net.URL;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.function.IntPredicate;
 import java.util.jar.JarEntry;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +27,7 @@ public final class WormholeMain {
   }
 
   /** Runs the wormhole and exits the JVM: with 2 if it cannot start, and with 1 if it fails. */
-  public static void run(String[] args, ControlFilter filter) {
+  public static void run(String[] args, IntPredicate filter) {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> exitAfterFailure(failure));
     try {
       boolean exitsOnEof = args.length == 2 && args[0].equals(EXIT_ON_EOF);
