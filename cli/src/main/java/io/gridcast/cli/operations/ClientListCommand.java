@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.api.ClientId;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.client.ClientBundle;
-import io.gridcast.grid.message.Command;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

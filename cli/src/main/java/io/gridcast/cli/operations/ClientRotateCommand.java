@@ -2,7 +2,6 @@ package io.gridcast.cli.operations;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.grid.message.Command;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

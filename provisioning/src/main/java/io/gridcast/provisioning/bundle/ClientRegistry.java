@@ -68,7 +68,7 @@ public final class ClientRegistry {
 
   /** Records a revocation, so that the client's next bundle gets {@code minimumGeneration}. */
   public void recordRevocation(ClientId client, long minimumGeneration) throws IOException {
-    writeRevocation(client, new Revocation(minimumGeneration, listRevokedGroups(client)));
+    recordRevocation(client, minimumGeneration, List.of());
   }
 
   /** Returns the groups that the next bundle of a revoked client gets. */
@@ -78,7 +78,7 @@ public final class ClientRegistry {
 
   void setRevokedGroups(ClientId client, List<Integer> groups) throws IOException {
     if (!groups.equals(listRevokedGroups(client))) {
-      writeRevocation(client, new Revocation(getMinimumGeneration(client), groups));
+      recordRevocation(client, getMinimumGeneration(client), groups);
     }
   }
 
@@ -98,15 +98,16 @@ public final class ClientRegistry {
         });
   }
 
-  private void writeRevocation(ClientId client, Revocation revocation) throws IOException {
+  void recordRevocation(ClientId client, long minimumGeneration, List<Integer> groups)
+      throws IOException {
     InheritedOwnership.writeFile(
         getRevocationFile(client),
         "version = "
             + REVOCATION_VERSION
             + "\nminimum_generation = "
-            + revocation.minimumGeneration
+            + minimumGeneration
             + "\ngroups = "
-            + revocation.groups
+            + groups
             + "\n");
   }
 

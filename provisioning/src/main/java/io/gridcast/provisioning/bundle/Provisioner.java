@@ -217,7 +217,11 @@ public final class Provisioner {
   }
 
   private void recordRevocation(RosterEntry revocation, List<Integer> groups) throws IOException {
-    deployment.getClientRegistry().recordRevocation(revocation.client(), revocation.generation());
+    ClientRegistry registry = deployment.getClientRegistry();
+    registry.recordRevocation(
+        revocation.client(),
+        revocation.generation(),
+        registry.listRevokedGroups(revocation.client()));
     for (int group : groups) {
       deployment.addRosterEntries(group, List.of(revocation));
     }
