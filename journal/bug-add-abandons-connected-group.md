@@ -1,6 +1,6 @@
 # `client add` gave up on a group that it was connected to
 
-An independent tester (a model) gave the lead. Fixed up to a round trip of about 1.6 s, and **open** above it.
+An independent tester (a model) gave the lead. **Fixed**, at first only up to a round trip of about 1.6 s.
 
 **Symptom.** From a backup of `fleet` that lacked the console, through a proxy with a round trip of 900 ms, `client add` exited with 0 and the console's earlier bundle stayed valid.
 It printed its note for a missing network, although 7 members were connected.
@@ -23,9 +23,11 @@ failed with two waits of 2.5 s. On a real cell:
 | 3,000 ms | the same | stays valid, with a note: no member connects within 5 s |
 
 **What remains.** The manual promises success after 5 s without the network, and until then a link that is slow enough looks the same. So some threshold stays. A repeated
-command finds the client in the directory, and then revokes or fails. `GroupCallsTest.waitsForAGroupThatConnectsAfterTheConnectTimeout` is expected to fail.
+command finds the client in the directory, and then revokes or fails. `GroupCallsTest.waitsForAGroupThatConnectsAfterTheConnectTimeout` was expected to fail.
 
 **Cost.** A group that is connected but does not answer delays the command by 30 s, not 5 s.
 
 **Negative result.** Without the network, `add` for a console had once taken 15 to 17 s with 300 groups on a loaded machine. With `fleet` on tmpfs it took 7.0 s (6.7 s before
 this change), against 6.0 s with 1 group, the start of the JVM included. So the waits do not grow with the groups. The processor time does, from 1.5 s to 5.5 s.
+
+**Outcome.** `client add` no longer guesses whether it has a network. It fails unless the groups answer, and `--offline` asks none. `GroupCalls` and its tests are deleted.

@@ -1,6 +1,6 @@
 # `init` from a backup can issue a bundle that the groups refuse
 
-**Open.** Found by an independent tester (a model).
+**Fixed.** Found by an independent tester (a model).
 
 **How it shows.** `client add` provisions a client after the backup. `init` on the restored directory, with a higher client count, issues it a bundle
 of generation 0, which its groups refuse as revoked. The bundle in service keeps working, and `client add` issues a valid one.
@@ -14,4 +14,7 @@ would cut off a working substation without a message. That is worse than a refus
 **Why no generation fits.** `init` chooses one without knowing the generation of the `add`, which is the time of that command. A lower one is refused, and a higher one
 supersedes the bundle in service, at the latest when it is first used. Asking the groups would make `init` need the network, which the administrator's directory is kept from.
 
-**Test.** `DeploymentTest.backupIssuesNoBundleThatTheGroupsRefuse`, expected to fail.
+**Test.** `DeploymentTest.backupIssuesNoBundleThatTheGroupsRefuse`, which was expected to fail.
+
+**Outcome.** A repeated `init` with new clients reads their groups' rosters first, and fails without them unless it has `--offline`.
+The test needs running groups, and is now `KeyRotationIT.checkInitFromBackup`.
