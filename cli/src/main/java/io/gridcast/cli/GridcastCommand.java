@@ -23,6 +23,7 @@ import io.gridcast.cli.operations.FormatCommand;
 import io.gridcast.cli.operations.GroupCommand;
 import io.gridcast.cli.operations.ImageCommand;
 import io.gridcast.cli.operations.InitCommand;
+import io.gridcast.cli.operations.KeyCommand;
 import io.gridcast.cli.operations.PlanCommand;
 import io.gridcast.cli.operations.RebuildCommand;
 import io.gridcast.cli.operations.ReplayCommand;
@@ -164,6 +165,7 @@ public final class GridcastCommand {
     subcommands.add(FormatCommand.class);
     subcommands.add(StartCommand.class);
     subcommands.add(ClientCommand.class);
+    subcommands.add(KeyCommand.class);
     subcommands.add(GroupCommand.class);
     subcommands.add(ImageCommand.class);
     subcommands.add(ColdStartCommand.class);

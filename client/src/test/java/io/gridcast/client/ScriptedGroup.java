@@ -58,6 +58,7 @@ final class ScriptedGroup {
 
   final List<Fork> forks = new ArrayList<>();
 
+  Identity viewSigner = wormhole;
   GroupOrigin origin = GroupOrigin.INITIAL;
   int shardId = FIRST_SHARD_ID;
   Placement placement;
@@ -134,7 +135,7 @@ final class ScriptedGroup {
             nonceRoot,
             0,
             new byte[0])
-        .signWith(wormhole);
+        .signWith(viewSigner);
   }
 
   /** Commits a view with a new incarnation in {@code slot}, without telling the client. */

@@ -23,13 +23,18 @@ final class RosterCollector implements AutoCloseable {
   private final ReplicaFileReader reader;
   private final Set<Path> files = new HashSet<>();
 
+  /** It has the authority's present keys. */
+  private volatile HostBundle newestBundle;
+
   RosterCollector(HostBundle bundle, Consumer<String> log) {
     reader = new ReplicaFileReader(RosterExporter.MAX_FILE_BYTES, log);
+    newestBundle = bundle;
     addGroups(bundle);
   }
 
   /** Adds the files of the groups that are new in a shard. */
   synchronized void addGroups(HostBundle bundle) {
+    newestBundle = bundle;
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       for (int group : bundle.getShard(endpoint.shard()).groups()) {
         Path file = bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.getFileName(group));
@@ -37,7 +42,8 @@ final class RosterCollector implements AutoCloseable {
           reader.addFile(
               file,
               content ->
-                  RosterStore.open(bundle, group).addUpdates(RosterFile.decodeUpdates(content)));
+                  RosterStore.open(newestBundle, group)
+                      .addUpdates(RosterFile.decodeUpdates(content)));
         }
       }
     }

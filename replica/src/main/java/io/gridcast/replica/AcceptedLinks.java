@@ -59,13 +59,15 @@ final class AcceptedLinks {
     placements.addListener(this::announcePlacement);
   }
 
-  /** Sends {@code next} to the clients whose addresses it changes. */
+  /** Sends {@code next} to the clients whose addresses or trusted keys it changes. */
   private void announcePlacement(Placement previous, Placement next) {
     placementFrame = new ReplicaFrame.PlacementUpdate(next).encode();
-    boolean hasNewAddress = !next.hosts().equals(previous.hosts());
+    boolean affectsAll =
+        !next.hosts().equals(previous.hosts()) || !next.keys().equals(previous.keys());
+    clients.closeRetiredLinks(next.keys());
     List<Integer> previousGroups = previous.getShard(context.getSettings().shard()).groups();
     clients.sendToGroups(
-        group -> previousGroups.contains(group) && (hasNewAddress || !isRoutedHere(group)),
+        group -> previousGroups.contains(group) && (affectsAll || !isRoutedHere(group)),
         placementFrame);
   }
 

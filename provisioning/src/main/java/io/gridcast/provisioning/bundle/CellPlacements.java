@@ -83,18 +83,7 @@ public final class CellPlacements {
 
   /** The same for some {@code shards}. The others get it from their hosts. */
   public void publishPlacement(Placement content, List<Integer> shards) throws IOException {
-    GroupDescriptor keys =
-        cellBundle.getShardDescriptor(content.shards().get(0)).withRotatedKeys(content.keys());
-    Placement signed =
-        content.signVersion(
-            Deployment.readAuthority(deployment.getDirectory(), keys), getNextVersion());
-    if (signed.encode().length > Placement.MAX_ENCODED_BYTES
-        || signed.substations().size() > SubstationAssignment.MAX_COUNT) {
-      throw new ConfigurationException(
-          "the placement of cell=%s would exceed maxBytes=%s or maxSubstationCount=%s"
-              .formatted(cell, Placement.MAX_ENCODED_BYTES, SubstationAssignment.MAX_COUNT));
-    }
-    storePlacement(signed);
+    storePlacement(signPlacement(content));
     try {
       sendPlacement(shards);
     } finally {
@@ -141,7 +130,28 @@ public final class CellPlacements {
         all -> all.stream().allMatch(PlacementExchange::isComplete));
   }
 
-  private void storePlacement(Placement placement) throws IOException {
+  /** Signs {@code content} as the next version, for the operator to copy to a host. */
+  void writePlacement(Placement content) throws IOException {
+    storePlacement(signPlacement(content));
+    copyToHostBundles();
+  }
+
+  private Placement signPlacement(Placement content) throws IOException {
+    GroupDescriptor keys =
+        cellBundle.getShardDescriptor(content.shards().get(0)).withRotatedKeys(content.keys());
+    Placement signed =
+        content.signVersion(
+            Deployment.readAuthority(deployment.getDirectory(), keys), getNextVersion());
+    if (signed.encode().length > Placement.MAX_ENCODED_BYTES
+        || signed.substations().size() > SubstationAssignment.MAX_COUNT) {
+      throw new ConfigurationException(
+          "the placement of cell=%s would exceed maxBytes=%s or maxSubstationCount=%s"
+              .formatted(cell, Placement.MAX_ENCODED_BYTES, SubstationAssignment.MAX_COUNT));
+    }
+return signed;
+}
+
+ private void storePlacement(Placement placement) throws IOException {
     PlacementFile.writePlacement(
         Deployment.getCellDirectory(deployment.getDirectory(), cell), placement);
     cellBundle = cellBundle.withPlacement(placement);

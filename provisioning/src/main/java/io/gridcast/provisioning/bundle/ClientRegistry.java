@@ -243,7 +243,7 @@ public final class ClientRegistry {
   }
 
   private synchronized Identity getAuthority(GroupDescriptor descriptor) throws IOException {
-    if (authority == null) {
+    if (authority == null || !authority.getKey().equals(descriptor.getCurrentAuthorityKey())) {
       authority = Deployment.readAuthority(deploymentDirectory, descriptor);
     }
     return authority;

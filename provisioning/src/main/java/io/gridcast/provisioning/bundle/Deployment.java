@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class Deployment {
   static final String INVENTORY_FILE = "deployment.toml";
   static final String AUTHORITY_FILE = "authority.key";
-  static final String DEVELOPMENT_MARKER = "development";
+  static final String NEXT_AUTHORITY_FILE = "authority.key.next";
+ static final String DEVELOPMENT_MARKER = "development";
   static final String APPLICATION_FILE = "application.jar";
   private static final String LATEST_IMAGE_FILE = "latest-image";
 
@@ -450,18 +451,25 @@ public final class Deployment {
     return directory.resolve("cells").resolve(Integer.toString(cell));
   }
 
-  static Identity readAuthority(Path directory, GroupDescriptor descriptor) throws IOException {
-    VerificationKey expectedKey = descriptor.getCurrentAuthorityKey();
-    Path file = directory.resolve(AUTHORITY_FILE);
-    Identity authority;
+  static Identity readIdentity(Path file) throws IOException {
     try {
-      authority = Identity.parsePrivateKey(Files.readString(file));
+      return Identity.parsePrivateKey(Files.readString(file));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(file + ": " + e.getMessage());
     }
+  }
+
+  static Identity readAuthority(Path directory, GroupDescriptor descriptor) throws IOException {
+    VerificationKey expectedKey = descriptor.getCurrentAuthorityKey();
+    Path file = directory.resolve(AUTHORITY_FILE);
+    Path nextFile = directory.resolve(NEXT_AUTHORITY_FILE);
+    Identity authority = readIdentity(file);
+    if (!authority.getKey().equals(expectedKey) && Files.exists(nextFile)) {
+      authority = readIdentity(nextFile);
+    }
     if (!authority.getKey().equals(expectedKey)) {
       throw new ConfigurationException(
-          file + " belongs to another deployment: the hosts expect authority_key=" + expectedKey);
+          file + " belongs to another deployment, or was rotated: the hosts expect authority_key=" + expectedKey);
     }
     return authority;
   }

@@ -1,5 +1,6 @@
 package io.gridcast.replica.clients;
 
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
@@ -119,6 +120,14 @@ public final class Clients {
       getGroup(sender.credential).handleFrame(sender, bytes, nowNanos);
     }
     return sender != null;
+  }
+
+  /** Closes the links whose credentials a retired authority key has signed. */
+  public void closeRetiredLinks(CellKeys keys) {
+    links.values().stream()
+        .filter(link -> !keys.acceptsIssuer(link.credential))
+        .toList()
+        .forEach(this::closeLink);
   }
 
   public void handleClose(Link link) {

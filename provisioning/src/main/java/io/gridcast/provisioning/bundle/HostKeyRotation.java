@@ -1,0 +1,59 @@
+package io.gridcast.provisioning.bundle;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.provisioning.config.ConfigurationException;
+import java.nio.file.Path;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.provisioning.config.HostSpec;
+import java.util.ArrayList;
+import io.gridcast.protocol.Placement;
+import java.util.List;
+/**
+ * Replaces the secrets in the administrator's host bundles. The operator copies them, since whoever
+ * has the old keys could read a channel that those protect.
+ */
+public final class HostKeyRotation {
+  private HostKeyRotation() {}
+
+  /** Gives the host a new key for its views, and returns the files that it needs. */
+  public static List<Path> rotateWormholeKey(Deployment deployment, String hostName) throws IOException {
+    HostBundle host = deployment.getHostBundle(hostName);
+    byte[] controlKey = WormholeKeys.read(host.getKeyFile()).controlKeys().get(0);
+    CellPlacements placements = new CellPlacements(deployment, host.host().cell());
+    placements.fetchPlacement();
+    Placement placement = placements.getPlacement();
+    // A directory that cannot sign must keep its key file.
+    Deployment.readAuthority(deployment.getDirectory(), deployment.getGroupDescriptor(0).withRotatedKeys(placement.keys()));
+
+    WormholeKeys keys = ConfigWriter.generateKeys(controlKey);
+    List<VerificationKey> publicKeys = new ArrayList<>(placement.keys().selectWormholeKeys(host.wormholeKeys()));
+    publicKeys.set(host.getSlot(), keys.publicKey());
+    InheritedOwnership.writeFile(host.getKeyFile(), ConfigWriter.formatKeys(keys));
+    placements.writePlacement(placement.withKeys(placement.keys().replaceWormholeKeys(publicKeys)));
+    return List.of(host.getKeyFile(), host.getPlacementFile());
+  }
+
+  /** Gives the cell a new control key, and returns the file that each host needs. */
+  public static List<Path> rotateControlKey(Deployment deployment, int cell) throws IOException {
+    int cellCount = deployment.getInventory().getCellCount();
+    if (cell < 0 || cell >= cellCount) {
+      throw new ConfigurationException("cell=" + cell + " is outside 0.." + (cellCount - 1));
+    }
+    Map<Path, WormholeKeys> files = new LinkedHashMap<>();
+    List<byte[]> controlKeys = List.of(ConfigWriter.generateControlKey());
+    for (HostSpec host : deployment.getInventory().getCellHosts(cell)) {
+      Path file = deployment.getHostBundle(host.name()).getKeyFile();
+      WormholeKeys keys = WormholeKeys.read(file);
+      files.put(file, new WormholeKeys(controlKeys, keys.privateKey(), keys.publicKey()));
+    }
+    for (Map.Entry<Path, WormholeKeys> file : files.entrySet()) {
+      InheritedOwnership.writeFile(file.getKey(), ConfigWriter.formatKeys(file.getValue()));
+    }
+    return List.copyOf(files.keySet());
+  }
+}
