@@ -14,9 +14,9 @@ import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
@@ -96,6 +96,8 @@ public final class InitCommand extends OperatorCommand {
       }
     }
     return cells;
+  }
+
   /**
    * The directory may be a backup, whose bundle for a client in service the groups would refuse.
    */

@@ -1,0 +1,28 @@
+# Replacing keys in a running deployment
+
+**Problem.** The initial keys were also names: the cell's id is a digest of the wormhole keys, and cursors, spools and backups name the authority's key.
+So a new key meant a new deployment. The options below were compared by reasoning, and only the chosen ones were built.
+
+**Public keys.** The initial keys keep their role as names. `CellKeys` in the signed placement holds their successors, and each authority key signs the next.
+A separate signed file would have needed a second distribution to hosts, replicas and clients. The first sketch compared placements by version alone.
+A retired authority key could then have signed a higher version with a shorter chain, so `supersedes` also requires that the keys continue.
+
+**Credentials.** Trying both authority keys on each credential fails, because members learn of a rotation at different times, and an invalid credential
+in a proposal marks its proposer as faulty. A credential now names its authority key in 5 spare bits of the role's byte. An unknown or retired number gets no vote and no accusation.
+Released credentials have number 0, so their bytes are unchanged. The price is a limit of 31 rotations.
+
+**The control key.**
+
+| option | why not |
+| --- | --- |
+| restart the hosts on the new key | the cell splits into 3 and 4 hosts |
+| accept, then send, then drop | three rounds of copying, and a mistake partitions the cell |
+| remember which key each peer has | two hosts with different unfinished rotations never hear each other again |
+| a tag for each of the sender's keys (chosen) | 16 bytes and one HMAC more for each frame, only during a rotation |
+
+The wormhole only reloads a file and reports which peers have the new key. The host decides when to drop the old one.
+The name of the sync marker derives from the control key, so a wormhole's first restart after a rotation counts as a reboot.
+
+**Secrets travel by the operator's copy.** A channel that the old keys protect would give a thief the new ones.
+
+**Clients.** A group already takes a higher generation from a credential's first request, so `client rotate` only has to write no roster entry.
