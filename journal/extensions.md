@@ -31,3 +31,20 @@ makes every telemetry update cost a second commit and a worker's call, and needs
 - A hanging call pauses its group for 2 s, and two at once delay the extension's calls in the whole shard.
 - A queued call has the time of its own entry, and its event that of the decision. So `topical_for_ms` overstates by the wait, normally one commit.
 - The simulator has no version with an extension. `DirectEquivalenceTest` covers deferral across splits and restores.
+- An extension that fails at every event keeps its group waiting for timeouts and for workers' loads. Nothing disables it but a rollout.
+
+## Measurements
+
+`experiments/extension/measure WORKLOAD OUT 190-199 100-199` watches 10 and validates 100 of each substation's 200 points, the rarer ones.
+The workload was `cell.toml`, cut to 30 s of warm-up and 45 s, with 265,871 messages. Each row is one run on a machine that other
+work kept busy, so the late counts do not show what the extension adds. No run met the aim of none.
+
+| variant | late | p50, ms | p99, ms | CPU, ms a message |
+| --- | --- | --- | --- | --- |
+| no extension | 1,070 | 42 | 156 | 2.15 |
+| extension | 933 | 17 | 143 | 2.39 |
+| extension, with warmed workers | 368 | 20 | 143 | 2.42 |
+
+**A wrong first choice.** Calls were charged to their sender, as for any application. An aborted event then delayed its substation's
+telemetry by 8 s for each attempt, which showed as a training run that never ended. A substation now pays at most 1 ms for a worker's call.
+The runs above precede that change.
