@@ -34,6 +34,7 @@ final class LayeredRows implements RowStore {
   private final long hashSeed;
   private final ArrayList<Memtable> frozenNewestFirst = new ArrayList<>();
   private final EmptyRanges emptyRanges = new EmptyRanges();
+  private final RowCache rowCache = new RowCache();
   private long skippedKeyCount;
   private Memtable memtable;
   private Snapshot snapshot;
@@ -46,7 +47,10 @@ final class LayeredRows implements RowStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = memtable.get(key);
+    byte[] value = rowCache.findValue(key);
+    if (value == null) {
+      value = memtable.get(key);
+    }
     if (value == null) {
       value = getFromFrozenMemtables(key);
     }
@@ -88,7 +92,13 @@ final class LayeredRows implements RowStore {
       List<byte[]> keys, boolean hasCommand, ReadScheduler.GroupQueue readQueue) {
     Snapshot reader = snapshot;
     List<byte[]> uncachedKeys =
-        keys.stream().filter(key -> memtable.get(key) == null && !reader.isCached(key)).toList();
+        keys.stream()
+            .filter(
+                key ->
+                    !rowCache.containsKey(key)
+                        && memtable.get(key) == null
+                        && !reader.isCached(key))
+            .toList();
     return readQueue.startReads(
         uncachedKeys,
         hasCommand,
@@ -105,6 +115,7 @@ final class LayeredRows implements RowStore {
   public void put(byte[] key, byte[] value) {
     StateStore.checkLengths(key, value);
     memtable.put(key, value);
+    rowCache.putRow(key, value);
     emptyRanges.excludeKey(key);
   }
 
@@ -127,6 +138,7 @@ final class LayeredRows implements RowStore {
   /** Compaction relies on every tombstone hiding a value. */
   @Override
   public void delete(byte[] key) {
+    rowCache.removeRow(key);
     if (isInOlderLayers(key)) {
       memtable.putTombstone(key);
     } else {
