@@ -141,7 +141,7 @@ public final class BatchFetcher {
 
   public void serveFetch(int slot, Digest digest, long nowNanos) {
     if (!peers.mayServeFetch(slot, nowNanos)) {
-      peers.chargeUnproductiveFrame(slot, 0, nowNanos);
+      peers.chargeRefusedFetch(slot, nowNanos);
       return;
     }
     byte[] batch = context.isViewLeased(nowNanos) ? batchLog.read(digest) : null;

@@ -31,6 +31,7 @@ final class Peer {
   @Nullable Link link;
   boolean isOpen;
   boolean isThrottled;
+  boolean awaitsFetchBudget;
   long nextDialNanos = Long.MIN_VALUE;
   int failedDialCount;
 
@@ -77,6 +78,12 @@ final class Peer {
     return !isSuccessor && view.isMember(slot);
   }
 
+  void updateReading() {
+    if (link != null) {
+      link.setReading(!isThrottled && !awaitsFetchBudget);
+    }
+  }
+
   void closeLink() {
     if (link != null) {
       link.close();
@@ -84,6 +91,7 @@ final class Peer {
     link = null;
     isOpen = false;
     isThrottled = false;
+    awaitsFetchBudget = false;
     pingSentNanos = Long.MAX_VALUE;
   }
 }

@@ -145,8 +145,14 @@ public final class Peers implements LinkListener {
         if (context.isDue(
             nowNanos + peer.wasteBudget.getWaitNanos(20 * FRAME_COST_MICROS, nowNanos), nowNanos)) {
           peer.isThrottled = false;
-          peer.link.setReading(true);
+          peer.updateReading();
         }
+      } else if (peer.awaitsFetchBudget
+          && context.isDue(
+              nowNanos + peer.fetchBudget.getWaitNanos(20 * FETCH_OVERHEAD_BYTES, nowNanos),
+              nowNanos)) {
+        peer.awaitsFetchBudget = false;
+        peer.updateReading();
       }
     }
   }
@@ -229,7 +235,7 @@ public final class Peers implements LinkListener {
     if (peer.wasteBudget.getWaitNanos(0, nowNanos) > 0 && !peer.isThrottled) {
       peer.isThrottled = true;
       peer.wasThrottledInTick = true;
-      peer.link.setReading(false);
+      peer.updateReading();
       context.getCounters().increment(ReplicaCounter.REJECTED_OVER_BUDGET);
       restrictHosts();
     }
@@ -246,13 +252,30 @@ public final class Peers implements LinkListener {
 
   public void chargeFetch(int slot, int byteCount, long nowNanos) {
     Peer peer = findPeer(slot);
-    if (peer != null) {
-      peer.fetchBudget.take(byteCount + FETCH_OVERHEAD_BYTES, nowNanos);
-      if (peer.isMemberOf(context.getView())
-          && (peer.fetchCredit-- <= 0 || FailureDetector.isFlooding(peer))) {
-        peer.fetchCredit = 0;
-        chargeUnproductiveFrame(slot, 0, nowNanos);
+    if (peer == null || peer.link == null) {
+      return;
+    }
+    peer.fetchBudget.take(byteCount + FETCH_OVERHEAD_BYTES, nowNanos);
+    if (!peer.isMemberOf(context.getView())) {
+      // A joiner fetches every batch and sends no proposal, so its link is read at the budget's
+      // rate.
+      if (peer.fetchBudget.getWaitNanos(0, nowNanos) > 0) {
+        peer.awaitsFetchBudget = true;
+        peer.updateReading();
       }
+    } else if (peer.fetchCredit-- <= 0 || FailureDetector.isFlooding(peer)) {
+      peer.fetchCredit = 0;
+      chargeUnproductiveFrame(slot, 0, nowNanos);
+    }
+  }
+
+  /** Charges a fetch that {@link #mayServeFetch} has refused. A joiner's is no sign of a flood. */
+  public void chargeRefusedFetch(int slot, long nowNanos) {
+    Peer peer = findPeer(slot);
+    if (peer != null && !peer.isMemberOf(context.getView())) {
+      chargeFetch(slot, 0, nowNanos);
+    } else {
+      chargeUnproductiveFrame(slot, 0, nowNanos);
     }
   }
 
