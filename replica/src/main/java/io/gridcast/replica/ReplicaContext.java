@@ -9,6 +9,7 @@ public final class ReplicaContext {
   private final ReplicaPorts ports;
 
   private final Counters counters;
+  private final CongestionMeter congestion;
   private final AgreedTimeEstimator agreedTime = new AgreedTimeEstimator();
   private View view = View.INITIAL;
   private boolean isMember;
@@ -21,6 +22,7 @@ public final class ReplicaContext {
     this.ports = ports;
 
     this.counters = new Counters(ports.clock().getAsLong());
+    this.congestion = new CongestionMeter(ports.clock().getAsLong());
   }
 
   public ReplicaSettings getSettings() {
@@ -33,6 +35,10 @@ public final class ReplicaContext {
 
   public Counters getCounters() {
     return counters;
+  }
+
+  public CongestionMeter getCongestion() {
+    return congestion;
   }
 
   public int getSlot() {

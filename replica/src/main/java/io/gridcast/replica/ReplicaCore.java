@@ -138,6 +138,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
+    context.getCongestion().recordEvent(nowNanos);
     if (peers.ownsLink(link)) {
       peers.onFrame(link, frame, nowNanos);
     } else if (!clients.handleFrame(link, frame, nowNanos)) {
@@ -176,6 +177,7 @@ public final class ReplicaCore implements ReplicaHandler {
   @Override
   public long poll(long nowNanos) {
     context.setPollNanos(nowNanos);
+    context.getCongestion().recordEvent(nowNanos);
     loadMeter.countRound();
     if (!hasSentHello) {
       hasSentHello = true;
@@ -200,6 +202,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
       peers.maintainLinks(nowNanos);
     }
+    context.getCongestion().finishRound(ports.clock().getAsLong());
     return context.takeNextPollNanos();
   }
 

@@ -25,6 +25,7 @@ final class ClientBudgets {
     final Allowance spread = new Allowance();
 
     final Allowance[] proposers = new Allowance[Thresholds.SLOT_COUNT];
+    final BulkLimiter.Usage bulk = new BulkLimiter.Usage();
     long maxWorkCostNanos;
 
     Budget() {
@@ -47,14 +48,21 @@ final class ClientBudgets {
   private final Map<ClientId, Budget> budgets = new HashMap<>();
   private final int group;
   private final Contention contention;
+  private final BulkLimiter bulkLimiter;
 
-  ClientBudgets(int group, Contention contention) {
+  ClientBudgets(int group, Contention contention, BulkLimiter bulkLimiter) {
+    this.bulkLimiter = bulkLimiter;
     this.group = group;
     this.contention = contention;
   }
 
   void chargeClient(SignedRequest signed, long nowNanos) {
-    chargeRequest(getBudget(signed.request().getClient()).requests, signed, 1, nowNanos);
+    ClientId client = signed.request().getClient();
+    Budget budget = getBudget(client);
+    chargeRequest(budget.requests, signed, 1, nowNanos);
+    if (!RequestCosts.isCommand(signed) && isContended(client, nowNanos)) {
+      bulkLimiter.chargeRequest(budget.bulk, signed, nowNanos);
+    }
   }
 
   /**
@@ -106,6 +114,23 @@ final class ClientBudgets {
     return Math.max(
         budget.requests.getReadyNanos(),
         Math.max(budget.work.getReadyNanos(), budget.spread.getReadyNanos()));
+  }
+
+  /** Returns when {@code pending} may be ordered. */
+  long getAdmissionNanos(PendingRequest pending, long nowNanos) {
+    ClientQueue queue = pending.queue;
+    long readyNanos = getReadyNanos(queue.client);
+    if (pending.isCharged || queue.commandCount > 0) {
+      return readyNanos;
+    }
+    Budget budget = getBudget(queue.client);
+    long contendedNanos =
+        Math.max(
+            queue.getWindowReadyNanos(budget.estimateWorkCostNanos(nowNanos)),
+            budget.bulk.getReadyNanos());
+    return contendedNanos > nowNanos && isContended(queue.client, nowNanos)
+        ? Math.max(readyNanos, contendedNanos)
+        : readyNanos;
   }
 
   /** Returns the end of the debt that the proposer in {@code slot} has for {@code client}. */

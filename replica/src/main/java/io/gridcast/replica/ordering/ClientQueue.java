@@ -1,6 +1,7 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,6 +11,11 @@ final class ClientQueue {
   final List<PendingRequest> requests = new ArrayList<>();
   int byteCount;
   int openVoteCount;
+
+  // The requests that are admitted and not yet answered.
+  private int admittedCount;
+  private int admittedOperationCount;
+  private long lastAdmissionNanos;
 
   /** When a request last left the pool with its direct vote still open. */
   long closedVoteNanos = Allowance.NEVER;
@@ -21,6 +27,36 @@ final class ClientQueue {
 
   ClientQueue(ClientId client) {
     this.client = client;
+  }
+
+  void admitRequest(PendingRequest pending, long nowNanos) {
+    pending.isCharged = true;
+    lastAdmissionNanos = nowNanos;
+    countAdmitted(pending, 1);
+  }
+
+  void removeRequest(PendingRequest pending) {
+    requests.remove(pending);
+    countAdmitted(pending, pending.isCharged ? -1 : 0);
+  }
+
+  /**
+   * Work is priced only after applying, so many sessions together get little more than one window.
+   * The others still follow slowly, since the admitted ones may wait for one of them.
+   */
+  long getWindowReadyNanos(long expectedWorkCostNanos) {
+    if (admittedCount > 0 && expectedWorkCostNanos > OrderingLimits.UNPRICED_INTERVAL_NANOS) {
+      return lastAdmissionNanos + expectedWorkCostNanos;
+    }
+    return admittedCount < Limits.SESSION_WINDOW
+            || admittedOperationCount < OrderingLimits.MAX_UNPRICED_OPERATIONS
+        ? Allowance.NEVER
+        : lastAdmissionNanos + OrderingLimits.UNPRICED_INTERVAL_NANOS;
+  }
+
+  private void countAdmitted(PendingRequest pending, int sign) {
+    admittedCount += sign;
+    admittedOperationCount += sign * pending.signed.request().operations().size();
   }
 
   boolean hasOpenVoteOutside(long session) {

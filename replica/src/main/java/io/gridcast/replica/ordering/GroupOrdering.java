@@ -48,7 +48,7 @@ public final class GroupOrdering {
     schedule = shard.schedule;
     directVoter = shard.directVoter;
     pool = new RequestPool(shard.requestIndex);
-    budgets = new ClientBudgets(status.getGroup(), shard.contention);
+    budgets = new ClientBudgets(status.getGroup(), shard.contention, shard.bulkLimiter);
     selector = new BatchSelector(context.getSlot(), pool, budgets, status);
     recordVoter = new RecordVoter(context, shard.voter, shard.commits);
   }
@@ -275,11 +275,11 @@ public final class GroupOrdering {
   private void admitRequest(PendingRequest pending, long nowNanos) {
     long readyNanos =
         getBackpressure().admitsPending(pending)
-            ? budgets.getReadyNanos(pending.queue.client)
+            ? budgets.getAdmissionNanos(pending, nowNanos)
             : nowNanos + OrderingLimits.BACKPRESSURE_RETRY_NANOS;
     if (readyNanos <= nowNanos) {
       if (!pending.isCharged) {
-        pending.isCharged = true;
+        pending.queue.admitRequest(pending, nowNanos);
         budgets.chargeClient(pending.signed, nowNanos);
       }
       scheduleRequest(pending, nowNanos);

@@ -94,6 +94,14 @@ public final class OrderingLimits {
   /** A client with more than a window of the largest requests pending is not read. */
   static final int MAX_CLIENT_BYTES = Limits.SESSION_WINDOW * Limits.MAX_REQUEST_BYTES;
 
+  /**
+   * Beyond one window, a client has at most this many unanswered operations: one for each session.
+   */
+  static final int MAX_UNPRICED_OPERATIONS = Limits.MAX_SESSIONS_PER_CLIENT;
+
+  /** The pace of its further requests. */
+  static final long UNPRICED_INTERVAL_NANOS = 50 * MILLISECOND;
+
   /** A correct client exceeds its window only at a replica that lags behind the others. */
   static final int MAX_REQUESTS_PER_LINK = 4 * Limits.SESSION_WINDOW;
 

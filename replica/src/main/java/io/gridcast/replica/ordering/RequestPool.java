@@ -70,7 +70,7 @@ final class RequestPool {
 
   void removeRequest(PendingRequest removed) {
     setState(removed, PendingRequest.State.REMOVED, Long.MAX_VALUE);
-    removed.queue.requests.remove(removed);
+    removed.queue.removeRequest(removed);
     shardIndex.requests.remove(removed.signed.digest());
     countRequest(removed, -1);
     for (int index = 0; index < removed.queue.requests.size(); index++) {

@@ -11,6 +11,7 @@ final class ShardResources {
   final GroupTable groups = new GroupTable();
   final RequestPool.Index requestIndex = new RequestPool.Index();
   final Contention contention = new Contention();
+  final BulkLimiter bulkLimiter;
   final ProposalSchedule schedule;
   final Voter voter;
   final DirectVoter directVoter;
@@ -27,6 +28,7 @@ final class ShardResources {
     this.authenticator = authenticator;
     this.commits = commits;
     schedule = new ProposalSchedule(context, peers, groups);
+    bulkLimiter = new BulkLimiter(context.getCongestion()::getFactor);
     voter = new Voter(context);
     directVoter = new DirectVoter(context, voter, groups);
   }

@@ -12,6 +12,8 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClientBudgetsTest {
@@ -19,7 +21,8 @@ class ClientBudgetsTest {
 
   private static final ClientId HEAVY_CLIENT = ClientId.ofSubstation(1);
 
-  private final ClientBudgets budgets = new ClientBudgets(0, new Contention());
+  private final ClientBudgets budgets =
+      new ClientBudgets(0, new Contention(), new BulkLimiter(() -> 1));
 
   @Test
   void delaysAClientBeyondItsBurst() {
@@ -58,7 +61,7 @@ class ClientBudgetsTest {
 
   @Test
   void neverHoldsBackACorrectProposerWhileContentionComesAndGoes() {
-    ClientBudgets voter = new ClientBudgets(0, new Contention());
+    ClientBudgets voter = new ClientBudgets(0, new Contention(), new BulkLimiter(() -> 1));
     SignedRequest heavy = createRequest(HEAVY_CLIENT, Limits.MAX_OPERATIONS_PER_REQUEST, 10);
     int proposedCount = 0;
     for (long nowNanos = 0; nowNanos < 20_000 * MILLI; nowNanos += MILLI) {
@@ -101,6 +104,28 @@ class ClientBudgetsTest {
   }
 
   @Test
+  void admitsOneWindowOfManySessionsUntilTheirWorkIsKnown() {
+    budgets.recordAnswered(createRequest(ClientId.ofSubstation(2), 1, 10), 0);
+    ClientQueue queue = new ClientQueue(HEAVY_CLIENT);
+    List<PendingRequest> requests =
+        Stream.generate(
+                () -> new PendingRequest(createRequest(HEAVY_CLIENT, 16, 10), queue, 0, false, 0))
+            .limit(5)
+            .toList();
+    for (PendingRequest pending : requests.subList(0, 4)) {
+      assertThat(budgets.getAdmissionNanos(pending, 0)).isNegative();
+      queue.admitRequest(pending, 0);
+    }
+    assertThat(budgets.getAdmissionNanos(requests.get(4), 0)).isEqualTo(50 * MILLI);
+
+    queue.removeRequest(requests.get(0));
+    assertThat(budgets.getAdmissionNanos(requests.get(4), 0)).isNegative();
+
+    budgets.chargeWork(HEAVY_CLIENT, 10 * MILLI, 0);
+    assertThat(budgets.getAdmissionNanos(requests.get(4), 0)).isEqualTo(200 * MILLI);
+  }
+
+  @Test
   void suspendsAClientWhoseAllowanceIsUnused() {
     budgets.suspendClient(HEAVY_CLIENT, 0);
     assertThat(budgets.getReadyNanos(HEAVY_CLIENT)).isBetween(499 * MILLI, 501 * MILLI);
@@ -119,7 +144,7 @@ class ClientBudgetsTest {
 
   /** Offers requests of 60 kB for 5 s, beside another client's light ones. */
   private static int countAdmitted(ClientId client, int intervalMillis) {
-    ClientBudgets proposer = new ClientBudgets(0, new Contention());
+    ClientBudgets proposer = new ClientBudgets(0, new Contention(), new BulkLimiter(() -> 1));
     SignedRequest large = createRequest(client, 1, 60_000);
     int admittedCount = 0;
     for (long nowNanos = 0; nowNanos < 5000 * MILLI; nowNanos += intervalMillis * MILLI) {
