@@ -20,6 +20,7 @@ import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.grid.message.SubstationPoint;
@@ -114,6 +115,13 @@ public final class GridJson {
     }
     if (update instanceof GatewayLeaseUpdate lease) {
       return json.put("type", "gateway_lease").put("action", Values.formatEnum(lease.action()));
+    }
+    if (update instanceof RecordBatch batch) {
+      ArrayNode records = json.put("type", "record_batch").putArray("records");
+      for (RecordWrite write : batch.writes()) {
+        records.addObject().put("record", write.recordNumber()).put("bytes", write.data().length);
+      }
+      return json;
     }
     if (update instanceof RecordWrite write) {
       return json.put("type", "record")

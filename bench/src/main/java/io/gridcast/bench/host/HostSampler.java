@@ -70,6 +70,7 @@ final class HostSampler {
                 second,
                 meter.getReplicaCpuMillis() - replicaCpuMillis,
                 meter.getWormholeCpuMillis() - wormholeCpuMillis,
+                meter.sampleWrittenBytes(),
                 controlBytes,
                 status == null ? 0 : updateCounters(status, isMeasured(second)),
                 status == null ? 0 : status.lateness().maxMicros(),

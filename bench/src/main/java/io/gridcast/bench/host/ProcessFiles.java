@@ -63,8 +63,8 @@ final class ProcessFiles {
     return !process.isAlive() || hasState(process, 'Z');
   }
 
-  /** Returns a value such as {@code Pss} in {@code smaps_rollup}, or 0. */
-  static long readKib(long pid, String file, String key) {
+  /** Returns a value such as {@code Pss} in {@code smaps_rollup}, in its file's unit, or 0. */
+  static long readField(long pid, String file, String key) {
     return readFile(pid, file)
         .lines()
         .filter(line -> line.startsWith(key + ":"))

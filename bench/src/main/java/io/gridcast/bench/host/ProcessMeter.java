@@ -20,6 +20,7 @@ final class ProcessMeter {
   private Map<List<Long>, ProcessFiles.Stat> processes = Map.of();
   private long wormholeCpuMillis;
   private long replicaCpuMillis;
+  private Map<List<Long>, Long> writtenBytesByProcess = Map.of();
   private int nextPssIndex;
 
   ProcessMeter(Host host) {
@@ -58,18 +59,40 @@ final class ProcessMeter {
     return replicaCpuMillis;
   }
 
+  /** Returns what the processes have written to storage devices since the last call. */
+  long sampleWrittenBytes() {
+    Map<List<Long>, Long> previous = writtenBytesByProcess;
+    writtenBytesByProcess = new HashMap<>();
+    long addedBytes = 0;
+    for (Map.Entry<List<Long>, ProcessFiles.Stat> process : processes.entrySet()) {
+      // A wrapper has one thread, and inherits the count of a JVM that has exited.
+      if (process.getValue().threadCount() > 1) {
+        long previousBytes = previous.getOrDefault(process.getKey(), 0L);
+        long totalBytes =
+            Math.max(
+                previousBytes,
+                ProcessFiles.readField(process.getValue().pid(), "io", "write_bytes"));
+        writtenBytesByProcess.put(process.getKey(), totalBytes);
+        addedBytes += totalBytes - previousBytes;
+      }
+    }
+    return addedBytes;
+  }
+
   HostRecord.Resources measureResources(long second, List<Long> memberPids) {
     List<Long> pssKib = new ArrayList<>();
     for (int count = 0; count < Math.min(PSS_SAMPLE_COUNT, memberPids.size()); count++) {
       pssKib.add(
-          ProcessFiles.readKib(
+          ProcessFiles.readField(
               memberPids.get(nextPssIndex++ % memberPids.size()), "smaps_rollup", "Pss"));
     }
     pssKib.removeIf(value -> value == 0);
     Collection<ProcessFiles.Stat> stats = processes.values();
     return new HostRecord.Resources(
         second,
-        stats.stream().mapToLong(stat -> ProcessFiles.readKib(stat.pid(), "status", "VmRSS")).sum(),
+        stats.stream()
+            .mapToLong(stat -> ProcessFiles.readField(stat.pid(), "status", "VmRSS"))
+            .sum(),
         stats.stream().mapToLong(ProcessFiles.Stat::threadCount).sum(),
         stats.stream().mapToLong(stat -> ProcessFiles.countDescriptors(stat.pid())).sum(),
         sumFileBytes(host.getBundle().getWormholeDataDirectory().toFile())

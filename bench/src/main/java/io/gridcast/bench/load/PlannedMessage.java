@@ -71,7 +71,7 @@ record PlannedMessage(
                 random.nextInt(2));
         yield command.withAttachment(createBytes(byteCount - command.encode().length, random));
       }
-      case RECORD_LOAD -> new RecordWrite(key, records.createPreloadedData(substation, key));
+      case RECORD_LOAD -> records.createPreloadUpdate(substation, key);
       case RECORD_OVERWRITE -> new RecordWrite(key, createBytes(byteCount, random));
       case COMMAND_CLAIM -> new CommandClaim(key, 0, expiryMicros);
       case COMMAND_RESULT ->

@@ -37,9 +37,14 @@ final class StateAccess {
     long writtenBytes = 0;
     for (int recordIndex = 0; recordIndex < maxRecordCount; recordIndex++) {
       for (int index = 0; index < drivers.size(); index++) {
-        if (recordIndex < layouts.get(index).recordCount()) {
-          submitRecordMessage(index, Invocation.Kind.RECORD_LOAD, layouts.get(index), recordIndex);
-          writtenBytes += layouts.get(index).getCountedBytes();
+        RecordLayout layout = layouts.get(index);
+        if (recordIndex < layout.recordCount()
+            && layout.getRecordNumber(recordIndex) % layout.getMaxBatchSize() == 0) {
+          submitRecordMessage(index, Invocation.Kind.RECORD_LOAD, layout, recordIndex);
+          long batchSize =
+              layout.getBatchSize(
+                  layout.getSubstation(recordIndex), layout.getRecordNumber(recordIndex));
+          writtenBytes += batchSize * layout.getCountedBytes();
           progress.accept(writtenBytes);
         }
       }

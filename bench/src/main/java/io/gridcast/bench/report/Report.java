@@ -36,6 +36,7 @@ public record Report(
     double wormholeCpuMsPerMessage,
     double replicaPssMib,
     double allocatedBytesPerMessage,
+    double writtenBytesPerMessage,
     double controlBytesPerS,
     double payloadBytesPerS,
     ControlChannel controlChannel,

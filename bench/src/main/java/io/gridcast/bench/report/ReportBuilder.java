@@ -189,6 +189,7 @@ public final class ReportBuilder {
         resources.sumUsage(Usage::wormholeCpuMillis) / completedCount,
         resources.computeMedianPssMib(),
         resources.computeAllocatedBytesPerMessage(),
+        resources.sumUsage(Usage::writtenBytes) / completedCount / Thresholds.SLOT_COUNT,
         resources.sumUsage(Usage::controlBytes) / seconds,
         (resources.sumUsage(Usage::payloadBytes) + clientBytes) / seconds,
         resources.describeControlChannel(),

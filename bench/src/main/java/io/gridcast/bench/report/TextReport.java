@@ -148,11 +148,12 @@ public final class TextReport {
     return String.format(
         Locale.ROOT,
         "%.3f ms CPU per message, %.0f MiB per replica, %.0f kB/s control, %.0f kB/s payload,"
-            + " %.0f bytes allocated per message",
+            + " %.0f bytes allocated and %.0f written per message",
         report.cpuMsPerMessage(),
         report.replicaPssMib(),
         report.controlBytesPerS() / 1000,
         report.payloadBytesPerS() / 1000,
-        report.allocatedBytesPerMessage());
+        report.allocatedBytesPerMessage(),
+        report.writtenBytesPerMessage());
   }
 }

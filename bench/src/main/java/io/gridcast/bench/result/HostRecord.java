@@ -40,6 +40,7 @@ public sealed interface HostRecord {
       long second,
       long replicaCpuMillis,
       long wormholeCpuMillis,
+      long writtenBytes,
       long controlBytes,
       long payloadBytes,
       long wormholeLatenessMicros,

@@ -1,6 +1,10 @@
 package io.gridcast.bench.workload;
 
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.RecordBatch;
+import io.gridcast.grid.message.RecordWrite;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Spreads a group's preloaded state over its substations as records of equal size.
@@ -43,6 +47,28 @@ public record RecordLayout(
 
   public long getRecordNumber(int recordIndex) {
     return recordIndex / substations.size();
+  }
+
+  /** Returns the most records that one message of the preload writes. The history needs 1. */
+  public int getMaxBatchSize() {
+    return isSeeded
+        ? Math.min(RecordBatch.MAX_WRITE_COUNT, RecordBatch.MAX_DATA_BYTES / recordBytes)
+        : 1;
+  }
+
+  /** Returns the number of records in the preload's message that starts at {@code recordNumber}. */
+  public int getBatchSize(int substation, long recordNumber) {
+    int ownCount = (recordCount - substations.indexOf(substation) - 1) / substations.size() + 1;
+    return (int) Math.min(getMaxBatchSize(), ownCount - recordNumber);
+  }
+
+  /** Returns the preload's message that starts at {@code recordNumber}. */
+  public GridUpdate<?> createPreloadUpdate(int substation, long recordNumber) {
+    List<RecordWrite> writes =
+        LongStream.range(recordNumber, recordNumber + getBatchSize(substation, recordNumber))
+            .mapToObj(number -> new RecordWrite(number, createPreloadedData(substation, number)))
+            .toList();
+    return isSeeded ? new RecordBatch(writes) : writes.get(0);
   }
 
   public byte[] createPreloadedData(int substation, long recordNumber) {

@@ -10,6 +10,7 @@ import io.gridcast.bench.history.RecordDigest;
 import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.bench.workload.RecordLayout;
+import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
 import java.util.List;
@@ -27,6 +28,16 @@ class SeededPreloadTest {
     RecordInfo info = overwriteRecord(2);
     applyCall(Invocation.Kind.RECORD_QUERY, new RecordDigest(info, 77).encode());
     assertViolations();
+  }
+
+  @Test
+  void batchesCoverEachRecordOnce() {
+    RecordLayout layout = new RecordLayout(1, List.of(4, 9, 14), 3 * 256 + 2, 200, true);
+    assertThat(layout.getBatchSize(14, 0)).isEqualTo(256);
+    assertThat(layout.getBatchSize(14, 256)).isZero();
+    RecordBatch lastBatch = (RecordBatch) layout.createPreloadUpdate(9, 256);
+    assertThat(lastBatch.writes()).map(RecordWrite::recordNumber).containsExactly(256L);
+    assertThat(lastBatch.writes().get(0).data()).isEqualTo(layout.createPreloadedData(9, 256));
   }
 
   @Test

@@ -65,9 +65,9 @@ class ReportBuilderTest {
     latency.recordMicros(2000);
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       hosts.add(new ArrayList<>());
-      hosts.get(host).add(new HostRecord.Usage(0, 5000, 5000, 5000, 5000, 0, 0, 0));
+      hosts.get(host).add(new HostRecord.Usage(0, 5000, 5000, 5000, 5000, 5000, 0, 0, 0));
       hosts.get(host).add(new HostRecord.Allocation(1000L * host, 2));
-      hosts.get(host).add(new HostRecord.Usage(1, 3, 1, 100, 200, 0, 0, 0));
+      hosts.get(host).add(new HostRecord.Usage(1, 3, 1, 2800, 100, 200, 0, 0, 0));
       hosts
           .get(host)
           .add(new HostRecord.Applied(new IncarnationId(0, host, 1), LAST_LOG_INDEX, 42, true));
@@ -80,6 +80,7 @@ class ReportBuilderTest {
   void passesCorrectRunAndWritesEveryRequiredKey() throws IOException {
     Report report = buildReport("");
     assertThat(report.allocatedBytesPerMessage()).isEqualTo(1500);
+    assertThat(report.writtenBytesPerMessage()).isEqualTo(200);
     assertThat(report.cpuMsPerMessage()).isEqualTo(7 * 4 / 14.0);
     assertThat(report.controlBytesPerS()).isEqualTo(70);
     assertThat(report.payloadBytesPerS()).isEqualTo(150);
@@ -422,7 +423,7 @@ class ReportBuilderTest {
     byte[] syncedBytes;
     try (HostJournal journal =
         new HostJournal(tornDirectory, 2, new RunClock(ORIGIN_MICROS), true)) {
-      journal.append(new HostRecord.Usage(2, 0, 0, 300, 0, 0, 0, 0));
+      journal.append(new HostRecord.Usage(2, 0, 0, 0, 300, 0, 0, 0, 0));
       journal.sync();
       syncedBytes = Files.readAllBytes(RunResults.listFiles(tornDirectory).get(0));
     }

@@ -23,6 +23,7 @@ import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import java.util.function.Function;
@@ -54,7 +55,9 @@ public final class GridStateMachine implements StateMachine {
     if (update instanceof DerivedUpdate) {
       throw new RejectedMessageException("only the group creates a derived update");
     }
-    if (!(update instanceof RecordWrite || update instanceof PointUpdate)) {
+    if (!(update instanceof RecordWrite
+        || update instanceof RecordBatch
+        || update instanceof PointUpdate)) {
       transaction.markEssential(); // A full group refuses only records and new points.
     }
     if (update instanceof Command command) {
@@ -91,6 +94,10 @@ public final class GridStateMachine implements StateMachine {
     if (update instanceof RecordWrite write) {
       return Records.writeRecord(substation, message.timestampMicros(), write, transaction)
           .encode();
+    }
+    if (update instanceof RecordBatch batch) {
+      return RecordBatch.encodeResult(
+          Records.writeRecords(substation, message.timestampMicros(), batch, transaction));
     }
     long recordNumber = ((RecordDeletion) update).recordNumber();
     return GridResults.encodeOptional(Records.deleteRecord(substation, recordNumber, transaction));

@@ -3,9 +3,11 @@ package io.gridcast.grid.application;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.grid.message.StoredRecord;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores records. The index is apart from the data, so that no write or listing reads old data. */
@@ -14,11 +16,39 @@ final class Records {
 
   static RecordInfo writeRecord(
       int substation, long timestampMicros, RecordWrite write, Transaction transaction) {
+    return storeRecord(
+        substation,
+        timestampMicros,
+        write,
+        transaction,
+        deltaBytes -> chargeQuota(substation, deltaBytes, transaction));
+  }
+
+  /** Returns the number of records that {@code batch} has created. */
+  static int writeRecords(
+      int substation, long timestampMicros, RecordBatch batch, Transaction transaction) {
+    SubstationAccount account = new SubstationAccount(transaction, substation);
+    int createdCount = 0;
+    for (RecordWrite write : batch.writes()) {
+      RecordInfo info =
+          storeRecord(substation, timestampMicros, write, transaction, account::addRecordBytes);
+      createdCount += info.version() == 1 ? 1 : 0;
+    }
+    account.save();
+    return createdCount;
+  }
+
+  private static RecordInfo storeRecord(
+      int substation,
+      long timestampMicros,
+      RecordWrite write,
+      Transaction transaction,
+      LongConsumer quota) {
     long recordNumber = write.recordNumber();
     RecordInfo previous = readInfo(substation, recordNumber, transaction);
     long version = previous == null ? 1 : previous.version() + 1;
     RecordInfo info = new RecordInfo(recordNumber, version, write.data().length, timestampMicros);
-    chargeQuota(substation, getChargedBytes(info) - getChargedBytes(previous), transaction);
+    quota.accept(getChargedBytes(info) - getChargedBytes(previous));
     transaction.put(Table.RECORD_INDEX.createKey(substation, recordNumber), info.encode());
     transaction.put(Table.RECORD_DATA.createKey(substation, recordNumber), write.data());
     return info;

@@ -17,6 +17,7 @@ public sealed interface GridUpdate<R> extends Encodable
         CommandClaim,
         CommandResult,
         RecordWrite,
+        RecordBatch,
         RecordDeletion,
         GatewayLeaseUpdate,
         ConnectionAppend,
@@ -45,6 +46,7 @@ public sealed interface GridUpdate<R> extends Encodable
       case COMMAND_CLAIM -> CommandClaim.readBody(decoder);
       case COMMAND_RESULT -> CommandResult.readBody(decoder);
       case RECORD_WRITE -> new RecordWrite(decoder.getCounter(), GridFormat.getAttachment(decoder));
+      case RECORD_BATCH -> RecordBatch.readBody(decoder);
       case RECORD_DELETION -> new RecordDeletion(decoder.getCounter());
       case GATEWAY_LEASE_UPDATE -> GatewayLeaseUpdate.readBody(decoder);
       case CONNECTION_APPEND -> ConnectionAppend.readBody(decoder);

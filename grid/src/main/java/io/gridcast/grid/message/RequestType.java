@@ -33,7 +33,8 @@ enum RequestType {
   LIST_TAGS,
   READ_ALARM,
   SCAN_POINTS,
-  KEYED_COMMAND;
+  KEYED_COMMAND,
+  RECORD_BATCH;
 
   private static final RequestType[] VALUES = values();
 

@@ -23,6 +23,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.grid.message.SwitchState;
@@ -90,6 +91,8 @@ class CodecTest {
           new ConnectionStatus(1, ConnectionStatus.LeaseEffect.RENEW, 1),
           new LateUpdate(new PointUpdate(NUMBER, 0.1).withAlarm(true)),
           new RecordWrite(4, new byte[] {3}),
+          new RecordBatch(
+              List.of(new RecordWrite(4, new byte[] {3}), new RecordWrite(2, new byte[0]))),
           new RecordDeletion(4));
   private static final List<GridQuery<?>> QUERIES =
       List.of(

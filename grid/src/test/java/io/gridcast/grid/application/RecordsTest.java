@@ -10,9 +10,12 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +59,53 @@ class RecordsTest {
     assertThat(group.applyUpdate(SUBSTATION, new RecordDeletion(5))).contains(info);
     assertThat(group.applyUpdate(SUBSTATION, new RecordDeletion(5))).isEmpty();
     assertThat(group.answerQuery(SUBSTATION, new GridQuery.ReadRecord(3, 5))).isEmpty();
+  }
+
+  @Test
+  void storesABatchLikeItsSingleWrites() {
+    group.applyUpdate(SUBSTATION, new RecordWrite(5, new byte[10]));
+    RecordBatch batch =
+        new RecordBatch(
+            List.of(
+                new RecordWrite(7, new byte[] {1}),
+                new RecordWrite(5, new byte[3]),
+                new RecordWrite(7, new byte[] {2, 3})));
+
+    assertThat(group.applyUpdate(SUBSTATION, batch)).isEqualTo(1);
+
+    long nowMicros = group.advanceTime(0);
+    assertThat(group.answerQuery(SUBSTATION, new GridQuery.ListRecords(3, 0)))
+        .containsExactly(new RecordInfo(5, 2, 3, nowMicros), new RecordInfo(7, 2, 2, nowMicros));
+    assertThat(group.answerQuery(SUBSTATION, new GridQuery.ReadRecord(3, 7)).orElseThrow().data())
+        .containsExactly(2, 3);
+    assertThat(group.essentialCount).isZero();
+  }
+
+  @Test
+  void refusesAllOfABatchThatExceedsTheQuota() {
+    SubstationAccount account = new SubstationAccount(group, 3);
+    account.addRecordBytes(Quotas.MAX_RECORD_BYTES_PER_SUBSTATION - Quotas.RECORD_OVERHEAD_BYTES);
+    account.save();
+group.applyUpdate(SUBSTATION, new RecordDeletion(1)); // Commits the account.
+List<RecordWrite> writes =
+        List.of(new RecordWrite(1, new byte[0]), new RecordWrite(2, new byte[0]));
+
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, new RecordBatch(writes)))
+        .hasMessageContaining("exceeds its quota");
+    assertThat(group.answerQuery(SUBSTATION, new GridQuery.ListRecords(3, 0))).isEmpty();
+    group.applyUpdate(SUBSTATION, new RecordBatch(writes.subList(0, 1)));
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, writes.get(1)))
+        .hasMessageContaining("exceeds its quota");
+  }
+
+  @Test
+  void limitsTheCountAndDataOfABatch() {
+    RecordWrite write = new RecordWrite(1, new byte[257]);
+    assertThatThrownBy(() -> new RecordBatch(List.of())).hasMessageContaining("writeCount=0");
+    assertThatThrownBy(() -> new RecordBatch(Collections.nCopies(257, write)))
+        .hasMessageContaining("writeCount=257");
+    assertThatThrownBy(() -> new RecordBatch(Collections.nCopies(256, write)))
+        .hasMessageContaining("batchDataBytes=65792");
   }
 
   @Test
