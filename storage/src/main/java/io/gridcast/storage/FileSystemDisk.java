@@ -29,6 +29,7 @@ public final class FileSystemDisk implements Disk {
   private final @Nullable DataFileWatcher watcher;
 
   private final boolean hasSharedFlush;
+  private final SpaceReclaimer reclaimer = new SpaceReclaimer();
 
   private FileSystemDisk(
       Path directory, @Nullable DataFileWatcher watcher, boolean hasSharedFlush) {
@@ -142,7 +143,7 @@ public final class FileSystemDisk implements Disk {
   public void deleteFile(String name) {
     Path path = resolveWritable(name);
     try {
-      Files.deleteIfExists(path);
+      reclaimer.deleteFile(path);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete file=" + path, e);
     }

@@ -20,6 +20,12 @@ final class StateAccess {
 
   private static final int MAX_LOAD_ATTEMPTS = 3;
 
+  /**
+   * A group limits each substation to about 7 MiB/s, so at least this many write at a time in all
+   * groups.
+   */
+  private static final int MIN_WRITER_COUNT = 7;
+
   private final Workload workload;
   private final List<GroupDriver> drivers;
   private final AdaptiveWindow window = new AdaptiveWindow();
@@ -33,18 +39,19 @@ final class StateAccess {
   /** Writes every record, and reports the bytes written so far to {@code progress}. */
   void loadRecords(LongConsumer progress) throws InterruptedException {
     List<RecordLayout> layouts = listLayouts();
-    int maxRecordCount = layouts.stream().mapToInt(RecordLayout::recordCount).max().orElse(0);
+    int writerCount = (MIN_WRITER_COUNT + drivers.size() - 1) / Math.max(1, drivers.size());
+    List<PreloadPlan> plans =
+        layouts.stream().map(layout -> new PreloadPlan(layout, writerCount)).toList();
     long writtenBytes = 0;
-    for (int recordIndex = 0; recordIndex < maxRecordCount; recordIndex++) {
+    while (plans.stream().anyMatch(PreloadPlan::hasNext)) {
       for (int index = 0; index < drivers.size(); index++) {
-        RecordLayout layout = layouts.get(index);
-        if (recordIndex < layout.recordCount()
-            && layout.getRecordNumber(recordIndex) % layout.getMaxBatchSize() == 0) {
-          submitRecordMessage(index, Invocation.Kind.RECORD_LOAD, layout, recordIndex);
-          long batchSize =
-              layout.getBatchSize(
-                  layout.getSubstation(recordIndex), layout.getRecordNumber(recordIndex));
-          writtenBytes += batchSize * layout.getCountedBytes();
+        if (plans.get(index).hasNext()) {
+          PlannedMessage message = plans.get(index).next();
+          submitMessage(drivers.get(index), message);
+          RecordLayout layout = layouts.get(index);
+          writtenBytes +=
+              (long) layout.getBatchSize(message.substation(), message.key())
+                  * layout.getCountedBytes();
           progress.accept(writtenBytes);
         }
       }
@@ -78,7 +85,10 @@ final class StateAccess {
         recordIndex++) {
       for (int index = 0; index < drivers.size(); index++) {
         if (recordIndex < layouts.get(index).recordCount() && random.nextDouble() < sampledShare) {
-          submitRecordMessage(index, Invocation.Kind.READ_RECORD, layouts.get(index), recordIndex);
+          submitMessage(
+              drivers.get(index),
+              PlannedMessage.createForRecord(
+                  Invocation.Kind.READ_RECORD, layouts.get(index), recordIndex));
         }
       }
     }
@@ -89,13 +99,6 @@ final class StateAccess {
     return drivers.stream()
         .map(driver -> RecordLayout.create(workload, driver.getGroup()))
         .toList();
-  }
-
-  private void submitRecordMessage(
-      int driverIndex, Invocation.Kind kind, RecordLayout layout, int recordIndex)
-      throws InterruptedException {
-    submitMessage(
-        drivers.get(driverIndex), PlannedMessage.createForRecord(kind, layout, recordIndex));
   }
 
   private void submitMessage(GroupDriver driver, PlannedMessage message)

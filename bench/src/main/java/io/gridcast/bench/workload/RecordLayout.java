@@ -50,7 +50,7 @@ public record RecordLayout(
   }
 
   /** Returns the most records that one message of the preload writes. The history needs 1. */
-  public int getMaxBatchSize() {
+  private int getMaxBatchSize() {
     return isSeeded
         ? Math.min(RecordBatch.MAX_WRITE_COUNT, RecordBatch.MAX_DATA_BYTES / recordBytes)
         : 1;

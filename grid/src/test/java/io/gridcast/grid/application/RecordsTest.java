@@ -86,8 +86,8 @@ class RecordsTest {
     SubstationAccount account = new SubstationAccount(group, 3);
     account.addRecordBytes(Quotas.MAX_RECORD_BYTES_PER_SUBSTATION - Quotas.RECORD_OVERHEAD_BYTES);
     account.save();
-group.applyUpdate(SUBSTATION, new RecordDeletion(1)); // Commits the account.
-List<RecordWrite> writes =
+    group.applyUpdate(SUBSTATION, new RecordDeletion(1)); // Commits the account.
+    List<RecordWrite> writes =
         List.of(new RecordWrite(1, new byte[0]), new RecordWrite(2, new byte[0]));
 
     assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, new RecordBatch(writes)))

@@ -97,13 +97,13 @@ public final class BlockFile implements AutoCloseable {
 
   /**
    * Reads whole blocks from {@code position} until {@code buffer} is full or the content ends, and
-   * returns their length. It bypasses the page cache, whose read-ahead would queue megabytes ahead
-   * of every sync on the device.
+   * returns their length. With {@code bypassesCache}, the kernel does not read ahead, which would
+   * queue megabytes ahead of every sync on the device.
    */
-  public int readSequentially(int position, byte[] buffer) {
+  public int readSequentially(int position, byte[] buffer, boolean bypassesCache) {
     checkRange(position, getBlockBytes());
     int length = Math.min(buffer.length, getContentBytes() - position);
-    if (!getDiskFile().readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
+    if (!bypassesCache || !getDiskFile().readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
       getDiskFile().read(position, buffer, 0, length);
     }
     verifyBlocks(position, buffer, length);
@@ -114,7 +114,7 @@ public final class BlockFile implements AutoCloseable {
   public void scrubFile() {
     byte[] buffer = new byte[blockDigests.getPieceBytes(0)];
     for (int position = 0; position < getContentBytes(); ) {
-      position += readSequentially(position, buffer);
+      position += readSequentially(position, buffer, true);
     }
     byte[] storedDigests = new byte[blockDigests.getBytes().length];
     getDiskFile().readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));

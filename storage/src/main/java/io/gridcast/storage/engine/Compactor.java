@@ -21,6 +21,7 @@ final class Compactor {
   private final ManifestHistory history;
   private final Consumer<CompactionRecord> onOpenStepSynced;
   private @Nullable RunningStep running;
+  private boolean isUrgent;
 
   /** The result of the open step, if that has been computed. */
   private @Nullable CompactionRecord uncommittedRecord;
@@ -45,9 +46,9 @@ final class Compactor {
     if (uncommittedRecord != null && !uncommittedRecord.stepId().equals(openId)) {
       uncommittedRecord = null;
     }
-    boolean isUrgent =
+    isUrgent =
         MergePolicy.isCompactionUrgent(
-            history.getNewestManifest(), files.getCatalog().getOptions());
+            history.getNewestManifest(), files.getCatalog().getOptions(), isUrgent);
     List<ManifestHistory.CommittedStep> incompleteSteps = history.listIncompleteSteps();
     if (running != null) {
       boolean isOpen = running.step.id().equals(openId);

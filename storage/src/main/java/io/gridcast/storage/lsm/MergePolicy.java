@@ -32,9 +32,14 @@ public final class MergePolicy {
     return manifest.getOverlapCount() > MAX_OVERLAP_COUNT ? Math.min(0, budgetBytes) : budgetBytes;
   }
 
-  /** Returns whether steps should run at full speed, since half of the write budget is used. */
-  public static boolean isCompactionUrgent(Manifest manifest, LsmOptions options) {
-    return getWriteBudgetBytes(manifest, options) < options.maxBacklogBytes() / 2;
+  /**
+   * Returns whether steps should run at full speed. One full memtable starts that, so that the next
+   * ones are not throttled. It lasts until the backlog is paid for.
+   */
+  public static boolean isCompactionUrgent(
+      Manifest manifest, LsmOptions options, boolean wasUrgent) {
+    return manifest.backlogBytes() > (wasUrgent ? 0 : options.maxBacklogBytes() / 4)
+        || getWriteBudgetBytes(manifest, options) <= 0;
   }
 
   /** Starts at most one merge, among the runs that are newer than every merge in progress. */

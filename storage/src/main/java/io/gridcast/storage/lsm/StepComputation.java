@@ -60,7 +60,10 @@ public final class StepComputation {
         new Snapshot(runs.subList(1, runs.size()), catalog, new BlockCache(options.pieceBytes()));
     input =
         new MergingCursor(
-            runs.get(0).openInputs(catalog), run -> new ReadAheadBuffer(), Run.MIN_KEY, null);
+            runs.get(0).openInputs(catalog),
+            run -> new ReadAheadBuffer(isPaced),
+            Run.MIN_KEY,
+            null);
     for (ValueFile file : step.input().valueFiles()) {
       valueFiles.put(file.digest(), file);
       if (!file.isDense(options)) {

@@ -42,6 +42,10 @@ final class MissingPiece {
     this.onStored = onStored;
   }
 
+  FileImport getFile() {
+    return file;
+  }
+
   boolean isDigestList() {
     return pieceIndex == BlockFile.DIGEST_LIST_INDEX;
   }

@@ -1,6 +1,9 @@
 package io.gridcast.storage.transfer;
 
+import io.gridcast.storage.blockfile.FileImport;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -11,6 +14,10 @@ final class PieceQueue {
   /** Another file is begun below this many pieces, which is twice what can be requested at once. */
   private static final int MIN_FETCHABLE_PIECES = 128;
 
+  /** Requests alternate between this many files, since Linux serializes the writes to a new one. */
+  private static final int INTERLEAVED_FILE_COUNT = 4;
+
+  private final Queue<FileImport> recentFiles = new ArrayDeque<>();
   private final Set<MissingPiece> digestLists = new LinkedHashSet<>();
   private final Set<MissingPiece> pieces = new LinkedHashSet<>();
 
@@ -40,22 +47,38 @@ final class PieceQueue {
     MissingPiece digestList =
         fetchableCount < MIN_FETCHABLE_PIECES ? findFirst(digestLists, isEligible) : null;
     MissingPiece piece = findFirst(pieces, isEligible);
-    return digestList == null || (digestList.isUnsupplied() && piece != null) ? piece : digestList;
-  }
-
-  /** What the peers have lacked comes last, so that retries cannot crowd out the other items. */
-  private static @Nullable MissingPiece findFirst(
-      Set<MissingPiece> candidates, Predicate<MissingPiece> isEligible) {
-    MissingPiece unsupplied = null;
-    for (MissingPiece candidate : candidates) {
-      if (isEligible.test(candidate)) {
-        if (!candidate.isUnsupplied()) {
-          return candidate;
-        }
-        unsupplied =
-            unsupplied == null || candidate.wasRequestedBefore(unsupplied) ? candidate : unsupplied;
+    MissingPiece selected =
+        digestList == null || (digestList.isUnsupplied() && piece != null) ? piece : digestList;
+    if (selected != null && !selected.isDigestList()) {
+      recentFiles.add(selected.getFile());
+      if (recentFiles.size() == INTERLEAVED_FILE_COUNT) {
+        recentFiles.remove();
       }
     }
-    return unsupplied;
+    return selected;
+  }
+
+  /**
+   * Prefers a file that has had none of the latest requests. What the peers have lacked comes last,
+   * so that retries cannot crowd out the other items.
+   */
+  private @Nullable MissingPiece findFirst(
+      Set<MissingPiece> candidates, Predicate<MissingPiece> isEligible) {
+    MissingPiece first = null;
+    MissingPiece unsupplied = null;
+    for (MissingPiece candidate : candidates) {
+      if (!isEligible.test(candidate)) {
+        continue;
+      }
+      if (candidate.isUnsupplied()) {
+        unsupplied =
+            unsupplied == null || candidate.wasRequestedBefore(unsupplied) ? candidate : unsupplied;
+      } else if (!recentFiles.contains(candidate.getFile())) {
+        return candidate;
+      } else if (first == null) {
+        first = candidate;
+      }
+    }
+    return first == null ? unsupplied : first;
   }
 }
