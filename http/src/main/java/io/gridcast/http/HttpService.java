@@ -79,10 +79,6 @@ public final class HttpService implements AutoCloseable {
     return connector.getLocalPort();
   }
 
-  public void awaitTermination() throws InterruptedException {
-    server.join();
-  }
-
   @Override
   public void close() throws IOException {
     try {

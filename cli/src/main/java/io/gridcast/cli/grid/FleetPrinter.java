@@ -3,6 +3,7 @@ package io.gridcast.cli.grid;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.SubstationGroups;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.client.FleetSelection;
@@ -47,15 +48,16 @@ final class FleetPrinter implements WatchShutdown.Printer {
         cursorPath == null
             ? FleetCursor.START
             : FleetCursorFile.openCursor(cursorPath, bundle, selection.stream());
+    // Fetching waits for a silent cell, which would delay the other groups.
+    SubstationGroups substationGroups =
+        selection.filter().substations().isEmpty()
+            ? new SubstationGroups(bundle)
+            : command.client.fetchSubstationGroups(bundle);
     WatchShutdown shutdown = new WatchShutdown(command, this);
     try (shutdown;
         ClientRuntime runtime = ClientRuntime.start(IO_THREAD_COUNT);
         FleetClient fleet =
-            new FleetClient(
-                runtime,
-                bundle,
-                command.client.getSendOptions(),
-                command.client.fetchSubstationGroups(bundle));
+            new FleetClient(runtime, bundle, command.client.getSendOptions(), substationGroups);
         FleetLines lines = new FleetLines(fleet, selection, start)) {
       command.printNotice("following as " + bundle.getClient());
       while (!isStopped && remainingCount > 0 && !lines.isExhausted()) {

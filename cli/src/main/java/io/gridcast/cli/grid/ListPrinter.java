@@ -3,19 +3,25 @@ package io.gridcast.cli.grid;
 import io.gridcast.base.Encodable;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.SubstationGroups;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.message.GridQuery;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 
 /**
  * Prints a list of several groups in their order. A group that fails is reported, and hides no
@@ -42,25 +48,38 @@ final class ListPrinter {
                 runtime,
                 bundle,
                 command.client.getSendOptions(),
-                command.client.fetchSubstationGroups(bundle))) {
-      SortedMap<Integer, CompletableFuture<List<T>>> lists = fleet.readLists(query);
+                query.substation() == query.lastSubstation()
+                    ? command.client.fetchSubstationGroups(bundle)
+                    : new SubstationGroups(bundle))) {
+      // The empty element ends a group's pages. They are printed while later ones are read.
+      Map<Integer, BlockingQueue<Optional<List<T>>>> pages = new HashMap<>();
+      fleet.listGroups().forEach(group -> pages.put(group, new LinkedBlockingQueue<>()));
+      IntFunction<BlockingQueue<Optional<List<T>>>> queues =
+          group -> Objects.requireNonNull(pages.get(group));
+      SortedMap<Integer, CompletableFuture<?>> lists =
+          fleet.readPages(query, (group, page) -> queues.apply(group).add(Optional.of(page)));
+      lists.replaceAll(
+          (group, list) ->
+              list.whenComplete((result, failure) -> queues.apply(group).add(Optional.empty())));
       CompletableFuture<?> grace =
           CompletableFuture.anyOf(lists.values().toArray(CompletableFuture<?>[]::new))
               .handleAsync(
                   (list, failure) -> true,
                   CompletableFuture.delayedExecutor(CONNECT_GRACE_MILLIS, TimeUnit.MILLISECONDS));
-      Map<Integer, CompletableFuture<List<T>>> deferred = new TreeMap<>();
-      for (Map.Entry<Integer, CompletableFuture<List<T>>> list : lists.entrySet()) {
-        CompletableFuture.anyOf(list.getValue(), grace).exceptionally(failure -> true).join();
-        if (list.getValue().isDone()
-            || fleet.getGridClient(list.getKey()).getGroupClient().getStatus().isReady()) {
-          printList(list, formatter);
+      Map<Integer, CompletableFuture<?>> deferred = new TreeMap<>();
+      for (Map.Entry<Integer, CompletableFuture<?>> list : lists.entrySet()) {
+        CompletableFuture<?> start =
+            CompletableFuture.anyOf(
+                list.getValue(), fleet.getGridClient(list.getKey()).getGroupClient().whenReady());
+        CompletableFuture.anyOf(start, grace).exceptionally(failure -> true).join();
+        if (start.isDone()) {
+          printList(list, queues.apply(list.getKey()), formatter);
         } else {
           deferred.put(list.getKey(), list.getValue());
         }
       }
-      for (Map.Entry<Integer, CompletableFuture<List<T>>> list : deferred.entrySet()) {
-        printList(list, formatter);
+      for (Map.Entry<Integer, CompletableFuture<?>> list : deferred.entrySet()) {
+        printList(list, queues.apply(list.getKey()), formatter);
       }
     }
     if (!failedGroups.isEmpty()) {
@@ -69,15 +88,20 @@ final class ListPrinter {
   }
 
   private <T> void printList(
-      Map.Entry<Integer, CompletableFuture<List<T>>> list, BiFunction<Integer, T, String> formatter)
+      Map.Entry<Integer, CompletableFuture<?>> list,
+      BlockingQueue<Optional<List<T>>> pages,
+      BiFunction<Integer, T, String> formatter)
       throws IOException {
     int group = list.getKey();
     JsonOutput output = new JsonOutput(command.getOutput());
 
     try {
-      for (T entry : list.getValue().get()) {
-        output.writeText(formatter.apply(group, entry) + "\n");
+      for (Optional<List<T>> page = pages.take(); page.isPresent(); page = pages.take()) {
+        for (T entry : page.get()) {
+          output.writeText(formatter.apply(group, entry) + "\n");
+        }
       }
+      list.getValue().get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while waiting for group=" + group, e);

@@ -2,6 +2,7 @@ package io.gridcast.cli.grid;
 
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.SubstationGroups;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.http.BearerToken;
 import io.gridcast.http.HttpService;
@@ -9,6 +10,7 @@ import io.gridcast.monitoring.http.ListenAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -21,6 +23,7 @@ import picocli.CommandLine.Option;
     })
 public final class ServeCommand extends GridSubcommand {
   private static final int DEFAULT_PORT = 7390;
+  private static final Duration ASSIGNMENT_INTERVAL = Duration.ofSeconds(10);
 
   @Option(
       names = "--listen",
@@ -46,8 +49,10 @@ public final class ServeCommand extends GridSubcommand {
               + bundle.getClient()
               + ", so --group and --substation cannot narrow it");
     }
+    SubstationGroups substationGroups = client.fetchSubstationGroups(bundle);
     try (ClientRuntime runtime = ClientRuntime.start(FleetPrinter.IO_THREAD_COUNT);
-        FleetClient fleet = new FleetClient(runtime, bundle, client.getSendOptions());
+        FleetClient fleet =
+            new FleetClient(runtime, bundle, client.getSendOptions(), substationGroups);
         HttpService service =
             new HttpService(fleet, address, BearerToken.readOrCreate(tokenFile))) {
       if (ListenAddress.listLocalAddresses(address).stream()
@@ -60,8 +65,10 @@ public final class ServeCommand extends GridSubcommand {
       InetSocketAddress bound =
           InetSocketAddress.createUnresolved(address.getHostString(), service.getPort());
       printNotice("serving " + bundle.getClient() + " at " + ListenAddress.toUri(bound, "/v1"));
-      service.awaitTermination();
-      return 0;
+      while (true) { // A substation that is added later can be in any group.
+        Thread.sleep(ASSIGNMENT_INTERVAL.toMillis());
+        substationGroups.fetchAssignments(ASSIGNMENT_INTERVAL);
+      }
     }
   }
 }

@@ -1,14 +1,19 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.fuzz.FuzzTarget;
+import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.json.Publication;
 import io.gridcast.json.PublicationParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.zip.CRC32C;
 
-/** The standard input of {@code gridcast publish}. */
+/** The standard input of {@code gridcast publish}, and the cursor of {@code watch --groups}. */
 public final class JsonLinesTargets {
   private static final PublicationParser PARSER = new PublicationParser();
 
@@ -24,6 +29,10 @@ public final class JsonLinesTargets {
     return List.of(
         FuzzTarget.create("json-lines", seeds, JsonLinesTargets::parseLines)
             .withException(IllegalArgumentException.class)
+            .withAllocationMib(4),
+        FuzzTarget.create(
+                "fleet-cursor", List.of(createCursorSeed()), JsonLinesTargets::parseCursor)
+            .withException(IllegalArgumentException.class)
             .withAllocationMib(4));
   }
 
@@ -36,5 +45,24 @@ public final class JsonLinesTargets {
         FuzzTarget.checkCanonical(encoded, GridUpdate.decode(encoded).encode());
       }
     }
+  }
+
+  private static byte[] createCursorSeed() {
+    String text =
+        FleetCursor.parse("v1/0123456789abcdef/0000000000000000/4/console-0/ROLE/17/5").toString();
+    byte[] bytes = Base64.getUrlDecoder().decode(text.substring("f1.".length()));
+    return Arrays.copyOf(bytes, bytes.length - Integer.BYTES);
+  }
+
+  /** Adds the checksum, so that mutations reach the parser behind it. */
+  private static void parseCursor(byte[] input) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(input);
+    byte[] bytes =
+        new Encoder(input.length + 4)
+            .putFixedBytes(input)
+            .putInt((int) checksum.getValue())
+            .toBytes();
+    FleetCursor.parse("f1." + Base64.getUrlEncoder().encodeToString(bytes));
   }
 }

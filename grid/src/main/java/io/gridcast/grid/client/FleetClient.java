@@ -22,6 +22,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client in all groups of its bundle. It is thread-safe, and never blocks. */
 public final class FleetClient implements AutoCloseable {
@@ -83,6 +85,20 @@ public final class FleetClient implements AutoCloseable {
    */
   public <T extends Encodable> SortedMap<Integer, CompletableFuture<List<T>>> readLists(
       GridQuery.RangeQuery<T> query) {
+    return startLists(query, null);
+  }
+
+  /**
+   * Like {@link #readLists}, but passes each page to {@code listener} with its group, and keeps
+   * none. A group's next page is read after the call.
+   */
+  public <T extends Encodable> SortedMap<Integer, CompletableFuture<?>> readPages(
+      GridQuery.RangeQuery<T> query, BiConsumer<Integer, List<T>> listener) {
+    return new TreeMap<>(startLists(query, listener));
+  }
+
+  private <T extends Encodable> SortedMap<Integer, CompletableFuture<List<T>>> startLists(
+      GridQuery.RangeQuery<T> query, @Nullable BiConsumer<Integer, List<T>> listener) {
     // The other groups would refuse a single substation as unknown.
     List<Integer> groups =
         query.substation() == query.lastSubstation()
@@ -91,7 +107,12 @@ public final class FleetClient implements AutoCloseable {
     SortedMap<Integer, CompletableFuture<List<T>>> lists = new TreeMap<>();
     for (int group : groups) {
       Connection connection = getConnection(group);
-      CompletableFuture<List<T>> list = connection.grid().readList(query);
+      CompletableFuture<List<T>> list =
+          new ListReader<T>(
+                  connection.grid().getGroupClient(),
+                  options,
+                  listener == null ? null : page -> listener.accept(group, page))
+              .readList(query);
       failWhenUnreachable(
           list,
           new Reachability(connection.grid().getGroupClient(), connection.connectDeadlineNanos()));

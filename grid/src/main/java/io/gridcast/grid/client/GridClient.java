@@ -131,7 +131,7 @@ public final class GridClient {
    * the order of one history. {@link FleetClient} covers several groups.
    */
   public <T extends Encodable> CompletableFuture<List<T>> readList(GridQuery.RangeQuery<T> query) {
-    return new ListReader<T>(group, options).readList(query);
+    return new ListReader<T>(group, options, null).readList(query);
   }
 
   /**

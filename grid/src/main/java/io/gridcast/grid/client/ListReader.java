@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of one list, one after another. */
 final class ListReader<T extends Encodable> {
@@ -20,9 +22,12 @@ final class ListReader<T extends Encodable> {
   private final GroupClient group;
   private final CompletableFuture<List<T>> result = new CompletableFuture<>();
   private final List<T> entries = new ArrayList<>();
+  private final Consumer<List<T>> pageListener;
   private SendOptions options;
 
-  ListReader(GroupClient group, SendOptions options) {
+  /** If there is a {@code pageListener}, it gets the entries, and the result is empty. */
+  ListReader(GroupClient group, SendOptions options, @Nullable Consumer<List<T>> pageListener) {
+    this.pageListener = pageListener == null ? entries::addAll : pageListener;
     this.group = group;
     this.options = options;
   }
@@ -46,7 +51,7 @@ final class ListReader<T extends Encodable> {
   }
 
   private void handlePage(GridQuery.RangeQuery<T> query, Committed<Page<T>> page) {
-    entries.addAll(page.value().entries());
+    pageListener.accept(page.value().entries());
     PointRange remainder = page.value().remainder();
     if (remainder == null) {
       result.complete(entries);
