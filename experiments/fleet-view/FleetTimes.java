@@ -2,7 +2,9 @@ import io.gridcast.api.ClientId;
 import io.gridcast.client.*;
 import io.gridcast.grid.client.*;
 import io.gridcast.grid.message.*;
+import io.gridcast.host.Ports;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.Inventory;
 import java.io.*;
 import java.net.*;
 import java.nio.file.*;
@@ -27,6 +29,11 @@ public final class FleetTimes {
   public static void main(String[] arguments) throws Exception {
     launcher = arguments[1];
     cell = Path.of(arguments[2], "cell");
+    if (arguments[0].equals("provision")) { // Faster than adding 300 substations to a running cell.
+      Inventory inventory = Inventory.createLocal(300, Ports.findFreeRange(Inventory.getLocalPortCount(300)));
+      Deployment.createDevelopment(cell, inventory.withShardsPerCell(Integer.parseInt(arguments[3])).withClients(300, 1, 300), null);
+      return;
+    }
     url = arguments[3];
     token = Files.readString(Path.of(arguments[2], "token")).strip();
     deployment = Deployment.open(cell);
@@ -132,7 +139,7 @@ public final class FleetTimes {
       Thread.sleep(1000);
     }
     publishPoints(0, 200, true);
-    System.out.println("alarms=" + alarms.join() + " of " + expectedCount + ", cursorBytes=" + Files.size(Path.of(cell + ".cursor")));
+    System.out.println("alarms=" + alarms.completeOnTimeout(-1L, 30, TimeUnit.SECONDS).join() + " of " + expectedCount + ", cursorBytes=" + Files.size(Path.of(cell + ".cursor")));
     Files.readAllLines(Path.of("/proc/" + watch.pid() + "/status")).stream()
         .filter(line -> line.matches("(VmHWM|Threads).*"))
         .forEach(System.out::println);

@@ -5,8 +5,10 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.StreamFilters;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
@@ -14,6 +16,7 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.StreamFilter;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -54,6 +57,10 @@ public final class Samples {
               Credential.class,
               new Credential(
                   1, ClientId.ofSubstation(1), 1, KEY, new byte[Signer.SIGNATURE_BYTES])),
+          Map.entry(
+              StreamFilter.class,
+              StreamFilters.createFilter(
+                  new PointFilter(List.of(1), List.of(PointId.ofNumber(7))))),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(
