@@ -21,10 +21,10 @@ final class StateAccess {
   private static final int MAX_LOAD_ATTEMPTS = 3;
 
   /**
-   * A group limits each substation to about 7 MiB/s, so at least this many write at a time in all
+   * A group limits each substation to about 4 MiB/s, so at least this many write at a time in all
    * groups.
    */
-  private static final int MIN_WRITER_COUNT = 7;
+  private static final int MIN_WRITER_COUNT = 12;
 
   private final Workload workload;
   private final List<GroupDriver> drivers;
