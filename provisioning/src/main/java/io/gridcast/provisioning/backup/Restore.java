@@ -11,6 +11,7 @@ import io.gridcast.storage.backup.ShardRestore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,13 @@ public final class Restore {
       throw new IOException(
           "the backup has groupCount=%s and the deployment %s, so substations would be in other groups than their data"
               .formatted(index.groupCount(), administrator.groupCount()));
+    }
+    int missingCount = Collections.max(snapshots.keySet()) + 1 - administrator.groups().size();
+    if (missingCount > 0) {
+      throw new IOException(
+          "the backup has groups that the deployment lacks; run `gridcast group add --count "
+              + missingCount
+              + "`");
     }
     try (AdministratorSession session =
         new AdministratorSession(administrator, snapshots.keySet(), log)) {
