@@ -8,7 +8,8 @@ import java.util.List;
  * @param viewNumber increases with each view
  * @param logIndex the position of the view in the group's log
  * @param timestampMicros the agreed time since the Unix epoch
- * @param incarnations for each slot, its member's incarnation, or 0 if it has no member
+ * @param incarnations for each slot, its member's incarnation, or 0 if it has no member. The
+ *     numbers start anew when the group moves to another shard.
  */
 public record Membership(
     long viewNumber, long logIndex, long timestampMicros, List<Long> incarnations) {

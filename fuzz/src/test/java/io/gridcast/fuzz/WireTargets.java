@@ -5,6 +5,7 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.PlacementStatus;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -36,6 +37,8 @@ final class WireTargets {
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),
         FuzzTarget.createCodec("group-origin", GroupOrigin.class, GroupOrigin::readFrom),
         FuzzTarget.createCodec("placement", Placement.class, Placement::readFrom),
+        FuzzTarget.createCodec(
+            "placement-status", PlacementStatus.class, PlacementStatus::readFrom),
         FuzzTarget.createCodec("transfer-result", TransferResult.class, TransferResult::readFrom),
         FuzzTarget.createCodec("transfer-status", TransferStatus.class, TransferStatus::readFrom),
         FuzzTarget.createCodec("request", Request.class, Request::readFrom),

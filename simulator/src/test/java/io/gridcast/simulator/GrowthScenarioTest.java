@@ -31,6 +31,8 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.storage.backup.GroupMove;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -79,6 +81,15 @@ class GrowthScenarioTest implements AutoCloseable {
     }
     finishRun();
 
+    assertThat(listViewNumbers())
+        .hasSizeGreaterThan(3)
+        .satisfies(
+            numbers ->
+                assertThat(numbers)
+                    .isEqualTo(
+                        LongStream.range(0, numbers.size())
+                            .mapToObj(index -> numbers.get(0) + index)
+                            .toList()));
     assertThat(maxLatencyNanos[0]).isLessThan(MAX_PAUSE_NANOS);
     assertThat(maxLatencyNanos[1]).isLessThan(Scenario.DEADLINE_NANOS);
   }
@@ -197,6 +208,32 @@ class GrowthScenarioTest implements AutoCloseable {
     }
     cutAllPower();
     scenario.cell.runFor(15 * Nanos.SECOND);
+  }
+
+  private List<Long> listViewNumbers() {
+    List<Long> numbers = new ArrayList<>();
+    EventListener listener =
+        new EventListener() {
+          @Override
+          public void onView(Event event, View view) {
+            numbers.add(view.number());
+          }
+
+          @Override
+          public void onEvent(Event event) {}
+        };
+    SimulatedClient console = scenario.workload.getClients().get(2);
+    console
+        .getProcess()
+        .submitEvent(
+            () -> {
+              console.getCore().unsubscribe(StreamId.GROUP);
+              console
+                  .getCore()
+                  .subscribe(StreamId.GROUP, StreamStart.OLDEST, listener, failure -> {});
+            });
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    return numbers;
   }
 
   private void signMove(int target) {

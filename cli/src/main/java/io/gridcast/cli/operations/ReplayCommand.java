@@ -65,6 +65,9 @@ public final class ReplayCommand extends OperatorCommand {
     List<HostBundle> hosts = deployment.openHostBundles();
     Placement.Shard shard = selectShard(hosts);
     String name = ShardLayout.describeShard(shard);
+    if (shard.groups().isEmpty()) {
+      throw new RefusedException(name + " has no group to replay");
+    }
     int group = shard.groups().get(0);
     int cell = getLocalCell(hosts, group);
     DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);

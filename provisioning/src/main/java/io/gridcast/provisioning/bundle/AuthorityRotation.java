@@ -1,29 +1,35 @@
 package io.gridcast.provisioning.bundle;
 
-import java.io.IOException;
-import io.gridcast.wormhole.api.VerificationKey;
-import io.gridcast.protocol.RosterEntry;
-import java.util.List;
-import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.api.ClientId;
-import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
-import io.gridcast.provisioning.config.ConfigurationException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Path;
-import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
-import java.nio.file.Files;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.crypto.Identity;
-/** Replaces the authority's key in two steps, between which the clients get new bundles. Each step can be repeated after any interruption. */
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.VerificationKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/**
+ * Replaces the authority's key in two steps, between which the clients get new bundles. Each step
+ * can be repeated after any interruption.
+ */
 public final class AuthorityRotation {
   private static final int MAX_NAMED_CLIENTS = 10;
 
   private AuthorityRotation() {}
 
-  /** Has every cell accept a new key beside the old one, and issues with the new one from now on. */
+  /**
+   * Has every cell accept a new key beside the old one, and issues with the new one from now on.
+   */
   public static void beginRotation(Deployment opened) throws IOException {
     Deployment deployment = CellPlacements.fetchPlacements(opened);
     Path directory = deployment.getDirectory();
@@ -33,12 +39,14 @@ public final class AuthorityRotation {
     Deployment.readAuthority(directory, descriptor);
     if (!Files.exists(nextFile) && !descriptor.rotatedKeys().acceptsEarlierAuthority()) {
       if (descriptor.rotatedKeys().getAuthorityNumber() == Credential.MAX_AUTHORITY_NUMBER) {
-        throw new ConfigurationException("the authority has reached maxRotationCount=" + Credential.MAX_AUTHORITY_NUMBER);
+        throw new ConfigurationException(
+            "the authority has reached maxRotationCount=" + Credential.MAX_AUTHORITY_NUMBER);
       }
       InheritedOwnership.writeFile(nextFile, Identity.generate().formatPrivateKey() + "\n");
     }
 
-    VerificationKey nextKey = Deployment.readIdentity(Files.exists(nextFile) ? nextFile : file).getKey();
+    VerificationKey nextKey =
+        Deployment.readIdentity(Files.exists(nextFile) ? nextFile : file).getKey();
     for (int cell = 0; cell < deployment.getInventory().getCellCount(); cell++) {
       CellPlacements placements = new CellPlacements(deployment, cell);
       CellKeys keys = placements.getPlacement().keys();
@@ -46,7 +54,9 @@ public final class AuthorityRotation {
       if (current.getCurrentAuthorityKey().equals(nextKey)) {
         placements.sendPlacement();
       } else {
-        CellKeys extended = keys.addAuthorityKey(Deployment.readAuthority(directory, current), nextKey, System.currentTimeMillis());
+        CellKeys extended =
+            keys.addAuthorityKey(
+                Deployment.readAuthority(directory, current), nextKey, System.currentTimeMillis());
         placements.publishPlacement(placements.getPlacement().withKeys(extended));
       }
     }
@@ -63,9 +73,12 @@ public final class AuthorityRotation {
    */
   public static void finishRotation(Deployment opened, boolean isForced) throws IOException {
     Deployment deployment = CellPlacements.fetchPlacements(opened);
-    List<CellKeys.Succession> successions = deployment.getGroupDescriptor(0).rotatedKeys().successions();
-    if (successions.isEmpty() || Files.exists(deployment.getDirectory().resolve(Deployment.NEXT_AUTHORITY_FILE))) {
-      throw new ConfigurationException("run `gridcast key rotate --authority` without --finish first");
+    List<CellKeys.Succession> successions =
+        deployment.getGroupDescriptor(0).rotatedKeys().successions();
+    if (successions.isEmpty()
+        || Files.exists(deployment.getDirectory().resolve(Deployment.NEXT_AUTHORITY_FILE))) {
+      throw new ConfigurationException(
+          "run `gridcast key rotate --authority` without --finish first");
     }
     Provisioner provisioner = Provisioner.open(deployment);
     provisioner.synchronizeRosters();
@@ -88,8 +101,13 @@ public final class AuthorityRotation {
   }
 
   private static void checkClients(ClientList clients, long firstGeneration) {
-    List<ClientId> outdated = clients.listClients().stream()
-        .filter(client -> !clients.getGenerations(client).isEmpty() && clients.getGeneration(client) < firstGeneration).toList();
+    List<ClientId> outdated =
+        clients.listClients().stream()
+            .filter(
+                client ->
+                    !clients.getGenerations(client).isEmpty()
+                        && clients.getGeneration(client) < firstGeneration)
+            .toList();
     if (!outdated.isEmpty()) {
       throw new ConfigurationException(
           ("clientCount=%s have not used a rotated bundle, among them %s; see `gridcast client rotate`,"
@@ -103,7 +121,10 @@ public final class AuthorityRotation {
     for (int group = 0; group < deployment.getInventory().groupCount(); group++) {
       RosterStore store = deployment.getRosterStore(group);
       List<RosterEntry> entries = List.copyOf(store.readEntries().values());
-      for (RosterUpdate update : deployment.getClientRegistry().signEntries(entries, deployment.getGroupDescriptor(group))) {
+      for (RosterUpdate update :
+          deployment
+              .getClientRegistry()
+              .signEntries(entries, deployment.getGroupDescriptor(group))) {
         store.writeUpdate(update);
       }
     }

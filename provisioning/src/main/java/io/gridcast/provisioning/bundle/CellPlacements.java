@@ -148,10 +148,10 @@ public final class CellPlacements {
           "the placement of cell=%s would exceed maxBytes=%s or maxSubstationCount=%s"
               .formatted(cell, Placement.MAX_ENCODED_BYTES, SubstationAssignment.MAX_COUNT));
     }
-return signed;
-}
+    return signed;
+  }
 
- private void storePlacement(Placement placement) throws IOException {
+  private void storePlacement(Placement placement) throws IOException {
     PlacementFile.writePlacement(
         Deployment.getCellDirectory(deployment.getDirectory(), cell), placement);
     cellBundle = cellBundle.withPlacement(placement);

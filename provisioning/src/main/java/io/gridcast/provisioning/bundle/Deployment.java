@@ -42,7 +42,7 @@ public final class Deployment {
   static final String INVENTORY_FILE = "deployment.toml";
   static final String AUTHORITY_FILE = "authority.key";
   static final String NEXT_AUTHORITY_FILE = "authority.key.next";
- static final String DEVELOPMENT_MARKER = "development";
+  static final String DEVELOPMENT_MARKER = "development";
   static final String APPLICATION_FILE = "application.jar";
   private static final String LATEST_IMAGE_FILE = "latest-image";
 
@@ -469,7 +469,9 @@ public final class Deployment {
     }
     if (!authority.getKey().equals(expectedKey)) {
       throw new ConfigurationException(
-          file + " belongs to another deployment, or was rotated: the hosts expect authority_key=" + expectedKey);
+          file
+              + " belongs to another deployment, or was rotated: the hosts expect authority_key="
+              + expectedKey);
     }
     return authority;
   }

@@ -178,7 +178,8 @@ final class DeploymentWriter {
     Inventory previous = deployment.getInventory();
     String prefix = "directory=" + directory + " holds a deployment ";
     if (Files.exists(directory.resolve(Deployment.NEXT_AUTHORITY_FILE))) {
-      throw new ConfigurationException(prefix + "whose `gridcast key rotate --authority` was interrupted; repeat that first");
+      throw new ConfigurationException(
+          prefix + "whose `gridcast key rotate --authority` was interrupted; repeat that first");
     }
     if (deployment.isDevelopment() != development) {
       throw new ConfigurationException(

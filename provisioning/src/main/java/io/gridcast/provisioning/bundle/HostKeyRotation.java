@@ -1,18 +1,19 @@
 package io.gridcast.provisioning.bundle;
 
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.gridcast.wormhole.config.WormholeKeys;
-import io.gridcast.provisioning.config.ConfigurationException;
-import java.nio.file.Path;
-import io.gridcast.wormhole.tools.ConfigWriter;
-import io.gridcast.wormhole.api.VerificationKey;
-import io.gridcast.provisioning.files.InheritedOwnership;
-import io.gridcast.provisioning.config.HostSpec;
-import java.util.ArrayList;
 import io.gridcast.protocol.Placement;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+
 /**
  * Replaces the secrets in the administrator's host bundles. The operator copies them, since whoever
  * has the old keys could read a channel that those protect.
@@ -21,17 +22,21 @@ public final class HostKeyRotation {
   private HostKeyRotation() {}
 
   /** Gives the host a new key for its views, and returns the files that it needs. */
-  public static List<Path> rotateWormholeKey(Deployment deployment, String hostName) throws IOException {
+  public static List<Path> rotateWormholeKey(Deployment deployment, String hostName)
+      throws IOException {
     HostBundle host = deployment.getHostBundle(hostName);
     byte[] controlKey = WormholeKeys.read(host.getKeyFile()).controlKeys().get(0);
     CellPlacements placements = new CellPlacements(deployment, host.host().cell());
     placements.fetchPlacement();
     Placement placement = placements.getPlacement();
     // A directory that cannot sign must keep its key file.
-    Deployment.readAuthority(deployment.getDirectory(), deployment.getGroupDescriptor(0).withRotatedKeys(placement.keys()));
+    Deployment.readAuthority(
+        deployment.getDirectory(),
+        deployment.getGroupDescriptor(0).withRotatedKeys(placement.keys()));
 
     WormholeKeys keys = ConfigWriter.generateKeys(controlKey);
-    List<VerificationKey> publicKeys = new ArrayList<>(placement.keys().selectWormholeKeys(host.wormholeKeys()));
+    List<VerificationKey> publicKeys =
+        new ArrayList<>(placement.keys().selectWormholeKeys(host.wormholeKeys()));
     publicKeys.set(host.getSlot(), keys.publicKey());
     InheritedOwnership.writeFile(host.getKeyFile(), ConfigWriter.formatKeys(keys));
     placements.writePlacement(placement.withKeys(placement.keys().replaceWormholeKeys(publicKeys)));

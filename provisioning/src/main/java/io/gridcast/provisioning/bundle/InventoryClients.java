@@ -97,7 +97,8 @@ final class InventoryClients {
                       placement.findShardAt(slot, access.descriptor().addresses().get(slot))
                           != null)
               .count();
-      if (validCount < Thresholds.QUORUM || !placement.keys().equals(access.descriptor().rotatedKeys())) {
+      if (validCount < Thresholds.QUORUM
+          || !placement.keys().equals(access.descriptor().rotatedKeys())) {
         return true;
       }
     }

@@ -119,8 +119,24 @@ public final class GroupAdopter {
     }
   }
 
-  /** Applies a record, which a group with data ignores. Returns false if it waits for files. */
-  public boolean applyRecord(LogEntry entry, RecordHeader header, long nowNanos) {
+  /**
+   * Applies an {@code ADOPT} or a {@code PLACEMENT} record. Returns false if it waits for the
+   * store.
+   */
+  public boolean applyRecord(
+      LogEntry entry, RecordHeader header, Executor.Listener listener, long nowNanos) {
+    boolean wasServing = executor.getOwnership().isServing();
+    boolean isApplied =
+        header.kind() == RecordHeader.Kind.ADOPT
+            ? applyAdoption(entry, header, nowNanos)
+            : applyPlacement(entry, header);
+    if (!wasServing && executor.getOwnership().isServing()) {
+      executor.applyFirstView(entry, listener);
+    }
+    return isApplied;
+  }
+
+  private boolean applyAdoption(LogEntry entry, RecordHeader header, long nowNanos) {
 
     // At least 2 correct members have encoded it.
     GroupSnapshot snapshot = Decoder.decode(header.tail(), GroupSnapshot::readFrom);
@@ -144,8 +160,7 @@ public final class GroupAdopter {
     return true;
   }
 
-  /** Applies a {@code PLACEMENT} record. Returns false if it waits for the deletion of the rows. */
-  public boolean applyPlacement(LogEntry entry, RecordHeader header) {
+  private boolean applyPlacement(LogEntry entry, RecordHeader header) {
     OwnershipState ownership = executor.getOwnership();
     GroupAssignment assignment =
         Objects.requireNonNull(

@@ -129,6 +129,7 @@ public final class GroupQueue {
     executor.resumeFrom(
         sealedIndex,
         shard.getEpochMicros(),
+        shard.getView(),
         shard.getLimits(),
         shard.isInitial() && context.getShard().getSettings().listGroups().contains(getGroup()));
   }
@@ -286,12 +287,10 @@ public final class GroupQueue {
   }
 
   private boolean applyRecord(LogEntry.BatchCommitted entry, RecordHeader header, long nowNanos) {
-    if (header.kind() == RecordHeader.Kind.ADOPT) {
-      return adopter.applyRecord(entry, header, nowNanos);
+    if (header.kind() == RecordHeader.Kind.ADOPT || header.kind() == RecordHeader.Kind.PLACEMENT) {
+      return adopter.applyRecord(entry, header, listener, nowNanos);
     }
-    if (header.kind() == RecordHeader.Kind.PLACEMENT) {
-      return adopter.applyPlacement(entry, header);
-    }
+
     if (header.kind() == RecordHeader.Kind.TIMER) {
       executor.applyTimerRecord(entry, header.subject(), listener);
       return true;

@@ -35,6 +35,7 @@ public final class ShardState {
   private long replayBytes;
   private boolean isCheckpointDue;
   private @Nullable Placement placement;
+  private View view = View.INITIAL;
 
   public ShardState(int shard, long checkpointIntervalMicros) {
     this.checkpointIntervalMicros = checkpointIntervalMicros;
@@ -48,7 +49,7 @@ public final class ShardState {
    * first views could drop events that {@code limits} retain.
    */
   public static byte[] encodeInitial(GroupLimits limits) {
-    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), null);
+    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL, null);
   }
 
   /** Continues from the checkpoint at {@code index}. A new shard has empty {@code metadata}. */
@@ -63,6 +64,7 @@ public final class ShardState {
       epochMicros = decoder.getLong();
       history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
+      view = View.readFrom(decoder);
       placement = decoder.getBoolean() ? Placement.readFrom(decoder) : null;
     }
   }
@@ -82,6 +84,7 @@ public final class ShardState {
             || entry instanceof LogEntry.ApplicationActivated;
     if (entry instanceof LogEntry.ViewCommitted change) {
       limits.applyView(change);
+      view = change.view();
       epochMicros = change.epochMicros();
       isCheckpointDue |= hasStoppedReplica(change.view());
     }
@@ -110,6 +113,10 @@ public final class ShardState {
     return true;
   }
 
+  View getView() {
+    return view;
+  }
+
   @Nullable Placement findPlacement() {
     return placement;
   }
@@ -130,7 +137,7 @@ public final class ShardState {
     isCheckpointDue = false;
     checkpointIndex = lastIndex;
     checkpointMicros = lastMicros;
-    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, placement);
+    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view, placement);
   }
 
   public long getLastIndex() {
@@ -165,6 +172,7 @@ public final class ShardState {
       long epochMicros,
       Digest historyDigest,
       AgreedLimits limits,
+      View view,
       @Nullable Placement placement) {
     Encoder encoder =
         new Encoder(256)
@@ -173,6 +181,7 @@ public final class ShardState {
             .putLong(epochMicros)
             .put(historyDigest)
             .put(limits)
+            .put(view)
             .putBoolean(placement != null);
     return (placement == null ? encoder : encoder.put(placement)).toBytes();
   }

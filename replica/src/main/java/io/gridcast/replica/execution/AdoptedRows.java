@@ -53,7 +53,7 @@ final class AdoptedRows {
     long nowMicros = shardEntry.timestampMicros();
     Fork arrival = new Fork(snapshot.lastIndex() + nowMicros - frozen.frozenMicros(), nowMicros);
     return new GroupOrigin(0, 0, 0, snapshot.forks(), stored.earlierHistories())
-        .enterShard(List.of(), arrival, shardEntry.index(), viewOffset, frozen.epochMicros());
+        .enterShard(List.of(), arrival, shardEntry.index() - 1, viewOffset, frozen.epochMicros());
   }
 
   /** Deletes the undecided calls. None was confirmed, and none may run after a restore. */

@@ -21,6 +21,7 @@ import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -79,6 +80,7 @@ public final class Executor {
   private long appliedIndex;
   private long epochMicros;
   private long shardEpochMicros;
+  private View shardView = View.INITIAL;
 
   /** The newest entry since the last checkpoint, with the group's positions. */
   private @Nullable LogEntry entry;
@@ -109,12 +111,13 @@ public final class Executor {
 
   /** Continues from the restored checkpoint at {@code index}, with the shard's values there. */
   public void resumeFrom(long index, long shardEpochMicros, GroupLimits agreedLimits) {
-    resumeFrom(index, shardEpochMicros, agreedLimits, true);
+    resumeFrom(index, shardEpochMicros, View.INITIAL, agreedLimits, true);
   }
 
   /** The same for a group that is absent without rows, unless it {@code isFounder} of its shard. */
   public void resumeFrom(
-      long index, long shardEpochMicros, GroupLimits agreedLimits, boolean isFounder) {
+      long index, long shardEpochMicros, View view, GroupLimits agreedLimits, boolean isFounder) {
+    shardView = view;
     this.shardEpochMicros = shardEpochMicros;
     ownership.restoreState(isFounder);
     byte[] metadata = store.get(StateKeys.METADATA);
@@ -167,6 +170,7 @@ public final class Executor {
   public boolean applyEntry(LogEntry shardEntry, List<SignedRequest> requests, Listener listener) {
     if (shardEntry instanceof LogEntry.ViewCommitted change) {
       shardEpochMicros = change.epochMicros();
+      shardView = change.view();
     }
     if (ownership.isAbsent()) {
       return true;
@@ -213,7 +217,8 @@ public final class Executor {
   }
 
   /**
-   * Applies an {@code ADOPT} record to an empty group.
+   * Applies an {@code ADOPT} record to an empty group. In a move, {@link #applyFirstView} must
+   * follow.
    *
    * @param rowReplacer makes the snapshot's rows those of the store
    */
@@ -229,7 +234,8 @@ public final class Executor {
     AdoptedRows.deleteQueue(store);
     AdoptedRows.mergeRoster(
         store, sessions, ownRoster, isMove || snapshot.authorityKey().equals(authorityKey));
-    long viewOffset = adoption.getViewNumber() - shardViewNumber;
+    long viewOffset =
+        adoption.getViewNumber() - (isMove ? shardView.number() - 1 : shardViewNumber);
     groupOrigin =
         isMove
             ? AdoptedRows.createMovedOrigin(snapshot, store, groupOrigin, shardEntry, viewOffset)
@@ -238,8 +244,19 @@ public final class Executor {
     epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
     ownership.handleReplacedRows(Ownership.State.SERVING);
     adoption.recordAdoption(snapshot.root());
-    startEntry(shardEntry);
-    appliedIndex = shardEntry.index();
+    if (!isMove) {
+      startEntry(shardEntry);
+      appliedIndex = shardEntry.index();
+    }
+  }
+
+  /** Like {@link #applyEntry}. A group that has just arrived or begun gets the shard's view. */
+  public boolean applyFirstView(LogEntry shardEntry, Listener listener) {
+    return applyEntry(
+        new LogEntry.ViewCommitted(
+            shardEntry.index(), shardEntry.timestampMicros(), shardEpochMicros, shardView, 0),
+        List.of(),
+        listener);
   }
 
   /** Applies a {@code PLACEMENT} record, which has {@code assignment} for this group. */
@@ -252,7 +269,7 @@ public final class Executor {
   public void applyDeletion(LogEntry shardEntry, Runnable rowDeleter) {
     replaceRows(rowDeleter);
     adoption.recordDeletion();
-    adoption.recordView(0);
+
     ownership.handleReplacedRows(Ownership.State.ABSENT);
     startEntry(shardEntry);
     appliedIndex = shardEntry.index();
@@ -326,7 +343,7 @@ public final class Executor {
   }
 
   private void applyView(LogEntry.ViewCommitted change) {
-    adoption.recordView(change.view().number());
+
     if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
     }
@@ -334,6 +351,7 @@ public final class Executor {
     if (!ownership.isServing()) {
       return; // An event would be lost with this copy of the group.
     }
+    adoption.recordView(change.view().number());
     if (directApplication == null || !rounds.isQueueEmpty()) {
       rounds.addView(change);
       return;

@@ -54,7 +54,7 @@ public final class OwnershipState {
     return ownership;
   }
 
-  boolean isServing() {
+  public boolean isServing() {
     return ownership.state() == Ownership.State.SERVING;
   }
 

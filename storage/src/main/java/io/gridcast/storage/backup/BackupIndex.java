@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * The content of a backup. Its file ends with its own digest, which through the roots covers every
  * byte of the backup.
  *
- * @param groupCount the number of groups in the whole deployment
+ * @param groupCount the number of groups with which the deployment began
  * @param snapshots in ascending order of their groups
  */
 public record BackupIndex(int groupCount, List<GroupSnapshot> snapshots) implements Encodable {
@@ -24,10 +24,10 @@ public record BackupIndex(int groupCount, List<GroupSnapshot> snapshots) impleme
   public static BackupIndex readFrom(Decoder decoder) {
     decoder.expectVersion("backup", VERSION);
     int groupCount = decoder.getBoundedInt("groupCount", Integer.MAX_VALUE);
-    List<GroupSnapshot> snapshots = decoder.getList(groupCount, GroupSnapshot::readFrom);
+    List<GroupSnapshot> snapshots = decoder.getList(Integer.MAX_VALUE, GroupSnapshot::readFrom);
     int previousGroup = -1;
     for (GroupSnapshot snapshot : snapshots) {
-      if (snapshot.group() <= previousGroup || snapshot.group() >= groupCount) {
+      if (snapshot.group() <= previousGroup) {
         throw new MalformedDataException("group=" + snapshot.group() + " is out of order");
       }
       previousGroup = snapshot.group();
