@@ -1,0 +1,46 @@
+# Adding and moving groups
+
+## The problem
+
+A group's shard was fixed by `init`. One more group needed an empty deployment and 4,150 new bundles, and one changed address rewrote 920.
+
+## Decisions
+
+The rejected options were compared on paper only.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| How does a shard's set of groups change? | A `PLACEMENT` record with the signed placement. The checkpoint keeps it, so a host that was down learns it as a joiner. | Each host's file alone: replicas would add a group at different indexes, and diverge. |
+| Who carries the frozen root to the target? | The administrator, on 3 matching reports. It can sign any placement anyway, and the backup's exporter and the restore's importer are reused. | The first plan, in which each member of the target collects 3 copies. It would need a lease on the other shard's view, and so a client inside the replica. |
+| | | Each host relays its own source replica's word: 2 hostile slots in each shard, on different hosts, make 4 votes. |
+| Does a freeze time out? | No. A killed command leaves the group paused until it is repeated. | A deadline: the source cannot know whether the target adopted before it. This is the blocking of two-phase commit, and the price of the row above. |
+| What remains in the source? | A few rows with the move's id. | Nothing: the model then finds two owners, by a replayed placement and order. |
+| What deletes the source's data? | The administrator's `RELEASE`, after it has seen the target's checkpoint. | The placement alone: hosts that are restored to the time of the freeze would delete the only copy. |
+| Calls that are undecided at the freeze? | The freeze closes the queue as it commits, and is answered at its head. No call moves. | Moving the queue, with its open round's indexes. |
+| A substation's group? | The initial count stays the modulus, and the placement lists exceptions. | A table in the bundles, which would need reissuing. |
+
+`model/group_move.pml` has three moves of one group, with replays, kills and truncations. It holds in 6,654 states, and its 4 broken variants fail.
+
+## Positions
+
+A client of the frozen group still gets the source's certificates, so a cursor can name an index above the snapshot. To the fork check that is a withdrawn entry.
+The arrival's index is therefore raised by one for each microsecond since the freeze. A cold start in that time adds a fork that the snapshot lacks,
+so the target takes no snapshot from before its epoch, and the command exports again.
+
+## Limits that follow the placement
+
+The wormhole has one command line for all replicas, and must not grow. The heap and the sandbox's limits are now in files that the host rewrites, so each
+rebuild gets the current ones. A running replica's heap allows a 16th of a full state for indexes that take 2 to 4%. It votes for up to 4 more groups, or half
+as many again. That margin is an estimate: no shard was filled to test it.
+
+## What failed
+
+- The first version delivered no view at the arrival, as a restore does. The simulator's checkers passed it. The audit of a real cell found 8 violations of
+  `VIEW_SUCCESSION` in 13 moves: gaps in the view numbers, and keys that had left. The arrival now delivers the target's view with the next number.
+  A group that returns to a shard before its replicas are rebuilt still sees their keys again, and the audit reports that. Its rule was left as it is.
+- A backup with an added group was written, but could not be read: its index bounded the groups by the initial count. The test over two cells found it.
+- The sandbox derived a user id from the shard's id and the number of cells, so an added cell would have given two shards one user. Found by reading.
+- A staged manifest that is replaced frees its files before the next one's list arrives, so each round would have copied everything again. Found by reading.
+
+## Measured
+
