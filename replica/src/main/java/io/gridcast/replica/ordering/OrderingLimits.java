@@ -12,8 +12,10 @@ public final class OrderingLimits {
   /** Votes for one client's or proposer's uncommitted batches. It covers a session's window. */
   public static final int MAX_OPEN_BATCHES = Limits.SESSION_WINDOW;
 
-  /** A member votes for at most one record of each kind in each group. */
-  static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length;
+  /**
+   * A member votes for at most one record of each kind in each group. A placement is the shard's.
+   */
+  static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length - 1;
 
   /** What the proposers' shares leave of the room that the wormhole's tally has for a voter. */
   static final int MAX_OPEN_DIRECT_VOTES =

@@ -1,6 +1,7 @@
 package io.gridcast.replica.process;
 
 import io.gridcast.base.BootClock;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
@@ -99,17 +100,7 @@ public final class ReplicaProcess {
             ? null
             : FileSystemDisk.openReadOnly(launch.previousDirectory());
     List<InetSocketAddress> addresses = config.descriptor().listEndpointAddresses();
-    int addressIndex = Member.getAddressIndex(launch.slot(), launch.endpoint());
-    StateRuntime.Settings stateSettings =
-        new StateRuntime.Settings(
-            addressIndex,
-            config.createSettings(launch.slot()).listGroups(),
-            addresses,
-            tls,
-            disk,
-            predecessorDisk,
-            orderingHandle::wake);
-    StateRuntime state = StateRuntime.start(stateSettings, assembly);
+    StateRuntime state = startStateRuntime(assembly, addresses, disk, predecessorDisk);
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
     ReplicaPorts ports =
@@ -127,15 +118,7 @@ public final class ReplicaProcess {
             new HostFiles(
                 launch.config(),
                 launch.directory(),
-                placement -> {
-                  List<InetSocketAddress> newAddresses =
-                      config
-                          .descriptor()
-                          .withAddresses(placement.listAddresses(config.getShard()))
-                          .listEndpointAddresses();
-                  network.setAddresses(newAddresses);
-                  state.setReplicaAddresses(newAddresses);
-                }),
+                placement -> updateAddresses(placement, network, state)),
             warmUp::isRunning);
     ReplicaHandler core =
         TracingHandler.createHandler(
@@ -161,6 +144,35 @@ public final class ReplicaProcess {
         });
     // The wormhole kills a replica whose socket closes, so the failure is printed first.
     orderingLoop.run(failure -> haltProcess(failure, wormhole));
+  }
+
+  private StateRuntime startStateRuntime(
+      ReplicaAssembly assembly,
+      List<InetSocketAddress> addresses,
+      Disk disk,
+      @Nullable Disk predecessorDisk)
+      throws IOException {
+    int addressIndex = Member.getAddressIndex(launch.slot(), launch.endpoint());
+    StateRuntime.Settings stateSettings =
+        new StateRuntime.Settings(
+            addressIndex,
+            config.createSettings(launch.slot()).listGroups(),
+            addresses,
+            tls,
+            disk,
+            predecessorDisk,
+            orderingHandle::wake);
+    return StateRuntime.start(stateSettings, assembly);
+  }
+
+  private void updateAddresses(Placement placement, TlsNetwork network, StateRuntime state) {
+    List<InetSocketAddress> newAddresses =
+        config
+            .descriptor()
+            .withAddresses(placement.listAddresses(config.getShard()))
+            .listEndpointAddresses();
+    network.setAddresses(newAddresses);
+    state.setReplicaAddresses(newAddresses);
   }
 
   private static void haltProcess(Throwable failure, WormholeSocket wormhole) {
