@@ -48,7 +48,7 @@ public final class PlacementCalls {
                 || exchanges.stream().allMatch(PlacementExchange::isUnreachable)) {
               networks.forEach(TlsNetwork::close);
               handle.close();
-              loop.close();
+              handle.getLoop().close();
               return Long.MAX_VALUE;
             }
             return exchanges.stream()

@@ -52,10 +52,9 @@ final class HostPlacement {
     if (!own.equals(stored) && !continuesPlacement(own, stored)) {
       throw new ConfigurationException(
           "file=%s has other shards than the stored data, which %s lists; copy the placement from another host of the cell"
-              .formatted(
-                  bundle.getPlacementFile(), bundle.getStateDirectory().resolve("placement")));
+              .formatted(bundle.getPlacementFile(), bundle.getStoredPlacementFile()));
     }
-    PlacementFile.writePlacement(bundle.getStateDirectory(), own);
+    PlacementFile.writeFile(bundle.getStoredPlacementFile(), own);
     return bundle;
   }
 
@@ -81,7 +80,7 @@ final class HostPlacement {
   private synchronized void offerPlacement(Placement candidate) throws IOException {
     if (candidate.isIssuedBy(bundle.authorityKey(), new Ed25519Verifier())
         && continuesPlacement(candidate, bundle.findPlacement().orElseThrow())) {
-      PlacementFile.writePlacement(bundle.getStateDirectory(), candidate);
+      PlacementFile.writeFile(bundle.getStoredPlacementFile(), candidate);
       PlacementFile.writePlacement(bundle.directory(), candidate);
       bundle = bundle.withPlacement(candidate);
       log.accept(bundle.host().name() + " has the placement with version=" + candidate.version());

@@ -90,7 +90,7 @@ public record HostBundle(
   /** Returns the placement beside the data. That of another deployment's disk counts as none. */
   public Optional<Placement> findStoredPlacement() {
     try {
-      return PlacementFile.findPlacement(getStateDirectory(), authorityKey);
+      return PlacementFile.readFile(getStoredPlacementFile(), authorityKey);
     } catch (IOException | ConfigurationException e) {
       return Optional.empty();
     }
@@ -273,6 +273,10 @@ public record HostBundle(
     throw new ConfigurationException(
         "%s %s. In %s, name one guest for each shard and endpoint, as in \"shard-{shard}-{endpoint}\""
             .formatted(key, cause, directory.resolve(INVENTORY_FILE)));
+  }
+
+  public Path getStoredPlacementFile() {
+    return getStateDirectory().resolve("shards");
   }
 
   public Path getPlacementFile() {

@@ -36,7 +36,10 @@ public final class PlacementFile {
   /** Returns nothing for a directory of an earlier release, and refuses an invalid file. */
   public static Optional<Placement> findPlacement(Path directory, VerificationKey authorityKey)
       throws IOException {
-    Path file = directory.resolve(FILE_NAME);
+    return readFile(directory.resolve(FILE_NAME), authorityKey);
+  }
+
+  static Optional<Placement> readFile(Path file, VerificationKey authorityKey) throws IOException {
     String cause = "it is not signed by authority_key=" + authorityKey;
     try (InputStream input = Files.newInputStream(file)) {
       Placement placement =
@@ -60,7 +63,10 @@ public final class PlacementFile {
   }
 
   public static void writePlacement(Path directory, Placement placement) throws IOException {
-    Path file = directory.resolve(FILE_NAME);
+    writeFile(directory.resolve(FILE_NAME), placement);
+  }
+
+  public static void writeFile(Path file, Placement placement) throws IOException {
     byte[] content = new Encoder(1024).putByte(VERSION).put(placement).toBytes();
     // A host must be able to start on a full disk.
     if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {

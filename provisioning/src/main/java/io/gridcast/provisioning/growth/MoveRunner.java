@@ -103,7 +103,7 @@ final class MoveRunner {
             source.connection().close(nowNanos);
             target.connection().close(nowNanos);
             handle.close();
-            loop.close();
+            handle.getLoop().close();
             return Long.MAX_VALUE;
           });
       loop.getTermination().join();
