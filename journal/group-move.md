@@ -38,9 +38,21 @@ as many again. That margin is an estimate: no shard was filled to test it.
 - The first version delivered no view at the arrival, as a restore does. The simulator's checkers passed it. The audit of a real cell found 8 violations of
   `VIEW_SUCCESSION` in 13 moves: gaps in the view numbers, and keys that had left. The arrival now delivers the target's view with the next number.
   A group that returns to a shard before its replicas are rebuilt still sees their keys again, and the audit reports that. Its rule was left as it is.
+- That fix crashed every replica of a shard when a group was added, since the new group had already passed the record's index. The process test passed,
+  because the restarted replicas had the group. The simulator found it before it was merged.
 - A backup with an added group was written, but could not be read: its index bounded the groups by the initial count. The test over two cells found it.
 - The sandbox derived a user id from the shard's id and the number of cells, so an added cell would have given two shards one user. Found by reading.
 - A staged manifest that is replaced frees its files before the next one's list arrives, so each round would have copied everything again. Found by reading.
 
 ## Measured
 
+All 7 hosts of `dev` and the command shared 32 cores. The pause is the command's `pause_ms`, from its `FREEZE` until both shards have committed the new placement.
+
+| state | conditions | moves | pause | longest wait of a client |
+| --- | --- | --- | --- | --- |
+| 2.6 GB of files | tmpfs, 80 updates/s in each of 4 groups | 2 | 295 and 221 ms | 312 and 181 ms; no other group had one over 150 ms |
+| a few MB | one disk, the audit's load, a rebuild every 20 s, a load average of 30 to 60 from other work | 16 | 293 to 1,200 ms | 1.2 s |
+| the same, with SIGKILL after the freeze and an immediate repeat | | 7 | | 2.1 to 3.8 s |
+
+A move of 2.6 GB took 17 s in all. A large state on a disk, and 4 GB, were not measured. The last 10 small moves, 3 of them killed, followed the fix of the views
+and returned to no shard. The audit found no violation in their 39,981 calls.

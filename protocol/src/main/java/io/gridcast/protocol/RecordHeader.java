@@ -40,7 +40,7 @@ public record RecordHeader(
     ADOPT,
     /** Empty. It fires the timers that are due at its entry, if the subject is the group's. */
     TIMER,
-    /** A signed placement, which concerns every group that it assigns. The subject is 0. */
+    /** A signed placement. The header's group is the shard's id, and the subject is 0. */
     PLACEMENT
   }
 

@@ -251,7 +251,9 @@ final class EntryDispatcher {
       if (context.isMember()) {
         ordering.handleDispatched(batch, entry.timestampMicros(), nowNanos);
       }
-    } else if (header != null && header.kind() == RecordHeader.Kind.PLACEMENT) {
+    } else if (header != null
+        && header.kind() == RecordHeader.Kind.PLACEMENT
+        && header.group() == context.getSettings().shard()) {
       // At least 2 correct members have verified it.
       Placement placement = Decoder.decode(header.tail(), Placement::readFrom);
       if (shardState.tryCommitPlacement(placement)) {
@@ -263,7 +265,9 @@ final class EntryDispatcher {
         }
         listener.onPlacementCommitted(placement);
       }
-    } else if (header != null && header.kind() != RecordHeader.Kind.CHECKPOINT) {
+    } else if (header != null
+        && header.kind() != RecordHeader.Kind.CHECKPOINT
+        && header.kind() != RecordHeader.Kind.PLACEMENT) {
       for (Digest digest : header.chunkDigests()) {
         LogEntry.BatchCommitted chunk =
             new LogEntry.BatchCommitted(entry.index(), entry.timestampMicros(), digest);

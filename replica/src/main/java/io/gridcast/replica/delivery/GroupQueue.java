@@ -125,7 +125,7 @@ public final class GroupQueue {
   }
 
   void resumeFrom(ShardState shard) {
-    sealedIndex = shard.getLastIndex();
+    sealedIndex = shard.getCheckpointIndex();
     executor.resumeFrom(
         sealedIndex,
         shard.getEpochMicros(),

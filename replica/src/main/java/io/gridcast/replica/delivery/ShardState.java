@@ -113,6 +113,10 @@ public final class ShardState {
     return true;
   }
 
+  long getCheckpointIndex() {
+    return checkpointIndex;
+  }
+
   View getView() {
     return view;
   }

@@ -82,7 +82,12 @@ public final class PlacementTracker {
         && countStoredGroups() <= maxGroupCount) {
       voteDigest =
           voter.addRecord(
-              MemberRecord.create(0, RecordHeader.Kind.PLACEMENT, 0, placement.encode()), nowNanos);
+              MemberRecord.create(
+                  context.getSettings().shard(),
+                  RecordHeader.Kind.PLACEMENT,
+                  0,
+                  placement.encode()),
+              nowNanos);
     }
   }
 
