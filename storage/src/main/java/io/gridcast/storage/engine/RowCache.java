@@ -5,8 +5,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current values of small rows that were written recently. Telemetry reads each row before it
- * overwrites it, and after a checkpoint that read would search the runs and load a new block.
+ * The current values of small rows that were recently read and then written. Telemetry reads each
+ * row before it overwrites it, and after a checkpoint that read would search the runs and load a
+ * new block.
  *
  * <p>It is direct-mapped and has no object for a row, so a lookup costs one miss of the CPU's
  * cache. No result depends on it. See journal/peak-load.md.
@@ -23,6 +24,7 @@ final class RowCache {
   private static final int MAX_SLOT_COUNT = 1 << 17;
 
   private byte[] slots = new byte[MIN_SLOT_COUNT * SLOT_BYTES];
+  private int lastReadOffset = -1;
 
   // Since the last decision on the size.
   private int evictionCount;
@@ -30,6 +32,7 @@ final class RowCache {
 
   byte @Nullable [] findValue(byte[] key) {
     int offset = computeOffset(key);
+    lastReadOffset = offset;
     if (!hasKey(offset, key)) {
       return null;
     }
@@ -48,7 +51,11 @@ final class RowCache {
       return;
     }
     int offset = computeOffset(key);
-    boolean evictsRow = slots[offset] != 0 && !hasKey(offset, key);
+    boolean isCached = hasKey(offset, key);
+    if (!isCached && offset != lastReadOffset) {
+      return; // Events and other blind writes would only evict the useful rows.
+    }
+    boolean evictsRow = slots[offset] != 0 && !isCached;
     slots[offset] = (byte) (key.length + 1);
     slots[offset + 1] = (byte) value.length;
     System.arraycopy(key, 0, slots, offset + HEADER_BYTES, key.length);
