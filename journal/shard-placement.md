@@ -66,10 +66,24 @@ with all 7 hosts on 32 cores that other work overloaded. The ranges are three sa
 | constant of `LoadPlan` | source |
 | --- | --- |
 | 0.14 ms for a message, 0.13 cores for a shard | The line through those two points. The compiler was still at work in both, so the second is high. |
-| 400 MiB for a replica | measured above |
-| 32 MiB for a group, a 24th of its state, 2 GiB for the host | allowances; a state's indexes take about a 40th |
+| 150 MiB for a replica and 4 for each group; up to 400 more, at 25 for each group and 1 for each 3 messages/s | fitted to lie above every row of the next table |
+| a 24th of a group's state | The indexes of 4 GB took at most 96 MiB of heap in [the store's benchmark](lsm-store.md); the rest is the collector's room. No whole replica was measured with that state. |
+| 2 GiB for the host | an allowance |
 | 10,000 messages/s for a shard | An estimate from 75 µs for a request with warm caches. Requests with several messages reach more. |
 | 500 syncs a second for each log | the cell log's limit on rounds, and assumed for a batch log |
+
+The memory is the median proportional set size of a member, in one shortened run each, with states of 8 MiB or less. The first plan gave every replica 400 MiB and 32 for each group, whatever the rate.
+
+| workload | groups and messages/s of a shard | measured, MiB | planned | first plan |
+| --- | --- | --- | --- | --- |
+| `containment.toml` | 1, 83 | 129 | 206 | 432 |
+| the first row above | 12, 60 | 400 | 510 | 784 |
+| `storm.toml` | 4, 1,450 | 333 | 566 | 528 |
+| `cell.toml`, in full | 12, 1,040 | 489 | 598 | 784 |
+| `shard-overload.toml` | 12, 5,000 | 497 | 598 | 784 |
+| `peak.toml` | 1, 58,000 | 450 | 554 | 432 |
+
+Later runs check the line for the CPU. A host used 1.7 cores for 5,200 messages/s under attack and rebuilds, and 1.9 to 2.2 for 10,000 beside failing hosts. The plan expects 1.4 and 2.1, and asks for 3 and 5.
 
 The plan now refuses 500 groups on 8 cores, and asks for 13. It gives the measured cell's replicas 24 MB/s of writes, since it assumes the compaction of a large state.
 

@@ -30,8 +30,13 @@ public record LoadPlan(
   /** The wormhole, the launcher, the HTTP server and the operating system. */
   private static final long HOST_MEMORY_MIB = 2048;
 
-  private static final long REPLICA_MEMORY_MIB = 400;
-  private static final long GROUP_MEMORY_MIB = 32;
+  private static final long REPLICA_MEMORY_MIB = 150;
+  private static final long GROUP_MEMORY_MIB = 4;
+
+  // The young generation, the caches and the memtables fill with the load, up to their limits.
+  private static final long WORKING_MEMORY_MIB_PER_GROUP = 25;
+  private static final long UPDATES_PER_SECOND_PER_WORKING_MIB = 3;
+  private static final long MAX_WORKING_MEMORY_MIB = 400;
 
   /** A state's indexes stay in the heap, and the collector needs room beside them. */
   private static final int INDEX_MEMORY_DIVISOR = 24;
@@ -109,6 +114,12 @@ public record LoadPlan(
   }
 
   private long getReplicaMemoryMib(int groupCount) {
-    return REPLICA_MEMORY_MIB + groupCount * (GROUP_MEMORY_MIB + stateMib / INDEX_MEMORY_DIVISOR);
+    long workingMib =
+        groupCount
+            * (WORKING_MEMORY_MIB_PER_GROUP
+                + updatesPerSecond / UPDATES_PER_SECOND_PER_WORKING_MIB);
+    return REPLICA_MEMORY_MIB
+        + Math.min(MAX_WORKING_MEMORY_MIB, workingMib)
+        + groupCount * (GROUP_MEMORY_MIB + stateMib / INDEX_MEMORY_DIVISOR);
   }
 }
