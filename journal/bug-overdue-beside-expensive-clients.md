@@ -24,7 +24,12 @@ Beside ordinary clients it takes 1.1 s.
 | 2,000 times | 5.4 s | 5.6 s |
 
 Even clients that are all but stopped leave the rebuild overdue, since their data from before its start takes that long. The surcharge was not kept: it
-would also delay a correct client's large messages by seconds in every rebuild. What remains to try is a limit on clients that follows the CPU that their
-replicas really get.
+would also delay a correct client's large messages by seconds in every rebuild.
+
+[A limit that follows the CPU that the replicas really get](bulk-limit.md) did not change the simulated run. Its trace shows another cause: the clients' first 12 requests
+outlast the fixed timeout of 25 ms, so the members make 28 proposals of them in one second. The replicas then fall seconds behind, while only 4 MB arrive before the
+rebuild. What remains to try is a timeout and a hedge delay that grow with the bytes in flight and the length of a round.
+
+Two runs of `containment.toml`, shortened to 45 s, had no overdue rebuild of a correct member. The full workload was not repeated.
 
 **Test.** `ExpensiveClientScenarioTest.rebuildsInTimeBesideExpensiveClients` is expected to fail.

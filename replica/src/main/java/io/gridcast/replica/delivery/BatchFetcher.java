@@ -21,6 +21,9 @@ public final class BatchFetcher {
   /** Keeps up with a shard's 4,000 batches a second while a fetch takes 60 ms. */
   private static final int MAX_OUTSTANDING = 256;
 
+  /** Covers the retries during several seconds in which a correct peer is slow to answer. */
+  private static final int MAX_UNANSWERED_COUNT = 16 * MAX_OUTSTANDING;
+
   /** Copies of this many small batches from every peer stay within the peers' budgets. */
   private static final int MAX_EARLY_RETRY_COUNT = 64;
 
@@ -247,7 +250,7 @@ public final class BatchFetcher {
           && (peers.isResponsive(slot, nowNanos) || !isFirstAttempt)) {
         peers.send(slot, frame);
         search.askedSlots |= 1 << slot;
-        unansweredCounts[slot] = Math.min(unansweredCounts[slot] + 1, 4 * MAX_OUTSTANDING);
+        unansweredCounts[slot] = Math.min(unansweredCounts[slot] + 1, MAX_UNANSWERED_COUNT);
         sourceCount--;
       }
     }

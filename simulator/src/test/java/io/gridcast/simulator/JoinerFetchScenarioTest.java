@@ -1,0 +1,57 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A successor with a long replay sends more fetches than its peers' budgets hold. */
+class JoinerFetchScenarioTest {
+  private static final int SLOT = 3;
+
+  @Test
+  void successorBeyondItsFetchBudgetIsNotAccusedOfFlooding() {
+    Scenario scenario = new Scenario();
+    RawClient client = scenario.createRawClient();
+    SignedRequest request = scenario.signUpdate(client, 1, 60_000);
+    client.sendRequest(Faults.ALL_HOSTS, request);
+    scenario.waitUntil("the commit", () -> scenario.countCommits(request.digest()) == 1);
+    scenario.faults.orderRebuild(SLOT, 0, SLOT);
+    SimulatedReplica predecessor = scenario.getReplica(SLOT);
+    scenario.waitUntil(
+        "the successor",
+        () ->
+            scenario.shard.getReplicas(SLOT).stream().anyMatch(replica -> replica != predecessor));
+    List<SimulatedReplica> incarnations = scenario.shard.getReplicas(SLOT);
+    SimulatedReplica successor = incarnations.get(incarnations.size() - 1);
+    List<WormholeCall> heldCalls = new ArrayList<>();
+    successor.setCallFilter(
+        call -> call instanceof WormholeCall.Synced && heldCalls.add(call) ? null : call);
+    scenario.waitUntil("its report", () -> !heldCalls.isEmpty());
+
+    byte[] frame = new PeerFrame.Fetch(request.digest()).encode();
+    for (int count = 0; count < 1500; count++) {
+      scenario
+          .environment
+          .getLinks()
+          .getLinks(successor.getProcess())
+          .forEach(link -> link.send(frame));
+    }
+    scenario.cell.runFor(4 * Nanos.SECOND);
+    successor.setCallFilter(call -> call);
+    heldCalls.forEach(successor::injectCall);
+    scenario.cell.runFor(3 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.ACCUSATIONS)).isZero();
+    assertThat(scenario.shard.isMember(successor)).isTrue();
+  }
+}
