@@ -26,3 +26,7 @@ The name of the sync marker derives from the control key, so a wormhole's first 
 **Secrets travel by the operator's copy.** A channel that the old keys protect would give a thief the new ones.
 
 **Clients.** A group already takes a higher generation from a credential's first request, so `client rotate` only has to write no roster entry.
+
+**Checked.** `KeyRotationIT` replaces every key under load. One further run used a directory and client bundles that release 0.3.0 had created, with 301 clients,
+on 7 hosts of one machine. Two publishers sent about 190 messages/s each through a new control key, a new wormhole key, the authority's first step, `client rotate --all` (3.2 s)
+and a rollout whose first successor was killed. All 13,669 messages were confirmed, and the image reached 7 of 7 slots. Each `key rotate` took 1.4 to 1.7 s. Latency was not measured.
