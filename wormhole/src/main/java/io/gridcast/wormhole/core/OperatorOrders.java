@@ -136,7 +136,7 @@ public final class OperatorOrders {
         && context.state().nowMicros - joiner.createdAtMicros < maxJoinMicros
         && (joiner.incarnation == 0
             || joiner.image.equals(rollout.pinnedImage)
-            || rollout.isHalted(slot));
+            || !(rollout.failure + slot.rolloutFailure).isEmpty());
   }
 
   private ShardState getShard(int shardId) {

@@ -96,7 +96,7 @@ final class Rollout implements Encodable {
         pinnedCount >= Thresholds.QUORUM && occupant.stopCause != Command.StopCause.IMAGE_REFUSED;
     if (occupant.stopCause == Command.StopCause.REPLAY) {
       return pinnedImage;
-    } else if (isRequired || !isHalted(shard.slots[slotIndex])) {
+    } else if (isRequired || (failure + shard.slots[slotIndex].rolloutFailure).isEmpty()) {
       return isRestart && shard.canRun(occupant.image) ? occupant.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
@@ -115,10 +115,6 @@ final class Rollout implements Encodable {
             && !previousImage.equals(Image.NONE)
             && pinnedImage.hasApplication(previousImage.manifest().getTargetApplication());
     return mayRunPrevious ? previousImage : pinnedImage;
-  }
-
-  boolean isHalted(SlotState slot) {
-    return !failure.isEmpty() || !slot.rolloutFailure.isEmpty();
   }
 
   /** Returns why the rollout has halted in some slot, or an empty string. */

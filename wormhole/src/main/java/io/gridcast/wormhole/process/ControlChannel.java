@@ -48,11 +48,9 @@ final class ControlChannel {
     Arrays.setAll(
         challengeBudgets, host -> new TokenBucket(CHALLENGES_PER_SECOND, 2, BootClock.getNanos()));
     InetSocketAddress address = config.controlAddresses().get(config.core().host());
+    boolean isIpv4 = address.getAddress() instanceof Inet4Address;
     channel =
-        DatagramChannel.open(
-            address.getAddress() instanceof Inet4Address
-                ? StandardProtocolFamily.INET
-                : StandardProtocolFamily.INET6);
+        DatagramChannel.open(isIpv4 ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6);
     channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
     channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
     try {

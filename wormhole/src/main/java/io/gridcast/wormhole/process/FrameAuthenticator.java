@@ -28,9 +28,9 @@ final class FrameAuthenticator {
   /** An authentic datagram. If it is not {@code fresh}, its sender may need the challenge. */
   record Opened(int sender, boolean fresh, byte[] frame) {}
 
-  private static final class Peer {
+  private final class Peer {
     long sentCount;
-    long localChallenge;
+    long localChallenge = random.nextLong() | 1;
     long remoteChallenge;
     long session;
     long highestNumber;
@@ -49,10 +49,7 @@ final class FrameAuthenticator {
   FrameAuthenticator(int host, List<byte[]> keys) {
     this.host = host;
     setKeys(keys);
-    for (int index = 0; index < peers.length; index++) {
-      peers[index] = new Peer();
-      peers[index].localChallenge = random.nextLong() | 1;
-    }
+    Arrays.setAll(peers, index -> new Peer());
   }
 
   /** Returns the hosts that have used the first of the last call's keys as their own first. */

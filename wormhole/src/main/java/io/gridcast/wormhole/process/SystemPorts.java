@@ -6,12 +6,17 @@ import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.core.WormholeCore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -157,18 +162,35 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public Image getConfiguredImage() {
-    return HostImages.readImage(config, config.imageDigest());
+    return readImage(config.imageDigest());
+  }
+
+  /** Thread-safe. */
+  Image readImage(Digest digest) {
+    try {
+      return new Image(digest, ImageManifest.read(config.getImageDirectory(digest)));
+    } catch (IOException e) {
+      throw new RefusedException("cannot read the image's manifest: " + e.getMessage());
+    }
   }
 
   /** Hashes the image on a thread of its own, and answers on the event loop. */
   @Override
   public void checkImage(Digest image, Consumer<String> onChecked) {
-    Runnable check =
-        () -> {
-          String error = HostImages.findError(config, image);
-          loop.execute(() -> onChecked.accept(error));
-        };
-    EventLoop.createThread("image-check", check).start();
+    Consumer<String> answer = error -> loop.execute(() -> onChecked.accept(error));
+    EventLoop.createThread("image-check", () -> answer.accept(findImageError(image))).start();
+  }
+
+  private String findImageError(Digest digest) {
+    try {
+      ReplicaSupervisor.verifyImage(config, digest);
+    } catch (RefusedException e) {
+      return String.valueOf(e.getMessage());
+    }
+    // Preparing an image writes this file once a trial shard has run on it.
+    return Files.exists(Path.of(config.getImageDirectory(digest) + ".cache", "stamp"))
+        ? ""
+        : "the image has not started there; run `gridcast image prepare` on that host";
   }
 
   @Override

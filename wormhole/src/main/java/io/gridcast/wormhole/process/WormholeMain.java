@@ -40,7 +40,11 @@ public final class WormholeMain {
       if (exitsOnEof) {
         new Thread(WormholeMain::exitOnEndOfInput, "stdin").start();
       }
-      runWormhole(wormhole);
+      try {
+        wormhole.run();
+      } catch (RuntimeException e) {
+        exitAfterFailure(e);
+      }
     } catch (IOException
         | UncheckedIOException
         | IllegalArgumentException
@@ -66,14 +70,6 @@ public final class WormholeMain {
           }
         }
       }
-    }
-  }
-
-  private static void runWormhole(Wormhole wormhole) throws IOException {
-    try {
-      wormhole.run();
-    } catch (RuntimeException e) {
-      exitAfterFailure(e);
     }
   }
 
