@@ -59,14 +59,15 @@ final class ProcessMeter {
     return replicaCpuMillis;
   }
 
-  /** Returns what the processes have written to storage devices since the last call. */
+  /** Returns what the replicas have written to storage devices since the last call. */
   long sampleWrittenBytes() {
     Map<List<Long>, Long> previous = writtenBytesByProcess;
     writtenBytesByProcess = new HashMap<>();
     long addedBytes = 0;
+    long wormholePid = host.findWormholeProcess().map(ProcessHandle::pid).orElse(0L);
     for (Map.Entry<List<Long>, ProcessFiles.Stat> process : processes.entrySet()) {
       // A wrapper has one thread, and inherits the count of a JVM that has exited.
-      if (process.getValue().threadCount() > 1) {
+      if (process.getValue().threadCount() > 1 && process.getValue().pid() != wormholePid) {
         long previousBytes = previous.getOrDefault(process.getKey(), 0L);
         long totalBytes =
             Math.max(

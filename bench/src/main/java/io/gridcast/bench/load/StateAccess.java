@@ -24,7 +24,7 @@ final class StateAccess {
    * A group limits each substation to about 4 MiB/s, so at least this many write at a time in all
    * groups.
    */
-  private static final int MIN_WRITER_COUNT = 12;
+  private static final int MIN_WRITER_COUNT = 7;
 
   private final Workload workload;
   private final List<GroupDriver> drivers;

@@ -7,7 +7,6 @@ import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.grid.message.StoredRecord;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores records. The index is apart from the data, so that no write or listing reads old data. */
@@ -16,12 +15,10 @@ final class Records {
 
   static RecordInfo writeRecord(
       int substation, long timestampMicros, RecordWrite write, Transaction transaction) {
-    return storeRecord(
-        substation,
-        timestampMicros,
-        write,
-        transaction,
-        deltaBytes -> chargeQuota(substation, deltaBytes, transaction));
+    RecordInfo previous = readInfo(substation, write.recordNumber(), transaction);
+    RecordInfo info = storeRecord(substation, timestampMicros, write, previous, transaction);
+    chargeQuota(substation, getChargedBytes(info) - getChargedBytes(previous), transaction);
+    return info;
   }
 
   /** Returns the number of records that {@code batch} has created. */
@@ -30,9 +27,10 @@ final class Records {
     SubstationAccount account = new SubstationAccount(transaction, substation);
     int createdCount = 0;
     for (RecordWrite write : batch.writes()) {
-      RecordInfo info =
-          storeRecord(substation, timestampMicros, write, transaction, account::addRecordBytes);
-      createdCount += info.version() == 1 ? 1 : 0;
+      RecordInfo previous = readInfo(substation, write.recordNumber(), transaction);
+      RecordInfo info = storeRecord(substation, timestampMicros, write, previous, transaction);
+      account.addRecordBytes(getChargedBytes(info) - getChargedBytes(previous));
+      createdCount += previous == null ? 1 : 0;
     }
     account.save();
     return createdCount;
@@ -42,13 +40,12 @@ final class Records {
       int substation,
       long timestampMicros,
       RecordWrite write,
-      Transaction transaction,
-      LongConsumer quota) {
+      @Nullable RecordInfo previous,
+      Transaction transaction) {
     long recordNumber = write.recordNumber();
-    RecordInfo previous = readInfo(substation, recordNumber, transaction);
     long version = previous == null ? 1 : previous.version() + 1;
     RecordInfo info = new RecordInfo(recordNumber, version, write.data().length, timestampMicros);
-    quota.accept(getChargedBytes(info) - getChargedBytes(previous));
+
     transaction.put(Table.RECORD_INDEX.createKey(substation, recordNumber), info.encode());
     transaction.put(Table.RECORD_DATA.createKey(substation, recordNumber), write.data());
     return info;

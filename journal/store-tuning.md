@@ -1,0 +1,71 @@
+# Tuning the store in a cell
+
+## Problem
+
+`live-4gb.toml` had never run on the LSM store, since loading its 15.7 million records took 637 s, against 429 s with the tree. A fetch of 4 GB seemed to take 16 to 20 s of CPU.
+Unless a figure says otherwise, it is one run with 7 hosts on one machine of 32 cores and one disk, beside other work at a load average of 15 to 70.
+
+## Loading
+
+| limit | for 4 GiB |
+| --- | --- |
+| the ordering thread under C1, at 4.4 µs for a record in a batch | 70 s |
+| the disk: 7 copies, each written about 7 times, at 1.4 to 1.9 GB/s | 110 to 150 s |
+
+| step | MiB/s | over the first | what then limited it |
+| --- | --- | --- | --- |
+| single records, on a quiet machine | 6.4 | 4,096 MiB | |
+| batches of 256 records, from all 14 substations | 9.1 | 547 | Writes were throttled 55% of the time. Merges wrote 5.6 bytes for each loaded one. |
+| full speed from a backlog of 8 MiB, paced deletions, 12 writers | 11.6 | 695 | A step of 16 MiB took 175 ms, of which about 40 were CPU time. |
+| urgent merges read through the page cache | 10.8 | 4,096 | A step took 151 ms. This run shared the disk with more other work. |
+| **7 writers** | **12.0**, or 340 s | 4,096 | Throttled 28% of the time; compaction was idle for 43%. |
+
+The last two runs included a rebuild every 30 s. Loading is still 2 to 3 times slower than its limit.
+
+- **Wrong guess:** batches would remove the limit. The ordering thread was then busy for only 16% of the time.
+- The group stream stores each payload too, so a checkpoint writes 1.8 bytes for each loaded one. Those bytes also count toward the next merge of all runs.
+- Each writer appends to two key ranges, and such a merge rewrites a table at each. Fewer writers save that, but a group limits each client.
+- A load has no garbage, so its merges of all runs free nothing. Skipping them needs a count of overwritten bytes in the manifest. That was not built.
+- A backlog of a sixteenth of the state, in place of 32 MiB, stopped a writer for 24 steps in a row in `LsmStoreTest`. It was removed without a measurement.
+
+## Interference with the log's flushes
+
+`experiments/lsm-store/disk-interference` has 7 processes work on 1.4 GB, on ext4 with `discard` and no journal. The latencies are those of a direct write of 4 KiB and its flush.
+
+| the others | seconds | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| are idle | | 0.2 | 1.5 |
+| write through the cache, and sync every 512 KiB | 0.96 | 1.1 | 2.4 |
+| the same, every 2 MiB, as an urgent merge does | 0.69 | 5.5 | 7.0 |
+| write directly, and sync every 2 MiB | 0.98 | 3.2 | 6.9 |
+| the same, every 16 MiB | 1.27 | 4.4 | 14.3 |
+| read directly | 0.73 | 10.6 | 214 |
+| delete all files at once | 0.20 to 0.27 | **11.6 to 12.2** | **22 to 39** |
+| delete one file every 50 ms | 0.71 to 0.80 | 0.2 to 0.3 | 9 to 17 |
+
+Direct writes gain nothing, so the writers stay as they were. A committed checkpoint releases many tables at once, on all members, so deletions are now paced.
+Delaying the `unlink` could remove a new file with the same digest. So the name goes at once, and an open descriptor keeps the blocks until their turn.
+In a minute of loading, checkpoints and merges then waited 0.3 s behind deletions, in place of 4.8 s.
+
+## Fetching
+
+The earlier figures came from a JVM with the default C2, whose compilations took 4.5 s. A replica of one group runs with C1 alone.
+On a memory file system, a quarter of the workers' time was spent spinning on the lock of the one file that all wrote. Requests now alternate between 4 files.
+
+`RebuildBenchmark` with `-XX:TieredStopAtLevel=1`, 4.5 GB, 2 of 6 sources hostile, 3 alternating runs on a quiet machine:
+
+| | seconds | seconds of CPU |
+| --- | --- | --- |
+| one file at a time | 5.6, 5.3, 6.2 | 13.0, 12.3, 13.8 |
+| **4 files** | 5.0, 5.3, 10.9 | 11.5, 12.1, 20.1 |
+| from linked files, unchanged code | 2.4, 2.5, 4.1 | 6.0, 6.3, 8.7 |
+
+In the last run, the machine's cores waited 25 s for their host. The other two are 10.3 and 10.8 s of CPU for 4 GB, which still misses 10 s.
+In a profile, SHA-256 took 3.9 s, and the socket and TLS 3.3 s.
+
+## Long scans
+
+A scattered scan of 1,000 rows in 30 runs takes 520 µs, against the tree's 355. About 40% is SHA-256, and 20% reads. Parity needs a cheaper check of each block, and none was built:
+
+- A CRC would not detect a deliberate change to an inherited file. Using it only for a replica's own files would speed up the benchmark alone, since rebuilds inherit nearly all files.
+- A keyed universal hash would add a second pass to every restore, which already misses its CPU limit.
