@@ -16,6 +16,8 @@ public final class JvmProfile {
   /** A replica's largest heap without the indexes of its state, which the host adds. */
   public static final int BASE_HEAP_MIB = 768;
 
+  static final int BUSY_INITIAL_HEAP_MIB = 320;
+
   /**
    * C1 alone: at low rates C2 takes minutes to reach the hot code, which runs 40% slower until
    * then.
@@ -89,10 +91,10 @@ public final class JvmProfile {
       List.of(
           "-XX:ParallelGCThreads=4",
           "-D" + StoreOptions.CACHE_BYTES_PROPERTY + "=" + (64 << 20),
-          "-Xms320m",
+          "-Xms" + BUSY_INITIAL_HEAP_MIB + "m",
           // A pause copies what survives, and nearly all of that lives until the next checkpoint.
-          "-XX:NewSize=24m",
-          "-XX:MaxNewSize=24m",
+          "-XX:NewSize=48m",
+          "-XX:MaxNewSize=48m",
           "-XX:MaxTenuringThreshold=0");
 
   /**

@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.log.NonBlockingLog;
 import io.gridcast.replica.ReplicaCore;
@@ -43,6 +44,9 @@ public final class ReplicaMain {
       String[] arguments, Function<ReplicaProcess, ReplicaAssembly> assemblyFactory) {
     try {
       ReplicaLaunch launch = ReplicaLaunch.parse(arguments);
+      if (!launch.maxWarmUp().isZero()) {
+        DaemonThreads.startThread("warm-heap", HeapToucher::touchHeap);
+      }
       CryptoProvider.install();
       if (CryptoProvider.getLoadingError() != null) {
         System.err.println(
