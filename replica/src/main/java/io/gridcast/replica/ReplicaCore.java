@@ -194,6 +194,7 @@ public final class ReplicaCore implements ReplicaHandler {
       pollGroups(delivery, nowNanos);
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.requestLeases(nowNanos);
+      clients.sendViewUpdates(nowNanos);
       if (context.isMember()) {
         placements.updateVote(nowNanos);
         ordering.poll(nowNanos);

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +43,14 @@ public final class Clients {
   private final Map<Integer, GroupClients> groups = new LinkedHashMap<>();
   private final Map<Link, ClientLink> links = new LinkedHashMap<>();
   private final ClientBacklog backlog = new ClientBacklog(this::listAccounts, this::closeLink);
+  private final PacedBroadcast<ClientLink> viewBroadcast;
   private long announcedViewNumber;
 
   public Clients(ReplicaContext context, Authenticator authenticator) {
     this.context = context;
     this.authenticator = authenticator;
     this.leases = new LeaseBroker(context);
+    this.viewBroadcast = new PacedBroadcast<>(context.getSlot());
   }
 
   public GroupClients addGroup(
@@ -152,17 +155,29 @@ public final class Clients {
 
   public void onCertificate(ViewCertificate certificate) {
     if (context.isMember() && certificate.view().number() > announcedViewNumber) {
+      boolean isAdmission = announcedViewNumber == 0;
       announcedViewNumber = certificate.view().number();
       byte[] whole = new ReplicaFrame.ViewUpdate(certificate).encode();
       byte[] compact = new ReplicaFrame.ViewUpdate(certificate.withForks(List.of())).encode();
 
       byte[] notice = new ReplicaFrame.ViewNotice(announcedViewNumber).encode();
-      for (ClientLink link : List.copyOf(links.values())) {
-        byte[] frame = link.forks.equals(certificate.forks()) ? compact : whole;
-        send(link, frame.length < link.digestThreshold ? frame : notice);
+      Consumer<ClientLink> sender =
+          link -> {
+            byte[] frame = link.forks.equals(certificate.forks()) ? compact : whole;
+            send(link, frame.length < link.digestThreshold ? frame : notice);
+          };
+      if (isAdmission) { // Clients send this member no request before they have the view.
+        List.copyOf(links.values()).forEach(sender);
+      } else {
+        viewBroadcast.startBroadcast(links.values(), sender);
       }
     }
     leases.grantLeases(certificate, this::send);
+  }
+
+  /** Tells the next clients of the newest view. */
+  public void sendViewUpdates(long nowNanos) {
+    context.pollBy(viewBroadcast.sendDueFrames(nowNanos));
   }
 
   /** Asks for the certificate that renews the waiting leases, if one is due. */

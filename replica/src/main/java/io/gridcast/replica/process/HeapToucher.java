@@ -1,7 +1,6 @@
 package io.gridcast.replica.process;
 
 import java.util.Arrays;
-import java.lang.ref.Reference;
 
 /**
  * Has the kernel map the initial heap in the background, since page faults double the pause of a

@@ -1,9 +1,9 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.log.NonBlockingLog;
 import io.gridcast.replica.ReplicaCore;
+import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.storage.DamagedStateException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
