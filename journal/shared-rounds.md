@@ -103,4 +103,4 @@ So the election is no longer the main cause. The next thing to try is the busies
 
 The alternated runs of `cell.toml` halve the CPU and cut the median to a quarter, but **in the quietest pair shards had more late messages than 0.3.0**: 9,056 against 3,108.
 That run's first late messages were at 20 and 25 s, and waited a mean of 265 ms before a voter read them. The run with 619 had its first at 21 s.
-The attacks begin at 10 s, so the guess is the first wave of reactive rebuilds, whose successors are cold. That has not been traced.
+The attacks begin at 10 s, so the guess is the first wave of reactive rebuilds, whose successors are cold. [The trace](warm-successors.md) found other causes.

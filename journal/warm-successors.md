@@ -39,10 +39,12 @@ In the first run the generator's JVM had a raised CPU weight by mistake, so thes
 | 2 | 24 MiB with `AlwaysPreTouch` | 5.5 / 12 | 0.8 | 14.3 |
 | 3 | 24 MiB | 6.7 / 15 | 1.2 | 12.3 |
 | 3 | with `AlwaysPreTouch` | 3.9 / 13 | 2.1 | 12.3 |
-| 3 | with `HeapToucher`, in 2 slots (chosen) | 4.1 / 8 and 17 | 1.1, and 0.6 for touching | 12.5 |
+| 3 | with `HeapToucher`, in 2 slots | 4.1 / 8 and 17 | 1.1, and 0.6 for touching | 12.5 |
 | 3 | the same with 2 threads in place of 4 | 6.0 / 10 | 0.9 | 12.5 |
+| 3 | `HeapToucher`, 4 threads and 48 MiB (chosen) | 5.2 / 23, and half as many | 0.9 | 12.4 |
 
-More than half of a pause was page faults. `AlwaysPreTouch` also touches each expansion inside a pause ([shards.md](shards.md)), so `HeapToucher` touches only the initial heap.
+24 MiB were in use briefly. On a busy host a pause also waits for cores: at 10,000 messages/s they still took 18 ms, and 3% of the time.
+About half of a pause was page faults. `AlwaysPreTouch` also touches each expansion inside a pause ([shards.md](shards.md)), so `HeapToucher` touches only the initial heap.
 ZGC is the better collector where CPU time does not matter: it cost 14% more. Compact object headers are on, and were not measured alone, since all slots share one AOT cache.
 
 ## The compiler
@@ -73,7 +75,9 @@ Seconds of CPU in a replica's first 80 s:
 ## The warm-up
 
 `SyntheticShard` runs 4 real cores and 16 clients on one thread, in virtual time. The sandbox denies Unix sockets, so the cache's training run could not serve.
-It takes 0.2 to 0.7 s of CPU and 0.5 to 1.3 s, which is usually less than the replay. WARMGAIN
+It takes 0.2 to 0.7 s of CPU and 0.5 to 1.3 s, which is usually less than the replay. **Its gain was too small to measure.** In 4 rebuilds with it and 4 without, at 2,000 messages/s, the ordering
+thread took 113 and 110 ms of CPU in the first 0.25 s after the admission, and 376 and 384 ms in the first second. The AOT cache has already linked the classes, and a busy shard passes C1's
+threshold in 0.1 s. It stays because the design requires it, and JDK 17, which has no such cache, was not measured. Small shards skip it.
 
 ## A starting replica's share
 
