@@ -2,9 +2,12 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
@@ -17,6 +20,32 @@ import org.junit.jupiter.api.Test;
 /** A successor with a long replay sends more fetches than its peers' budgets hold. */
 class JoinerFetchScenarioTest {
   private static final int SLOT = 3;
+
+  @Test
+  void distantJoinerCatchesUpAtTheHighestDirectRateBesideSilentMembers() {
+    int ratePerSecond = 8000;
+    AttackedGroup group =
+        new AttackedGroup(
+            CellSettings.DEFAULT.withMaxDirectRequestsPerSecond(2 * ratePerSecond), 100, 1);
+    Scenario scenario = group.scenario;
+    int slot = Faults.exclude(Faults.ALL_HOSTS, AttackedGroup.HOSTILE_SLOTS).get(0);
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
+    Faults.delayTraffic(
+        scenario.environment.getLinks().getConditions(), slot, 10 * Nanos.MILLISECOND);
+    SimulatedReplica predecessor = scenario.getReplica(slot);
+    long initialBatchCount = group.countBatches();
+    group.measureBurst(ratePerSecond, Nanos.SECOND);
+    assertThat(group.countBatches() - initialBatchCount).isGreaterThan(7000);
+
+    scenario.faults.orderRebuild(slot, 0, slot);
+    group.measureBurst(ratePerSecond, 2 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(slot)).isNotSameAs(predecessor);
+    assertThat(scenario.shard.isMember(scenario.getReplica(slot))).isTrue();
+    assertThat(scenario.getReplica(slot).getCounter(ReplicaCounter.FETCHED_BATCHES))
+        .as("fetches, which end with the admission")
+        .isLessThan(3L * ratePerSecond / 2);
+  }
 
   @Test
   void successorBeyondItsFetchBudgetIsNotAccusedOfFlooding() {
