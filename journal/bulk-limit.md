@@ -30,6 +30,18 @@ In `containment.toml`, late messages spent a mean of 302 ms in applying before, 
 1,028 late messages against 301, in all groups at once and with the generator itself up to 470 ms late. Its expensive clients were idle for 9 s, which the benchmark reports as an ineffective fault. The guess is the
 debt from each member's window, so a client with expensive work now gets one request at a time.
 
+With that rule, on a quieter machine, 34 of 44,855 messages were late, and the slowest at the attack's start took 129 ms. The late ones spent a mean of 120 ms in the tally, which includes the flush of the one disk that
+all 7 hosts and their attackers share. One group's expensive clients were still idle for 5.009 s, against the benchmark's limit of 5.
+
+## One group beside the others
+
+One shard of 4 groups at 83 messages/s each, with a rebuild every 15 s, for 25 s on tmpfs. Only group 0 is affected. `GroupIsolationScenarioTest` covers a full state and a hanging application, which were not measured with processes.
+
+| group 0 has | late in the other groups | their slowest, ms |
+| --- | --- | --- |
+| 30 times its rate, and 3 hostile clients | 0 of 6,155 | at most 22 |
+| 3 expensive clients | 0 of 6,155 | 148 |
+
 Not built: the same limit on what a hostile proposer carries for its accomplices, which still has each client's burst.
 
 ## The collector

@@ -119,3 +119,19 @@ The ordering thread's CPU is now 25% writing to sockets, 28% applying, 22% readi
 and the follower received 30, 100 and 85% of the events. In the two quiet pairs the longest sync was 81 and 94 ms, against the release's 9 and 16. Not yet tested:
 whether the retained stream's larger checkpoints cause those, and whether pacing still engages. At 90,000 messages/s the ordering threads used 74% of a
 core; that run's latency was not recorded.
+
+## With shards and the LSM store
+
+`peak.toml` had a median of 100 ms while its ordering threads looked only 78% busy. On a shared machine they ran 63% of the time and waited for a core for 30%, so they were saturated.
+The clients' pacing then doubles the round trip. Shares of the thread's profile:
+
+| cost | share | change |
+| --- | --- | --- |
+| Reading a point from the runs. The stream makes a checkpoint due more than once a second, which empties the memtable. These reads also start the prefetcher. | 11% | `RowCache` |
+| Encoding and decoding numbers byte by byte | 4% | no loops |
+| Releasing a checkpoint's batches at once | 3% | done in steps |
+
+The first `RowCache` took every small write. It now takes only rows that were just read, since events would evict the others.
+
+A run of 12 s without `RowCache` had 341 late messages, a median of 73 ms and a p99 of 148. A run of 15 s with it had **none of 869,264**, 64 and 127, and the slowest took 191 ms. The first lost 0.3 cores to other guests and the second none, so
+the cache's own gain is not established. A third run, with the first cache, lost 9.8 cores and fell 10 s behind. A fourth, beside other work, had 1,654 late messages.

@@ -83,6 +83,8 @@ The memory is the median proportional set size of a member, in one shortened run
 | `shard-overload.toml` | 12, 5,000 | 497 | 598 | 784 |
 | `peak.toml` | 1, 58,000 | 450 | 554 | 432 |
 
+The last two runs of `peak.toml` had 1,005 and 1,029 MiB. The guess is that G1 grew the heap in the cold start. That rate is beyond what the plan accepts for a shard.
+
 Later runs check the line for the CPU. A host used 1.7 cores for 5,200 messages/s under attack and rebuilds, and 1.9 to 2.2 for 10,000 beside failing hosts. The plan expects 1.4 and 2.1, and asks for 3 and 5.
 
 The plan now refuses 500 groups on 8 cores, and asks for 13. It gives the measured cell's replicas 24 MB/s of writes, since it assumes the compaction of a large state.

@@ -306,6 +306,8 @@ public final class ClientCore {
         pipeline.onReplyDigest(slot, reply, nowNanos);
       } else if (frame instanceof ReplicaFrame.RequestStatus status) {
         pipeline.onStatus(slot, status, nowNanos);
+      } else if (frame instanceof ReplicaFrame.Backoff backoff) {
+        pipeline.onBackoff(slot, backoff, nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
       } else {

@@ -92,6 +92,10 @@ final class RequestPacer {
         : Long.MIN_VALUE;
   }
 
+  long getSentAtNanos() {
+    return sentAtNanos;
+  }
+
   void recordRequest(int messageCount, long nowNanos) {
     wasCoalesced = messageCount > 1;
     hasOverlapped = false;

@@ -35,6 +35,7 @@ final class RequestPipeline {
   private final MessageQueue queue;
   private final Session session;
   private final RequestPacer pacer;
+  private final BackoffQuorum backoffs = new BackoffQuorum();
   private final LinkEstimate estimate;
   private final RequestSender sender;
   private final TokenBucket requestRate;
@@ -108,6 +109,10 @@ final class RequestPipeline {
       request.ballot.addVote(slot, reply.fingerprint(), null);
       acceptResult(request, nowNanos);
     }
+  }
+
+  void onBackoff(int slot, ReplicaFrame.Backoff backoff, long nowNanos) {
+    backoffs.addBackoff(slot, backoff, nowNanos);
   }
 
   void onStatus(int slot, ReplicaFrame.RequestStatus status, long nowNanos) {
@@ -248,7 +253,9 @@ final class RequestPipeline {
         return queue.getFlushNanos();
       }
       long readyNanos =
-          pacer.getReadyNanos(!session.getRequests().isEmpty(), queue.getFirstSubmittedNanos());
+          Math.max(
+              pacer.getReadyNanos(!session.getRequests().isEmpty(), queue.getFirstSubmittedNanos()),
+              pacer.getSentAtNanos() + backoffs.getIntervalNanos(nowNanos));
       if (readyNanos > nowNanos && !queue.shouldFlush(estimate.getWindowBytes() / 2)) {
         isPacing = true;
         return readyNanos;

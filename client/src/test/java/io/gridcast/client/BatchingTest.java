@@ -5,6 +5,7 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,26 @@ class BatchingTest {
     List<CoreFixture.Call> calls = fixture.submitSpaced(4, MILLI / 10);
     fixture.runFor(SECOND);
     assertThat(calls).allMatch(call -> call.latencyNanos < 2.5 * MILLI);
+  }
+
+  @Test
+  void followsOnlyTheBackoffOfAQuorumAndOnlyUntilItExpires() {
+    ReplicaFrame backoff = new ReplicaFrame.Backoff(300);
+    List.of(0, 1, 2).forEach(slot -> fixture.getReplica(slot).injectFrame(backoff));
+    assertThat(fixture.submitSpaced(20, 10 * MILLI))
+        .allMatch(call -> call.latencyNanos < 10 * MILLI);
+
+    fixture.getReplica(3).injectFrame(backoff);
+    int initialCount = fixture.group.replies.size();
+    fixture.submitSpaced(100, 10 * MILLI);
+    assertThat(fixture.group.replies.size() - initialCount).isBetween(3, 4);
+    CoreFixture.Call urgent = fixture.submit(SendOptions.DEFAULT.withUrgent(true));
+    fixture.runFor(3 * SECOND);
+    assertThat(urgent.latencyNanos).isBetween(0L, 10 * MILLI);
+
+    initialCount = fixture.group.replies.size();
+    fixture.submitSpaced(20, 10 * MILLI);
+    assertThat(fixture.group.replies).hasSize(initialCount + 20);
   }
 
   @Test

@@ -266,6 +266,17 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /** Asks for this interval between requests without an urgent message, during an overload. */
+  record Backoff(int intervalMillis) implements ReplicaFrame {
+    public static final int MAX_INTERVAL_MILLIS = 500;
+    private static final int TYPE = 14;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).putInt(intervalMillis);
+    }
+  }
+
   /** Answers a hello that names an older version. A replica that lacks the group sends no more. */
   record PlacementUpdate(Placement placement) implements ReplicaFrame {
     private static final int TYPE = 9;
@@ -343,6 +354,8 @@ public sealed interface ReplicaFrame extends Encodable {
               decoder.getFixedBytes(Signer.SIGNATURE_BYTES),
               Digest.readFrom(decoder),
               decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
+      case Backoff.TYPE ->
+          new Backoff(decoder.getBoundedInt("intervalMillis", Backoff.MAX_INTERVAL_MILLIS));
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

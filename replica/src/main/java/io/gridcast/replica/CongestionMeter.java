@@ -18,14 +18,32 @@ public final class CongestionMeter {
   private long sampleStartNanos;
   private long busyNanos;
   private int factor = 1;
+  private long totalBusyNanos;
+
+  // As of the last call of sampleCpuDemand.
+  private long demandNanos;
+  private long demandSampleNanos;
 
   CongestionMeter(long nowNanos) {
+    demandSampleNanos = nowNanos;
     sampleStartNanos = nowNanos;
   }
 
   /** Returns 1 while the thread has spare time. Each sample doubles or halves it. */
   public int getFactor() {
     return factor;
+  }
+
+  /**
+   * Returns the fraction of the time since the last call that was spent in rounds or waiting for a
+   * core. A wait within a round counts twice.
+   */
+  double sampleCpuDemand(long totalCoreWaitNanos, long nowNanos) {
+    long totalNanos = totalBusyNanos + busyNanos + totalCoreWaitNanos;
+    double demand = (double) (totalNanos - demandNanos) / Math.max(1, nowNanos - demandSampleNanos);
+    demandNanos = totalNanos;
+    demandSampleNanos = nowNanos;
+    return demand;
   }
 
   /** Starts a round, unless one is running. */
@@ -43,6 +61,7 @@ public final class CongestionMeter {
               ? Math.min(MAX_FACTOR, 2 * factor)
               : Math.max(1, factor / 2);
       sampleStartNanos = nowNanos;
+      totalBusyNanos += busyNanos;
       busyNanos = 0;
     }
   }

@@ -15,6 +15,7 @@ import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Backpressure;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.GroupStatus;
+import io.gridcast.replica.ordering.RequestCosts;
 import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.TransferStore;
 import java.util.ArrayDeque;
@@ -221,6 +222,9 @@ final class GroupReplica implements GroupStatus {
         if (!arrivals.isEmpty() && arrivals.element().requestId == request.getId()) {
           long latencyNanos = replica.getPollNanos() - arrivals.remove().arrivalNanos;
           latencies.recordLatency(latencyNanos);
+          if (RequestCosts.isCommand(request)) {
+            shard.clients().recordCommandLatency(latencyNanos);
+          }
           replica.getCounters().recordLatency(latencyNanos);
         }
         transfers.handleReply(request.request(), reply, replica.getPollNanos());

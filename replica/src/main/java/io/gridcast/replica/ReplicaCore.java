@@ -268,6 +268,8 @@ public final class ReplicaCore implements ReplicaHandler {
     acceptedLinks.closeOverdueLinks(nowNanos);
 
     ordering.runTick(nowNanos);
+    clients.updateBackoff(
+        context.getCongestion().sampleCpuDemand(ports.coreWait().getAsLong(), nowNanos));
     groups.values().forEach(group -> group.runTick(nowNanos));
     if (delivery != null) {
       placements.runTick(nowNanos);

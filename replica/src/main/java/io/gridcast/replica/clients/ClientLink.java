@@ -37,6 +37,9 @@ final class ClientLink {
   /** Whether an administrator has chosen this shard, whatever the placement says. */
   boolean isPinned;
 
+  /** The last backoff that it was sent, compared by identity. */
+  byte @Nullable [] backoffFrame;
+
   int digestThreshold = ClientFrame.DigestThreshold.NONE;
 
   private ClientFrame.@Nullable OpenSession openSession;

@@ -44,6 +44,8 @@ public final class Clients {
   private final Map<Link, ClientLink> links = new LinkedHashMap<>();
   private final ClientBacklog backlog = new ClientBacklog(this::listAccounts, this::closeLink);
   private final PacedBroadcast<ClientLink> viewBroadcast;
+  private final OverloadController overload = new OverloadController();
+  private byte @Nullable [] backoffFrame;
   private long announcedViewNumber;
 
   public Clients(ReplicaContext context, Authenticator authenticator) {
@@ -183,6 +185,24 @@ public final class Clients {
   /** Asks for the certificate that renews the waiting leases, if one is due. */
   public void requestLeases(long nowNanos) {
     leases.requestCertificate(nowNanos);
+  }
+
+  public void recordCommandLatency(long latencyNanos) {
+    overload.recordCommand(latencyNanos);
+  }
+
+  /** See {@link OverloadController#finishSample}. */
+  public void updateBackoff(double cpuDemand) {
+    int intervalMillis = overload.finishSample(cpuDemand);
+    backoffFrame = intervalMillis == 0 ? null : new ReplicaFrame.Backoff(intervalMillis).encode();
+  }
+
+  /** Precedes a reply, so that it costs no write of its own. */
+  void sendBackoff(ClientLink recipient) {
+    if (recipient.backoffFrame != backoffFrame) {
+      recipient.backoffFrame = backoffFrame;
+      send(recipient, backoffFrame);
+    }
   }
 
   LeaseBroker getLeases() {

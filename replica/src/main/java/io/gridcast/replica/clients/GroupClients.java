@@ -80,6 +80,7 @@ public final class GroupClients {
     ClientLink link = account == null ? null : account.findReplyLink(request);
     // Without a link, the request is answered from the session when it arrives.
     if (link != null) {
+      clients.sendBackoff(link);
       clients.send(link, link.prepareReply(request.sequence(), signed.getId(), reply, false));
     }
   }

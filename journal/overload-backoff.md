@@ -1,0 +1,31 @@
+# Telemetry waits at its senders under overload
+
+**Problem.** In `shard-overload.toml` commands must stay on time. **They still do not.**
+
+## Where the time goes
+
+The ordering threads ran 25 to 30% of the time, and waited for a core for 45%. Late messages had a mean of 120 to 220 ms of such waits, spread over every hop. Only 17% of
+the thread's profile applied operations. Most of the rest belonged to requests: 22% was in writes to sockets alone. The clients' own pacing is weakest at round trips of 40 to 60 ms, where it tries to keep the deadline.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Read consoles' links first, and bound a round's reading. | Not built. Entries apply in order, so a committed request that a member has left unread stops its commands until it is fetched. It also saves no CPU. |
+| Each client backs off by its own latency. | Not built. Commands have a median of 30 ms in `peak.toml`, which must not back off, and of 42 to 66 here. One client sees too few requests to know the tail. |
+| Members ask for an interval between requests. | Chosen. They see every command, and their own lack of CPU. |
+
+## Results
+
+One run each, of 18 s after 25 s of warm-up, with 1 MiB of state in each group, on a machine of 32 cores:
+
+| | late commands | commands' p50 / p99 / max, ms | all late | CPU, ms a message | busy + stolen cores |
+| --- | --- | --- | --- | --- | --- |
+| earlier commits, two runs | 1,092; 992 | 66 / 303 / 476; 60 / 305 / 507 | 49,516; 47,062 | 0.75; 0.74 | 25.8 + 1.6; 25.9 + 1.3 |
+| the parent commit | 1,979 | 61 / 807 / 1,415 | 67,342 | 0.80 | 27.5 + 0.7 |
+| with the backoff | 180 | 48 / 187 / 331 | 103,193 | 0.70 | 24.0 + 1.6 |
+
+Beside other work that left no core idle, the backoff had 1,794 late commands. In that run one host's members of two shards asked for no interval, or only near the end: a shard backs off only for its own commands.
+Commands, claims and results are 3,750 urgent messages a second, which no interval holds back.
+
+The next things to try are one verdict for all shards of a host, and a slower decrease: the interval swung between 130 and 500 ms.
