@@ -1,6 +1,7 @@
 # The path of a shard's round
 
-**Problem.** `cell.toml` must have no late message, a p99 of 40 ms and 1.8 ms of CPU a message. **On a disk all three are missed.** On tmpfs only the CPU is.
+**Problem.** `cell.toml` must have no late message, a p99 of 40 ms and 1.8 ms of CPU a message. The sections are in the order of the work, and
+[the manual](../docs/performance.md) has the current figures.
 
 All figures are single runs of shortened workloads, on virtual machines of 32 cores with JDK 25. Shortening concentrates the rebuilds and the compilation, so it
 overstates the CPU. Other guests took cores from most runs; "wait" is the total time for which the virtual cores waited for real ones.
@@ -62,7 +63,7 @@ ones came from the busiest clients: `RequestPacer` took the spaced rounds for qu
 
 The waits differ too much to establish a gain in the p99: a run of 100 s before the change, with a wait of 24 s, had a p99 of 65 ms, 9 of 519,595 late, and 2.22 ms a message.
 
-## What is still missed
+## What was missed with rounds of 4 ms
 
 | workload | result | largest known cause |
 | --- | --- | --- |
@@ -104,3 +105,30 @@ So the election is no longer the main cause. The next thing to try is the busies
 The alternated runs of `cell.toml` halve the CPU and cut the median to a quarter, but **in the quietest pair shards had more late messages than 0.3.0**: 9,056 against 3,108.
 That run's first late messages were at 20 and 25 s, and waited a mean of 265 ms before a voter read them. The run with 619 had its first at 21 s.
 The attacks begin at 10 s, so the guess is the first wave of reactive rebuilds, whose successors are cold. [The trace](warm-successors.md) found other causes.
+
+## The trace was wrong
+
+**The stages in the last section are artefacts.** A replica traced at most 100 commits a second, and the benchmark kept the 300 slowest of each log, which were mostly from the warm-up.
+A message without a trace counted as network time. In one run none of 12,000 slow messages had one. Commits with one timestamp now share a line, and all lines are kept.
+
+## Rounds that follow the cell log
+
+Each replica had its own timer of 4 ms, and so did the cell log. A commit waited for that timer, and a host's 5 shards asked for 5 flushes at different times.
+Now a busy replica's round begins when its commits arrive. `cell.toml` without faults, 13 s after 25 s of warm-up, one run each on a shared machine:
+
+| variant | p50, ms | CPU, ms a message | ordering, cores | log writers | wormholes | clients | disk writes a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| timers of 4 ms | 11.3 | 2.01 | 5.10 | 0.97 | 1.98 | 2.92 | 23,400 |
+| following a cell log of 6 ms | 11.2 | 1.89 | 4.78 | 0.79 | 1.74 | 2.93 | 17,300 |
+| following one of 4 ms; busy client loops pause for 1 ms | 10.9 | 1.85 | 4.79 | 0.86 | 1.99 | 2.64 | 21,800 |
+
+Both changes were kept. The client's pause helps a replica only on one machine, where a write to a socket also wakes its reader: that was a tenth of the ordering thread.
+With one shard, rounds of 6 ms made clients merge more messages, and `StormScenarioTest` showed its switch to proposals 110 ms later. Such a cell keeps 4 ms.
+
+**Not built: direct I/O for the cell log.** A write of 4 KiB and its `fdatasync` take 193 µs of CPU and 680 µs in all. With `O_DIRECT` and a sync of the flush file they take 93 and 490.
+That is 0.05 ms a message, for a second path in the trusted code, and part of it exists only on ext4 without a journal.
+
+## A pause of all members at each checkpoint
+
+A thread that sampled the stack of every round over 6 ms found 131 of 192 samples in the release of old batches. At 2,000 messages/s all 7 members paused together for
+15 to 86 ms, twice in 10 s. The release now drops 256 batches in a round. In a profile it had been 1.5% of the thread, so a flat profile says nothing about the tail.
