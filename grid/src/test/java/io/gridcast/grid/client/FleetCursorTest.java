@@ -18,7 +18,7 @@ class FleetCursorTest {
     FleetCursor cursor = FleetCursor.START.withSnapshotId(-5);
     for (int group = 299; group >= 0; group--) {
       long micros = 1_800_000_000_000_000L + random.nextInt(60_000_000);
-      long sequence = 1 + random.nextInt(100_000_000);
+      long sequence = 1L + random.nextInt(100_000_000);
       StreamCursor stream =
           StreamCursor.parse(
               "v2/%s/%016x/%s/console-3/GROUP/%s/%s/%s/%s/%s/%s"

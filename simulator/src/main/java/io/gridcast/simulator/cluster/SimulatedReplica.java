@@ -367,25 +367,7 @@ public final class SimulatedReplica {
             orderingThread::getMonotonicNanos,
             orderingThread::getCoreWaitNanos,
             random::nextLong,
-            new HostPort() {
-              @Override
-              public @Nullable Placement readPlacement() {
-                return environment
-                    .findSharedPlacement()
-                    .map(shared -> shared.getHostPlacement(getSlot()))
-                    .orElse(null);
-              }
-
-              @Override
-              public void exportPlacement(Placement placement) {
-                environment.findSharedPlacement().orElseThrow().offerToHost(getSlot(), placement);
-              }
-
-              @Override
-              public void exportCounters(List<GroupCounters> counters) {
-                groupCounters = counters;
-              }
-            },
+            createHostPort(),
             () -> false);
     handler =
         wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
@@ -401,6 +383,28 @@ public final class SimulatedReplica {
             new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
     orderingThread.setPoller(handler::poll);
     transferThread.setPoller(transfer::poll);
+  }
+
+  private HostPort createHostPort() {
+    return new HostPort() {
+      @Override
+      public @Nullable Placement readPlacement() {
+        return environment
+            .findSharedPlacement()
+            .map(shared -> shared.getHostPlacement(getSlot()))
+            .orElse(null);
+      }
+
+      @Override
+      public void exportPlacement(Placement placement) {
+        environment.findSharedPlacement().orElseThrow().offerToHost(getSlot(), placement);
+      }
+
+      @Override
+      public void exportCounters(List<GroupCounters> counters) {
+        groupCounters = counters;
+      }
+    };
   }
 
   private ReplicaCore createCore(
