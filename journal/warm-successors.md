@@ -83,3 +83,19 @@ threshold in 0.1 s. It stays because the design requires it, and JDK 17, which h
 
 A joiner gets a quarter of a share for 5 s, and then its transfer's shares. It is not throttled if its shard has fewer than 6 members. The host polls every 100 ms meanwhile,
 because the next rebuild may start at the admission, and then the quorum needs the new member. This was not measured alone.
+
+## A returning host: still missed
+
+A cell at 10,000 messages/s for 35 s, in which a host is down for 6 s, and later a wormhole for 1 s. Each time, 5 shards change their views together, and all members told all
+clients in one round. `PacedBroadcast` now spreads that. The second run has it, `HeapToucher` and the young generation of 48 MiB. The first also had a thread that sampled stacks.
+
+| slowest message, ms | before | after |
+| --- | --- | --- |
+| at the views that remove the dead host | 306 | 163 |
+| while the host's 5 replicas start | 356 | 164 |
+| while the wormhole's 5 replicas start | 262 | **517** |
+| late, of 354,509 | 893 | **3,460** |
+
+Nearly all of the 3,460 were sent within 0.6 s of a view that named a joiner, in all shards, while the cell and its generator took 29 of the 32 cores. That run also had a
+log sync of 330 ms, and a wormhole's timer that was 155 ms late. We did not establish whether these caused the delay. The next thing to try is starting a host's replicas
+one after another, and only the first with a warm-up.
