@@ -27,6 +27,24 @@ The last two runs included a rebuild every 30 s. Loading is still 2 to 3 times s
 - Each writer appends to two key ranges, and such a merge rewrites a table at each. Fewer writers save that, but a group limits each client.
 - A load has no garbage, so its merges of all runs free nothing. Skipping them needs a count of overwritten bytes in the manifest. That was not built.
 - A backlog of a sixteenth of the state, in place of 32 MiB, stopped a writer for 24 steps in a row in `LsmStoreTest`. It was removed without a measurement.
+- Starting a small state's merge of all runs at 8 new tables, in place of one, changed the pinned root in `LsmStoreTest`. It was removed without a measurement too.
+
+## In a cell
+
+A time limit ended both runs before their reports, so no history was checked. The figures come from the raw calls and the hosts' journals.
+
+| | `live-4gb`, 130 of 220 s | `live-shard`, 130 of 200 s |
+| --- | --- | --- |
+| replies | none late, the slowest 87 ms; p99 of 5 s intervals 9 to 69 ms | not recorded |
+| planned rebuilds | 5.1, 4.6, and in the storm 5.9, 6.5 s | 11.3, 12.3, 12.2 s |
+| rebuilds after an exclusion | none had ended | 12.8, 9.0, **17.3, 15.1, 31.3 s** |
+| rebuilds during the load | up to 15.7 s, 6 overdue | up to 62 s, 7 overdue |
+| writes of one host | compaction alone 17 MB/s | 4 to 26 MB/s at 1,000 messages/s and in the storm |
+
+- Neither run reached a steady state. A merge of all runs began just after the load of `live-4gb`, and took the whole run. So these runs do not give the bytes for a message.
+  On 1 million rows at 83 messages/s, a replica wrote 8.0 KB for each.
+- The shard's slow rebuilds were not profiled. During its load, an unpaced step took 686 ms, and writes were rarely throttled.
+- With the wormhole, `write_bytes` in `/proc` showed 10 to 38 MB/s more than compaction explains. Linux may count a whole large folio for each small write to the cell log; that was not checked.
 
 ## Interference with the log's flushes
 
