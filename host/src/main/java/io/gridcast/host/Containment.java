@@ -138,14 +138,14 @@ final class Containment implements AutoCloseable {
       List<InetAddress> addresses = HostAddresses.listLocal(host.address());
       List<Placement.Shard> shards = bundle.getShards();
       for (int index = 0; index < endpoints.size(); index++) {
+        List<InetSocketAddress> replicaAddresses = new ArrayList<>();
         for (int portOffset : shards.get(index % shards.size()).portOffsets()) {
           for (int port : host.listPortsAtOffset(portOffset, endpoints.get(index).index())) {
-            for (InetAddress address : addresses) {
-              ports.reservePort(
-                  new InetSocketAddress(address, port), Isolation.getFirstUserId(bundle) + index);
-            }
+            addresses.forEach(
+                address -> replicaAddresses.add(new InetSocketAddress(address, port)));
           }
         }
+        ports.reservePorts(replicaAddresses, Isolation.getFirstUserId(bundle) + index);
       }
     } catch (IOException e) {
       ports.close();

@@ -26,8 +26,17 @@ final class PortReservations implements AutoCloseable {
   private final List<SocketChannel> sockets = new ArrayList<>();
   private Set<String> knownSockets = Set.of();
 
-  void reservePort(InetSocketAddress address, int userId) throws IOException {
-    SocketChannel socket = openSocket(userId);
+  /** Each call reads all descriptors of the process, so pass all of a user's ports at once. */
+  void reservePorts(List<InetSocketAddress> addresses, int userId) throws IOException {
+    int firstIndex = sockets.size();
+    openSockets(addresses.size(), userId);
+    for (int index = 0; index < addresses.size(); index++) {
+      bindSocket(sockets.get(firstIndex + index), addresses.get(index));
+    }
+  }
+
+  private static void bindSocket(SocketChannel socket, InetSocketAddress address)
+      throws IOException {
     socket.setOption(StandardSocketOptions.SO_REUSEPORT, true);
     try {
       socket.bind(address);
@@ -45,20 +54,25 @@ final class PortReservations implements AutoCloseable {
     }
   }
 
-  /** Java hides a socket's descriptor, so it is identified as the only new one of this process. */
-  private SocketChannel openSocket(int userId) throws IOException {
+  /** Java hides a socket's descriptor, so they are identified as the only new ones. */
+  private void openSockets(int socketCount, int userId) throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      SocketChannel socket = SocketChannel.open();
-      sockets.add(socket);
+      for (int count = 0; count < socketCount; count++) {
+        sockets.add(SocketChannel.open());
+      }
       Map<String, Path> descriptors = listSockets();
       Set<String> previousSockets = knownSockets;
       knownSockets = Set.copyOf(descriptors.keySet());
       descriptors.keySet().removeAll(previousSockets);
-      if (descriptors.size() == 1) {
-        Files.setAttribute(descriptors.values().iterator().next(), "unix:uid", userId);
-        return socket;
+      if (descriptors.size() == socketCount) {
+        for (Path descriptor : descriptors.values()) {
+          Files.setAttribute(descriptor, "unix:uid", userId);
+        }
+        return;
       }
-      sockets.remove(sockets.size() - 1).close();
+      for (int count = 0; count < socketCount; count++) {
+        sockets.remove(sockets.size() - 1).close();
+      }
     }
     throw new IOException("cannot identify a new socket in attemptCount=" + MAX_ATTEMPTS);
   }
