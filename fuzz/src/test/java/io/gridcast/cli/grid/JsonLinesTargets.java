@@ -3,6 +3,7 @@ package io.gridcast.cli.grid;
 import io.gridcast.base.Encoder;
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.grid.client.FleetCursor;
+import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.json.Publication;
 import io.gridcast.json.PublicationParser;
@@ -13,7 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The standard input of {@code gridcast publish}, and the cursor of {@code watch --groups}. */
+/** Users' text: the input of {@code publish}, a fleet's cursor and an extension's manifest. */
 public final class JsonLinesTargets {
   private static final PublicationParser PARSER = new PublicationParser();
 
@@ -32,6 +33,13 @@ public final class JsonLinesTargets {
             .withAllocationMib(4),
         FuzzTarget.create(
                 "fleet-cursor", List.of(createCursorSeed()), JsonLinesTargets::parseCursor)
+            .withException(IllegalArgumentException.class)
+            .withAllocationMib(4),
+        FuzzTarget.create(
+                "extension-manifest",
+                FuzzTarget.encodeTexts(
+                    "\uFEFF# text\r\nname = a\nclass = a.B\nsubstations = *\nwatch = 5 - 7, \"trip\"\nvalidate = 9"),
+                ExtensionManifest::parse)
             .withException(IllegalArgumentException.class)
             .withAllocationMib(4));
   }
