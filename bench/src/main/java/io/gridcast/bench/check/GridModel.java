@@ -37,6 +37,12 @@ final class GridModel {
   private final RecordLayout records;
   private final ViolationLog violations;
   private final boolean hasExtension;
+  private long currentLogIndex;
+  private long maxCallMicros;
+
+  /** The value of {@code maxCallMicros} before the entry at {@code currentLogIndex}. */
+  private long minCallMicros;
+
   private final Map<Key, Register> registers = new HashMap<>();
   private final Map<Integer, List<PointState>> listedPoints = new TreeMap<>();
   private final Map<Key, Call> commands = new HashMap<>();
@@ -79,6 +85,9 @@ final class GridModel {
 
   /** Applies the next call in the agreed order. */
   void applyCall(Call call) {
+    if (hasExtension && Receipts.hasCallMicros(call)) {
+      checkCallOrder(call);
+    }
     switch (call.getKind()) {
       case TELEMETRY, ALARM, RECORD_LOAD, RECORD_OVERWRITE -> applyWrite(call);
       case COMMAND -> {
@@ -150,6 +159,26 @@ final class GridModel {
     return readRecordCount;
   }
 
+  boolean hasExtension() {
+    return hasExtension;
+  }
+
+  /** Deferred calls apply in the order of their commits, so their times never decrease. */
+  private void checkCallOrder(Call call) {
+    if (call.logIndex() > currentLogIndex) {
+      currentLogIndex = call.logIndex();
+      minCallMicros = maxCallMicros;
+    }
+    long callMicros = getCallMicros(call);
+    if (callMicros < minCallMicros) {
+      violations.add(
+          Kind.WRONG_ANSWER,
+          () ->
+              call + " has callMicros=" + callMicros + ", before that of an earlier entry's call");
+    }
+    maxCallMicros = Math.max(maxCallMicros, callMicros);
+  }
+
   private Register getRegister(Call call) {
     Invocation invocation = call.invocation();
     Key key =
@@ -197,7 +226,7 @@ final class GridModel {
    * A call that waits for an extension has the time of its own entry, and its reply that of the
    * decision. Only the result shows the former, which must lie within the call's latency.
    */
-  private long getCallMicros(Call call) {
+  long getCallMicros(Call call) {
     if (!hasExtension) {
       return call.timestampMicros();
     }

@@ -26,7 +26,13 @@ final class GroupStreamChecker {
   private static final int MIN_RETAINED_UPDATE_COUNT = 50_000;
 
   private final Set<Integer> unrecordedSubstations;
+  private final GridModel model;
   private final ViolationLog violations;
+
+  /** By a view's number, the commit time of the last preceding update whose result shows that. */
+  private final Map<Long, Long> precedingCallMicros = new HashMap<>();
+
+  private long lastCallMicros;
 
   /** The applied updates, by log index. */
   private final NavigableMap<Long, List<Call>> updatesByIndex = new TreeMap<>();
@@ -40,7 +46,11 @@ final class GroupStreamChecker {
   private final NavigableMap<Long, Long> gapRanges = new TreeMap<>();
 
   GroupStreamChecker(
-      Set<Integer> unrecordedSubstations, List<Call> appliedCalls, ViolationLog violations) {
+      Set<Integer> unrecordedSubstations,
+      List<Call> appliedCalls,
+      GridModel model,
+      ViolationLog violations) {
+    this.model = model;
     this.unrecordedSubstations = unrecordedSubstations;
     this.violations = violations;
     List<Call> updates = appliedCalls.stream().filter(call -> call.getKind().isStreamed()).toList();
@@ -69,8 +79,9 @@ final class GroupStreamChecker {
       }
       gapRanges.replace(logIndex, Long.MAX_VALUE, delivery.content().logIndex());
       logIndex = delivery.content().logIndex();
-      if (delivery.content().kind() != EventContent.Kind.VIEW
-          && !unrecordedSubstations.contains(delivery.content().substation())) {
+      if (delivery.content().kind() == EventContent.Kind.VIEW) {
+        precedingCallMicros.put(delivery.content().number(), lastCallMicros);
+      } else if (!unrecordedSubstations.contains(delivery.content().substation())) {
         checkUpdate(delivery);
       }
     }
@@ -100,6 +111,9 @@ final class GroupStreamChecker {
       violations.add(Kind.DUPLICATED_EVENT, () -> delivery + " repeats an update");
     } else {
       Call cause = causes.remove();
+      if (Receipts.hasCallMicros(cause)) {
+        lastCallMicros = model.getCallMicros(cause);
+      }
       Call previous =
           cause.getKind().isResponse()
               ? null
@@ -140,7 +154,10 @@ final class GroupStreamChecker {
           content.number(),
           new StreamViews.ReceivedView(
               content.checksum(),
-              events.get(Math.max(0, index - 1)).timestampMicros(),
+              // Behind a deferred call, an event has the time of its decision.
+              model.hasExtension()
+                  ? precedingCallMicros.getOrDefault(content.number(), 0L)
+                  : events.get(Math.max(0, index - 1)).timestampMicros(),
               events.get(Math.min(lastIndex, index + 1)).timestampMicros()));
     }
     return new StreamViews(

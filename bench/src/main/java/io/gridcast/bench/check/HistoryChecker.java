@@ -82,7 +82,7 @@ public final class HistoryChecker {
     StreamViews streamViews =
         workload.topology().listConsoles(history.group()).isEmpty()
             ? StreamViews.NONE
-            : new GroupStreamChecker(unrecordedSubstations, appliedCalls, violations)
+            : new GroupStreamChecker(unrecordedSubstations, appliedCalls, model, violations)
                 .checkStream(groupStream);
 
     LatencyTally tally = new LatencyTally(workload, timeline, scheduleLateness);

@@ -3,6 +3,7 @@ package io.gridcast.bench.check;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.Invocation;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.PointId;
@@ -53,6 +54,11 @@ final class Receipts {
     } catch (MalformedDataException e) {
       return MALFORMED;
     }
+  }
+
+  /** Returns whether the result of {@code call} shows its time. */
+  static boolean hasCallMicros(Call call) {
+    return !call.getKind().isQuery() && call.getKind() != Invocation.Kind.COMMAND_RESULT;
   }
 
   static boolean hasResult(Call call, Encodable expected) {

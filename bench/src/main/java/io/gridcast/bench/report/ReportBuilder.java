@@ -147,8 +147,7 @@ public final class ReportBuilder {
     results.generators().forEach(generator -> violations.addAll(generator.violations()));
     long digestComparisonCount = checkReplicas();
     long viewComparisonCount =
-        ViewChecker.checkViews(
-            membership, workload.shards(), groups, workload.extensionJar() != null, violations);
+        ViewChecker.checkViews(membership, workload.shards(), groups, violations);
     List<FaultResult> faultResults = judgeFaults();
     Report.Exclusions exclusions = classifyExclusions();
     MessageCounts counts =

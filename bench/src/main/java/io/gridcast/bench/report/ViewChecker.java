@@ -22,7 +22,6 @@ final class ViewChecker {
       MembershipHistory membership,
       ShardMap shards,
       List<GroupSummary> groups,
-      boolean hasExtension,
       ViolationLog violations) {
     Map<Integer, List<AuditEvent>> events =
         membership.listViews().stream().collect(Collectors.groupingBy(AuditEvent::shard));
@@ -32,13 +31,12 @@ final class ViewChecker {
                 checkGroup(
                     group.streamViews(),
                     events.getOrDefault(shards.getShard(group.group()), List.of()),
-                    hasExtension,
                     violations))
         .sum();
   }
 
   private static long checkGroup(
-      StreamViews stream, List<AuditEvent> events, boolean hasExtension, ViolationLog violations) {
+      StreamViews stream, List<AuditEvent> events, ViolationLog violations) {
     Map<Long, StreamViews.ReceivedView> uncommitted = new TreeMap<>(stream.byNumber());
     View view = View.INITIAL;
     for (AuditEvent event : events) {
@@ -49,8 +47,7 @@ final class ViewChecker {
           received == null
               ? timeMicros <= stream.firstMicros() || timeMicros >= stream.lastMicros()
               : received.checksum() == StreamViews.computeChecksum(view)
-                  // Behind a deferred call, a view and its predecessors get the decision's time.
-                  && (hasExtension || received.previousMicros() <= timeMicros)
+                  && received.previousMicros() <= timeMicros
                   && timeMicros <= received.nextMicros();
       if (!isConsistent) {
         violations.add(
