@@ -150,12 +150,14 @@ public final class Executor {
   public void setDirectApplication(@Nullable StateMachine application) {
     directApplication = application;
     isExtended = false;
+    rounds.setHasExtension(false);
   }
 
   /** Sets the direct part of the next entry's application, which has an extension. */
   public void setExtendedApplication(StateMachine directPart) {
     directApplication = directPart;
     isExtended = true;
+    rounds.setHasExtension(true);
   }
 
   public @Nullable StateMachine findDirectApplication() {

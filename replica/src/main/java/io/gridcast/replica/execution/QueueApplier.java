@@ -249,7 +249,9 @@ final class QueueApplier {
 
   private boolean isThrottled(RequestQueue.Item item, @Nullable ClientId sender, int index) {
     return !expiry.isReplayed(item.firstNumber())
-        && throttles.refusesCall(sender, item.firstNumber() + index, item.timestampMicros());
+        && (item.isTimer()
+            ? throttles.refusesTimer(sender, item.firstNumber(), item.timestampMicros())
+            : throttles.refusesCall(sender, item.firstNumber() + index, item.timestampMicros()));
   }
 
   private static Outcome getRefusal(ReplicaFrame.Status status) {

@@ -158,6 +158,10 @@ public final class Rounds {
     queue.getHeadOutcomes().addAll(outcomes);
   }
 
+  void setHasExtension(boolean hasExtension) {
+    throttles.setHasExtension(hasExtension);
+  }
+
   boolean hasOpenRound() {
     return roundIndex != NO_ROUND;
   }
@@ -187,7 +191,7 @@ public final class Rounds {
 
   /** Returns {@code timer.orderMicros()}, or the end of its owner's throttle if that is later. */
   long getFiringMicros(PendingTimer timer) {
-    return Math.max(timer.orderMicros(), throttles.getEndMicros(timer.owner()));
+    return Math.max(timer.orderMicros(), throttles.getTimerEndMicros(timer.owner()));
   }
 
   boolean hasQueuedTimer() {
@@ -389,10 +393,7 @@ public final class Rounds {
   }
 
   private void finishRejection(Call rejected, LogEntry entry) {
-    ClientId sender = rejected.origin().sender();
-    if (rejected.kind() != Call.Kind.VIEW) {
-      throttles.chargeTimeout(sender, entry.timestampMicros());
-    }
+    throttles.chargeTimeout(rejected, entry.timestampMicros());
     decisionListeners.forEach(observer -> observer.onCallTimedOut(rejected));
   }
 

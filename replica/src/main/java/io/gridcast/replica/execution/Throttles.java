@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The senders whose calls the group refuses for a while, as replicated state. A call is judged by
  * the time of its commit, so only a decision changes the answer for it.
  *
- * <p>The sender null stands for all timers that views have set.
+ * <p>The sender null stands for all timers that views have set, and for those of an extension.
  */
 final class Throttles implements Encodable {
   private static final long THROTTLE_MICROS = TimeUnit.SECONDS.toMicros(1);
@@ -35,11 +35,27 @@ final class Throttles implements Encodable {
 
   private final Map<@Nullable ClientId, Throttle> throttles = new LinkedHashMap<>();
 
+  /** Follows from the active version, and so is not stored. */
+  private boolean hasExtension;
+
+  void setHasExtension(boolean value) {
+    hasExtension = value;
+  }
+
+  long getTimerEndMicros(@Nullable ClientId owner) {
+    return Math.max(getEndMicros(owner), hasExtension ? getEndMicros(null) : 0);
+  }
+
+  boolean refusesTimer(@Nullable ClientId owner, long callNumber, long commitMicros) {
+    return refusesCall(owner, callNumber, commitMicros)
+        || (hasExtension && refusesCall(null, callNumber, commitMicros));
+  }
+
   boolean isThrottled(ClientId sender, long commitMicros) {
     return commitMicros < getEndMicros(sender);
   }
 
-  long getEndMicros(@Nullable ClientId sender) {
+  private long getEndMicros(@Nullable ClientId sender) {
     return throttles.getOrDefault(sender, NONE).endMicros;
   }
 
@@ -68,14 +84,27 @@ final class Throttles implements Encodable {
     return true;
   }
 
+  /**
+   * An extension's timers share one account. Otherwise its faults would refuse the telemetry of the
+   * substations that own them, and 4 substations could use all of the group's time.
+   */
+  void chargeTimeout(Call rejected, long nowMicros) {
+    if (hasExtension && rejected.kind() == Call.Kind.TIMER) {
+      // The next timer records the failure. If it were refused, the event could repeat without end.
+      addTimeoutDebt(null, rejected.number() + 1, nowMicros);
+    } else if (rejected.kind() != Call.Kind.VIEW) {
+      addTimeoutDebt(rejected.origin().sender(), Call.NOT_QUEUED, nowMicros);
+    }
+  }
+
   /** One timeout refuses nothing, so a single faulty message costs its sender no other. */
-  void chargeTimeout(@Nullable ClientId sender, long nowMicros) {
+  private void addTimeoutDebt(@Nullable ClientId sender, long exemptNumber, long nowMicros) {
     Throttle previous = throttles.getOrDefault(sender, NONE);
     long debtStartMicros = Math.max(previous.debtEndMicros, nowMicros);
     long endMicros =
         Math.max(previous.endMicros, debtStartMicros > nowMicros ? debtStartMicros : 0);
     throttles.put(
-        sender, new Throttle(endMicros, Call.NOT_QUEUED, debtStartMicros + TIMEOUT_DEBT_MICROS));
+        sender, new Throttle(endMicros, exemptNumber, debtStartMicros + TIMEOUT_DEBT_MICROS));
   }
 
   /** Forgets what cannot affect a call that has committed at or after {@code oldestMicros}. */
