@@ -62,6 +62,11 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
           "The application runs in workers, and some of its calls hang, crash or are nondeterministic.")
   boolean usesVerifiedVersions;
 
+  @Option(
+      names = "--extended",
+      description = "Like --verified, but only some calls need a worker, as with an extension.")
+  boolean usesExtendedVersions;
+
   @Option(names = "--timers", description = "The application sets and cancels timers.")
   boolean usesTimers;
 
@@ -99,6 +104,9 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
     Set<Simulation.Feature> features = EnumSet.noneOf(Simulation.Feature.class);
     if (restoresBackups) {
       features.add(Simulation.Feature.RESTORE);
+    }
+    if (usesExtendedVersions) {
+      features.add(Simulation.Feature.EXTENDED);
     }
     if (usesVerifiedVersions) {
       features.add(Simulation.Feature.VERIFIED);

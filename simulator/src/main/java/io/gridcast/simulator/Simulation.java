@@ -57,6 +57,8 @@ public final class Simulation {
     RESTORE,
     /** Verified application versions, and an {@link ApplicationFaultSchedule}. */
     VERIFIED,
+    /** Like {@link #VERIFIED}, but those versions defer only some calls, as an extension does. */
+    EXTENDED,
     /** A {@link TimerSchedule}. */
     TIMERS
   }
@@ -98,6 +100,9 @@ public final class Simulation {
         .recordEvent("seed=" + seed, "isTimely=" + isTimely + " " + environment.getSettings());
     if (features.contains(Feature.VERIFIED)) {
       environment.useVerifiedVersions();
+    }
+    if (features.contains(Feature.EXTENDED)) {
+      environment.useExtendedVersions();
     }
     if (!isTimely && seed % 2 == 0) {
       environment.setLsmOptions(

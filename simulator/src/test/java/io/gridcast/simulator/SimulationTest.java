@@ -67,6 +67,7 @@ class SimulationTest {
     for (Set<Simulation.Feature> features :
         List.of(
             Set.of(Simulation.Feature.TIMERS),
+            Set.of(Simulation.Feature.TIMERS, Simulation.Feature.EXTENDED),
             Set.of(Simulation.Feature.TIMERS, Simulation.Feature.VERIFIED))) {
       SimulationSuite suite = SimulationSuite.runSeeds(1, 12, features, 4, result -> {});
 

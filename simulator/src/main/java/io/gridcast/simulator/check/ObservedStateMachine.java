@@ -9,12 +9,14 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.DeferredCallException;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.storage.DamagedStateException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -35,6 +37,7 @@ public final class ObservedStateMachine implements StateMachine {
   private final BooleanSupplier isCorrect;
   private Consumer<Message> callListener = message -> {};
   private int nextPosition = -1;
+  private boolean isDirectPart;
   private Supplier<GroupOrigin> originSource = () -> GroupOrigin.INITIAL;
   private GroupOrigin origin = GroupOrigin.INITIAL;
   private LongUnaryOperator appliedIndexOf = commitIndex -> commitIndex;
@@ -107,7 +110,9 @@ public final class ObservedStateMachine implements StateMachine {
     originSource = source;
   }
 
-  public void setVersion(Digest version) {
+  /** A direct part defers each faulty message, an eighth of the others, and most timers. */
+  public void setVersion(Digest version, boolean isDirectPart) {
+    this.isDirectPart = isDirectPart;
     application = new CheckingStateMachine(version);
   }
 
@@ -137,6 +142,7 @@ public final class ObservedStateMachine implements StateMachine {
     if (ReadPredictor.isPrediction(transaction)) {
       return application.applyUpdate(message, transaction);
     }
+    deferSelectedMessage(message);
     callListener.accept(message);
     Function<Transaction, byte[]> call = state -> application.applyUpdate(message, state);
     List<Boolean> sendResults = new ArrayList<>();
@@ -155,6 +161,7 @@ public final class ObservedStateMachine implements StateMachine {
     if (ReadPredictor.isPrediction(state)) {
       return application.answerQuery(message, state);
     }
+    deferSelectedMessage(message);
     callListener.accept(message);
     return observeCall(
         () -> application.answerQuery(message, state),
@@ -185,6 +192,9 @@ public final class ObservedStateMachine implements StateMachine {
 
   @Override
   public void applyTimer(DueTimer timer, Transaction transaction) {
+    if (isDirectPart && TestTimer.decodeKey(timer.key()).behavior() != TestTimer.Behavior.PLAIN) {
+      throw new DeferredCallException();
+    }
     observeCall(() -> callTimer(timer, transaction), result -> reportTimer(timer, result, false));
   }
 
@@ -196,6 +206,13 @@ public final class ObservedStateMachine implements StateMachine {
           return hasTimedOut ? DecisionObserver.rejectCall(reference) : callTimer(timer, reference);
         },
         List.of());
+  }
+
+  private void deferSelectedMessage(Message message) {
+    byte[] payload = message.payload();
+    if (isDirectPart && (CallFault.findIn(payload) != null || Arrays.hashCode(payload) % 8 == 0)) {
+      throw new DeferredCallException();
+    }
   }
 
   private byte[] callTimer(DueTimer timer, Transaction transaction) {

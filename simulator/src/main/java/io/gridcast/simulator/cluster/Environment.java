@@ -40,6 +40,7 @@ public final class Environment implements AutoCloseable {
   private final Map<String, Long> coverage = new TreeMap<>();
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
+  private boolean hasExtendedVersions;
   private @Nullable SharedPlacement sharedPlacement;
   private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
@@ -136,6 +137,16 @@ public final class Environment implements AutoCloseable {
 
   public Optional<SharedPlacement> findSharedPlacement() {
     return Optional.ofNullable(sharedPlacement);
+  }
+
+  /** Like {@link #useVerifiedVersions}, with a direct part for each verified version. */
+  public void useExtendedVersions() {
+    useVerifiedVersions();
+    hasExtendedVersions = true;
+  }
+
+  public boolean hasExtendedVersions() {
+    return hasExtendedVersions;
   }
 
   public boolean hasVerifiedVersions() {

@@ -415,11 +415,12 @@ public final class SimulatedReplica {
           public @Nullable StateMachine findDirectApplication(int group, Digest version) {
             StateMachine application =
                 wrapper.createApplication(version, getApplication(group, version));
-            boolean isVerified =
-                environment.hasVerifiedVersions()
-                    && !version.equals(
-                        SimulatedImages.getVersion(SimulatedImages.DIRECT_VERSION_NUMBER));
-            return isVerified ? null : application;
+            return isVerified(version) && !isExtended(version) ? null : application;
+          }
+
+          @Override
+          public boolean isExtended(Digest version) {
+            return hasDirectPart(version);
           }
 
           @Override
@@ -441,6 +442,15 @@ public final class SimulatedReplica {
     return created;
   }
 
+  private boolean isVerified(Digest version) {
+    return environment.hasVerifiedVersions()
+        && !version.equals(SimulatedImages.getVersion(SimulatedImages.DIRECT_VERSION_NUMBER));
+  }
+
+  private boolean hasDirectPart(Digest version) {
+    return environment.hasExtendedVersions() && isVerified(version);
+  }
+
   private StateMachine getApplication(int group, Digest version) {
     if (!image.hasApplication(version)) {
       throw Invariant.AGREEMENT.createViolation("%s lacks application version=%s", this, version);
@@ -449,7 +459,7 @@ public final class SimulatedReplica {
       addStateMachine(shard.getGroup(group));
     }
     ObservedStateMachine stateMachine = Objects.requireNonNull(stateMachines.get(group));
-    stateMachine.setVersion(version);
+    stateMachine.setVersion(version, hasDirectPart(version));
     return stateMachine;
   }
 
