@@ -23,6 +23,7 @@ import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -92,6 +93,7 @@ class FleetIT {
     checkSingleGroupCursor();
     checkUnreachableGroup();
     serve.checkOperations();
+    checkRevocation();
   }
 
   static void waitUntil(Callable<Boolean> condition) throws Exception {
@@ -114,6 +116,7 @@ class FleetIT {
       allLines.addAll(runCommand(watchAll + " --count " + lineCount));
       someLines.addAll(runCommand(watchSome + " --count 1"));
     }
+    allLines.addAll(readLinesAroundSigterm(watchAll));
     cell.getHosts().get(REBUILT_SLOT).getAdminClient().orderRebuild(0, REBUILT_SLOT, true);
     try (CommandRun all = startCommand(watchAll);
         CommandRun some = startCommand(watchSome)) {
@@ -136,6 +139,33 @@ class FleetIT {
         .doesNotHaveDuplicates();
     assertThat(runCommand("read --groups 1 7"))
         .containsExactly("substation-1\t7\t1\tgood", "substation-3\t7\t1\tgood");
+  }
+
+  private List<String> readLinesAroundSigterm(String commandLine) throws Exception {
+    Process process =
+        ServeProcess.createCommand(
+                (commandLine + " --timeout 60 --dir " + directory.resolve("cell")).split(" "))
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try (BufferedReader reader = process.inputReader()) {
+      String firstLine = Objects.requireNonNull(reader.readLine());
+      process.toHandle().destroy(); // Process.destroy would also close the pipe.
+      process.waitFor();
+      return Stream.concat(Stream.of(firstLine), reader.lines()).toList();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private void checkRevocation() throws Exception {
+    try (CommandRun watch = startCommand("watch --groups all --stream alarms --from oldest")) {
+      waitUntil(() -> !watch.getLines().isEmpty());
+      new CommandRun("client revoke --console 0 --dir " + directory.resolve("cell"))
+          .expectExitCode(0);
+      assertThat(watch.expectExitCode(2).getLines())
+          .filteredOn(line -> line.contains("\"type\":\"failure\""))
+          .hasSize(2);
+    }
   }
 
   private void checkSingleGroupCursor() throws Exception {

@@ -10,6 +10,8 @@ import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +71,7 @@ final class ServeChecks {
       checkCommandsAndTags(console, substation);
       checkPointsAndAlarms(console, substation);
       checkRefusals(console);
+      checkStreamLimit(console);
     }
   }
 
@@ -180,6 +183,20 @@ final class ServeChecks {
     serve.sendRequest(405, "PUT /tags", "");
     serve.sendRequest(404, "GET /substations/1/commands/3", "");
     assertThat(serve.sendRequest(200, "GET /openapi.json", "").has("paths")).isTrue();
+  }
+
+  private static void checkStreamLimit(ServeProcess serve) throws Exception {
+    List<InputStream> bodies = new ArrayList<>();
+    for (int count = 1; count <= 17; count++) {
+      HttpResponse<InputStream> response = serve.openStream("/events?stream=alarms");
+      bodies.add(response.body());
+      assertThat(response.statusCode()).isEqualTo(count <= 16 ? 200 : 429);
+    }
+    serve.sendRequest(200, "GET /substations/1/points/7", "");
+    for (InputStream body : bodies) {
+      body.close();
+    }
+    FleetIT.waitUntil(() -> serve.openStream("/events?stream=alarms").statusCode() == 200);
   }
 
   /** Returns once the new historian has stored further events. */

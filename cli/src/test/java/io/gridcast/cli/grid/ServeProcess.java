@@ -6,12 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.cli.GridcastCommand;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,12 +31,7 @@ final class ServeProcess implements AutoCloseable {
     tokenFile = directory.resolve("token");
     Path log = Files.createTempFile(directory, "serve", ".log");
     process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-cp",
-                System.getProperty("java.class.path"),
-                GridcastCommand.class.getName(),
+        createCommand(
                 "serve",
                 identityOption,
                 "--dir=" + directory.resolve("cell"),
@@ -74,6 +71,23 @@ final class ServeProcess implements AutoCloseable {
               lines.filter(line -> line.startsWith("data:")).findFirst().orElseThrow().substring(5))
           .get(0);
     }
+  }
+
+  /** Returns once the response's headers have arrived. */
+  HttpResponse<InputStream> openStream(String path) throws Exception {
+    return CLIENT.send(createRequest(path).build(), HttpResponse.BodyHandlers.ofInputStream());
+  }
+
+  static ProcessBuilder createCommand(String... arguments) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseSerialGC",
+            "-cp",
+            System.getProperty("java.class.path"),
+            GridcastCommand.class.getName());
+    builder.command().addAll(List.of(arguments));
+    return builder;
   }
 
   @Override
