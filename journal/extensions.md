@@ -30,8 +30,20 @@ makes every telemetry update cost a second commit and a worker's call, and needs
 
 - A hanging call pauses its group for 2 s, and two at once delay the extension's calls in the whole shard.
 - A queued call has the time of its own entry, and its event that of the decision. So `topical_for_ms` overstates by the wait, normally one commit.
-- The simulator has no version with an extension. `DirectEquivalenceTest` covers deferral across splits and restores.
-- An extension that fails at every event keeps its group waiting for timeouts and for workers' loads. Nothing disables it but a rollout.
+- An extension that fails at every event takes about a quarter of its group's time, and delays its other timers. Only a rollout disables it.
+
+## An extension that always fails
+
+Each timer's timeout was charged to its owner, a substation. That refused the substation's telemetry for up to 6 s, and since each sender
+may use a quarter of the group's time, 4 substations could use all of it.
+
+| option | outcome |
+| --- | --- |
+| Suspend a substation's events after some failures | Rejected on paper. The inbox cannot tell a timeout from a cheap exception, so three bad measurements would drop a fault signal. |
+| One account for all timers of an extended group | Chosen. Only failing events are skipped. The others wait 8 s for each failing substation, instead of 2 s. |
+
+The timer that records a failure is exempt. Otherwise a new event would set the delivery timer again before it, and the failing event would never be skipped.
+`ExtensionThrottleTest` covers both.
 
 ## Measurements
 
