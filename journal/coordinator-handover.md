@@ -1,5 +1,7 @@
 # Replacing a slow coordinator
 
+The measurement of loss and the handover's messages were [simplified later](failover.md#below-the-size-of-030).
+
 ## Problem
 
 Every commit passes through the coordinator, and only its silence replaced it. On 7 hosts with 12 groups, 30 ms of

@@ -18,6 +18,8 @@
  * selection after suspicions, a requested vote and a handover. The candidate need not have entered
  * the term, nor vote for itself, and takes office before its term is durable. A vote names the
  * candidate's last entry, so one for a log that has changed only raises its sender's term.
+ * In a handover the named entry may still be on its way to the candidate. Such a vote counts only
+ * after that entry's arrival, which commutes with the vote, so the model takes the arrival first.
  *
  * Followers also commit by each other's acknowledgements. A quorum of them is available to every
  * follower of their term at any later time, also after their senders or the coordinator have

@@ -54,7 +54,7 @@ public final class LogTargets {
             .put(Samples.createSample(LogRecord.class))
             .toBytes();
     byte[] items = new Encoder(256).putFixedBytes(new byte[26]).putFixedBytes(recordItem).toBytes();
-    byte[] header = Snapshot.capture(LogPosition.START, 0, encoder -> {}).bytes();
+    byte[] header = Snapshot.capture(LogPosition.START, encoder -> {}).bytes();
     return List.of(
         FuzzTarget.create(
                 "control-frame",
@@ -63,8 +63,7 @@ public final class LogTargets {
                     FuzzTarget.checkCanonical(
                         input, Decoder.decode(input, ControlFrame::readFrom).encode()))
             .withException(MalformedDataException.class),
-        FuzzTarget.createCodec(
-            "log-record", LogRecord.class, decoder -> LogRecord.readFrom(decoder, 1, Digest.ZERO)),
+        FuzzTarget.createCodec("log-record", LogRecord.class, LogRecord::readFrom),
         FuzzTarget.create(
                 "log-segment",
                 List.of(items),
@@ -92,8 +91,7 @@ public final class LogTargets {
   private static void recoverSegment(byte[] content) {
     LogStore store =
         new LogStore(new SegmentStorage(content), OWNER, SEGMENT_BYTES, LogPosition.START);
-    store.files.runWhenSynced(() -> {});
-    store.files.startSync(StoredPosition.NONE, () -> {});
+    store.files.writeItems(StoredPosition.NONE, () -> {});
   }
 
   /** Makes the input the items of a block, so that the fuzzer gets past the checksum. */

@@ -18,7 +18,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.core.WormholeCore;
-import io.gridcast.wormhole.log.Watermark;
+import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.EnumMap;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class SimulatedWormhole implements WormholePorts {
                 (task, syncCount) ->
                     process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task),
                 host::setStoredPosition));
-    core.getLog().restoreWatermark(Watermark.NONE, host.getStoredPosition());
+    core.getLog().restoreWatermark(StoredPosition.NONE, host.getStoredPosition());
     process.setPoller(nowNanos -> pollCore());
 
     process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));

@@ -1,7 +1,6 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.base.Digest;
-import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
@@ -36,8 +35,6 @@ public record InitialShard(int id, View lastView, Checkpoint checkpoint, Digest 
       }
       state.shards.put(initial.id, shard);
     }
-    Encoder encoder = new Encoder(state.estimateSnapshotBytes());
-    encoder.put(state.captureSnapshot());
-    return encoder.toBytes();
+    return state.captureSnapshot().encode();
   }
 }

@@ -20,7 +20,6 @@ public record Genesis(HistoryId historyId, long cellMicros, byte[] state) {
     return Snapshot.capture(
         new LogPosition(
             1, 1, cellMicros, 1, hash, (1 << Thresholds.SLOT_COUNT) - 1, List.of(branch)),
-        state.length,
         encoder -> encoder.putFixedBytes(state));
   }
 }

@@ -28,7 +28,6 @@ public final class LogFormatter {
     }
     LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, snapshot.position());
     store.writePromise(store.getTerm(), false);
-    store.files.runWhenSynced(() -> {});
-    store.files.startSync(StoredPosition.NONE, () -> {});
+    store.files.writeItems(StoredPosition.NONE, () -> {});
   }
 }

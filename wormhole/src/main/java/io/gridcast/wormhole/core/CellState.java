@@ -63,8 +63,8 @@ final class CellState {
     return Math.max(epochMicros, shard.truncatedAtMicros);
   }
 
-  void beginRecord(LogRecord record) {
-    cellIndex = record.index();
+  void beginRecord(long index, LogRecord record) {
+    cellIndex = index;
     boots = record.boots();
     previousMicros = nowMicros;
     nowMicros = record.timestampMicros();
@@ -91,14 +91,6 @@ final class CellState {
     } else {
       rollout.applyCommand(command, shards.values());
     }
-  }
-
-  int estimateSnapshotBytes() {
-    return shards.values().stream()
-        .mapToInt(
-            shard ->
-                shard.history.getEncodedSize() + shard.olderCheckpoints.getEncodedSize() + 4096)
-        .sum();
   }
 
   /** The entries, which are nearly all of it, are copied only when the result is encoded. */

@@ -70,10 +70,6 @@ final class EntryHistory {
     return firstIndex + count - 1;
   }
 
-  int getEncodedSize() {
-    return offsets[count] + Integer.BYTES * (count + 5);
-  }
-
   LogEntry getEntry(long index) {
     int position = (int) (index - firstIndex);
     return (LogEntry)

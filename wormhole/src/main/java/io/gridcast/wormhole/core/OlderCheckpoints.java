@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** A shard's superseded checkpoints, against which the data of an outdated disk can be verified. */
 final class OlderCheckpoints implements Encodable {
   static final int MAX_COUNT = 32;
-  private static final int ENTRY_BYTES = 2 * (Long.BYTES + Digest.BYTES);
 
   /**
    * One checkpoint.
@@ -54,10 +53,6 @@ final class OlderCheckpoints implements Encodable {
 
   void discardFrom(long index) {
     entries.removeIf(entry -> entry.checkpoint.index() >= index);
-  }
-
-  int getEncodedSize() {
-    return (entries.size() + 2) * ENTRY_BYTES;
   }
 
   void restoreFrom(Decoder decoder) {

@@ -186,8 +186,8 @@ public final class WormholeCore {
   /** The log's view of this core. */
   private final class Application implements LogApplication {
     @Override
-    public void applyRecord(LogRecord record) {
-      state.beginRecord(record);
+    public void applyRecord(long index, LogRecord record) {
+      state.beginRecord(index, record);
       for (Command command : Command.decodeAll(record.payload())) {
         if (command instanceof Command.CommitCheckpoint commit
             && replicas.containsKey(commit.shard())) {
@@ -204,11 +204,6 @@ public final class WormholeCore {
           coordinator.onApplied(command);
         }
       }
-    }
-
-    @Override
-    public int estimateSnapshotBytes() {
-      return state.estimateSnapshotBytes();
     }
 
     @Override

@@ -64,7 +64,6 @@ public final class CellLog {
   private long pollDeadlineNanos;
   private long queuedUntilNanos = Long.MIN_VALUE;
   private long runningSinceNanos;
-  private long currentAtNanos;
   private long outageEndNanos;
 
   public CellLog(
@@ -82,7 +81,7 @@ public final class CellLog {
     writer = new LogWriter(settings, owner, ports, storage, application);
     long nowNanos = ports.getNanos();
     peers = new Peers(settings.host(), ports.getRandomLong() | 1, nowNanos); // 0 is no boot.
-    links = new LinkMonitor(settings.electionTimeout().toNanos(), nowNanos);
+    links = new LinkMonitor(peers, settings.electionTimeout().toNanos(), nowNanos);
     budget = new ChannelBudget(settings.controlBytesPerSecond(), ports);
     roundBudget = new TokenBucket(ROUNDS_PER_SECOND, ROUND_BURST, nowNanos);
     LogContext context =
@@ -100,7 +99,6 @@ public final class CellLog {
     probedAtNanos = nowNanos - settings.getProbeIntervalNanos();
     pollDeadlineNanos = nowNanos;
     runningSinceNanos = nowNanos;
-    currentAtNanos = nowNanos;
     outageEndNanos = nowNanos;
     byte[] forkEvidence = storage.read(FORK_FILE_NAME);
     if (writer.store.foreignOwner != null) {
@@ -126,24 +124,23 @@ public final class CellLog {
 
   /** Keeps this boot out of the cell. */
   public void refuseDisk(String reason) {
-    prober.forkEvidence = reason;
     consensus.halt(reason);
   }
 
   /** Thread-safe. */
-  public Watermark getWatermark() {
+  public StoredPosition getWatermark() {
     return writer.watermark;
   }
 
   /** Takes the positions that an earlier boot recorded. Call it before the first poll. */
-  public void restoreWatermark(Watermark watermark, StoredPosition stored) {
+  public void restoreWatermark(StoredPosition watermark, StoredPosition stored) {
     writer.watermark = watermark;
     writer.earlierStored = stored;
   }
 
   /** Returns why this wormhole halted, or an empty string. */
   public String getForkEvidence() {
-    return prober.forkEvidence;
+    return consensus.getHaltReason();
   }
 
   /** Returns whether there is a coordinator, and everything from earlier terms is applied. */
@@ -172,9 +169,7 @@ public final class CellLog {
 
   /** Returns the time since this boot last lacked a coordinator for over a host timeout. */
   public long getNanosSinceOutage(long nowNanos) {
-    return nowNanos - currentAtNanos > settings.hostTimeout().toNanos()
-        ? 0
-        : nowNanos - outageEndNanos;
+    return nowNanos - outageEndNanos;
   }
 
   /** Returns the boot from which {@code host} was last heard, or 0. */
@@ -195,7 +190,7 @@ public final class CellLog {
     if (host == settings.host() ? writer.isSyncHung(nowNanos) : probe != null && probe.syncHung()) {
       return "has a sync that hangs; check its disks";
     }
-    return probe != null && probe.stalled() && !prober.commits.isStalled(nowNanos)
+    return probe != null && probe.stalled() && !prober.isStalled(nowNanos)
         ? "has fallen behind the cell log"
         : "";
   }
@@ -231,13 +226,13 @@ public final class CellLog {
   public LogStatus getStatus() {
     Set<Integer> reachableHosts = new TreeSet<>(prober.getReachableProbes().keySet());
     reachableHosts.add(settings.host());
-    counts.put(Event.LOG_SYNCED, writer.store.files.getSyncCount());
+    counts.put(Event.LOG_SYNCED, writer.syncCount);
     return new LogStatus(
         consensus.getCoordinatorHost(),
-        prober.commits.isStalled(ports.getNanos()),
+        prober.isStalled(ports.getNanos()),
         consensus.isVoter(),
         writer.store.isDiskEmpty(),
-        isHalted(),
+        consensus.isHalted(),
         writer.store.getTerm(),
         writer.applied.index(),
         writer.applied.hash(),
@@ -259,19 +254,17 @@ public final class CellLog {
       return;
     }
     if (frame.message() instanceof Probe
-        && !isHalted()
+        && !consensus.isHalted()
         && !clock.isKnown()
         && (hasPausedBeyondClockSkew(nowNanos) || nowNanos < queuedUntilNanos)) {
       // Its readings may lag by the pause, and this host has no later one to outweigh them.
       return;
     }
-    boolean bootChanged = peers.recordFrame(sender, frame, nowNanos);
-    links.onFrame(sender, bootChanged);
-    if (bootChanged) {
+    if (peers.recordFrame(sender, frame, nowNanos)) {
       sendMessage(sender, prober.createProbe(nowNanos));
       consensus.onBootChanged(sender, nowNanos);
     }
-    if (!isHalted()) {
+    if (!consensus.isHalted()) {
       dispatchFrame(sender, frame, nowNanos);
       runEffects();
     }
@@ -280,26 +273,20 @@ public final class CellLog {
   /** Runs timers, sends and starts a sync. Returns the monotonic time at which to call it again. */
   public long poll() {
     long nowNanos = ports.getNanos();
-    if (isHalted()) {
+    if (consensus.isHalted()) {
       return sendProbesIfDue(nowNanos); // A cold start then need not wait for this host.
     }
     allowForLocalPause(nowNanos);
-    if (isCurrent()) {
-      outageEndNanos = nowNanos - getNanosSinceOutage(nowNanos);
-      currentAtNanos = nowNanos;
-    }
     long deadlineNanos = Math.min(startRound(nowNanos), consensus.poll(getCellMicros(), nowNanos));
     prober.tryColdStart(nowNanos);
     runEffects();
-    // Time without a coordinator does not count, or every outage would end with a false stall.
-    prober.commits.recordProgress(
-        writer.applied.index(), hasCoordinator() ? consensus.getKnownIndex() : 0, nowNanos);
+    prober.recordProgress(nowNanos);
     writer.compactLog(() -> countEvent(Event.SNAPSHOT_WRITTEN));
     writer.startSync(consensus.isVoter(), nowNanos);
     if (nowNanos >= links.pingAtNanos) {
       links.beginRound(writer.getSyncNanos(nowNanos), ports.getRandomLong(), nowNanos);
       for (int host : peers.otherHosts) {
-        sendMessage(host, links.createPing(host, peers.get(host).sentFrameCount, nowNanos));
+        sendMessage(host, links.createPing(host, nowNanos));
       }
     }
     pollDeadlineNanos =
@@ -320,10 +307,7 @@ public final class CellLog {
       if (message instanceof Probe probe) { // One for an earlier boot would hide an outage.
         prober.adoptReading(sender, probe, application.getEpochMicros());
       } else if (message instanceof Ping ping) {
-        links.onPing(sender, ping, nowNanos);
-        if (sender == consensus.getCoordinatorHost()) {
-          links.recordCoordinatorDelay(ping.quorumDelayNanos());
-        }
+        links.onPing(sender, sender == consensus.getCoordinatorHost(), ping, nowNanos);
       } else if (message instanceof Reports reports) {
         boolean isLeader = isReceivingReports() && frame.senderTerm() <= writer.store.getTerm();
         reportChannel.onReports(sender, peers.get(sender), frame.senderTerm(), isLeader, reports);
@@ -338,11 +322,11 @@ public final class CellLog {
   private void runEffects() {
     for (Effect effect; (effect = consensus.takeEffect()) != null; ) {
       if (effect instanceof Effect.Send send) {
-        sendFrame(send.host(), send.frame());
+        ports.sendControl(send.host(), send.frame().encode());
       } else if (effect instanceof Effect.Commit commit) {
         writer.applyThrough(commit.index(), consensus.isVoter());
       } else if (effect instanceof Effect.Sync sync) {
-        writer.store.files.runWhenSynced(() -> onSynced(sync));
+        writer.requestSync(() -> onSynced(sync));
       } else if (effect instanceof Effect.ChangeRole change) {
         onRoleChanged(change);
       } else if (effect instanceof Effect.BeginTerm begin) {
@@ -351,20 +335,19 @@ public final class CellLog {
         consensus.appendRecord(
             List.of(), application.encodeEpoch(clock.getEpochMicros()), getCellMicros());
         broadcastProbe(ports.getNanos()); // It tells the others of a new epoch and a new branch.
-      } else if (effect instanceof Effect.WriteSnapshot write) {
+      } else if (effect instanceof Effect.InstallSnapshot install) {
+        LogPosition position = install.snapshot().position();
         writer.tryWriteSnapshot(
-            write.snapshot().position().index(),
-            write::snapshot,
+            position.index(),
+            install::snapshot,
             () -> {
-              consensus.onSnapshotWritten(write.snapshot());
-              runEffects();
+              if (consensus.tryCommitSnapshot(position)) {
+                writer.applied = position;
+                install.snapshot().restoreInto(application);
+                countEvent(Event.SNAPSHOT_INSTALLED);
+              }
             });
-      } else if (effect instanceof Effect.RestoreSnapshot restore) {
-        writer.applied = restore.snapshot().position();
-        restore.snapshot().restoreInto(application);
-        countEvent(Event.SNAPSHOT_INSTALLED);
       } else if (effect instanceof Effect.RecordFork fork) {
-        prober.forkEvidence = fork.evidence();
         storage.write(
             FORK_FILE_NAME, 0, fork.evidence().getBytes(StandardCharsets.UTF_8), null, () -> {});
       } else {
@@ -415,8 +398,9 @@ public final class CellLog {
 
   /** Returns when the next probes are due. */
   private long sendProbesIfDue(long nowNanos) {
+    boolean hasCoordinator = consensus.getCoordinatorHost() != Consensus.NO_HOST;
     long intervalNanos =
-        hasCoordinator() ? settings.getProbeIntervalNanos() : settings.electionTimeout().toNanos();
+        hasCoordinator ? settings.getProbeIntervalNanos() : settings.electionTimeout().toNanos();
     if (nowNanos - probedAtNanos >= intervalNanos) {
       probedAtNanos = nowNanos;
       clock.slewToward(prober.getMedianWallMicros(), intervalNanos);
@@ -433,39 +417,25 @@ public final class CellLog {
   }
 
   private void sendMessage(int host, ControlMessage message) {
-    sendFrame(host, consensus.createFrame(host, message));
-  }
-
-  private void sendFrame(int host, ControlFrame frame) {
-    ports.sendControl(host, frame.encode());
-    peers.get(host).sentFrameCount++;
+    ports.sendControl(host, consensus.createFrame(host, message).encode());
   }
 
   /** Time in which this process did not run says nothing about its peers. */
   private void allowForLocalPause(long nowNanos) {
     long latenessNanos = nowNanos - pollDeadlineNanos;
     links.recordLateness(latenessNanos);
-    if (latenessNanos > settings.getHeartbeatNanos()) {
-      links.graceUntilNanos = nowNanos + 2 * settings.getHeartbeatNanos();
-    }
     if (hasPausedBeyondClockSkew(nowNanos)) {
       queuedUntilNanos = nowNanos + settings.getHeartbeatNanos();
     }
-    if (latenessNanos > settings.hostTimeout().toNanos() / 4) {
-      runningSinceNanos = nowNanos;
+    long hostTimeoutNanos = settings.hostTimeout().toNanos();
+    runningSinceNanos = latenessNanos > hostTimeoutNanos / 4 ? nowNanos : runningSinceNanos;
+    if (Math.max(latenessNanos, consensus.getOutageNanos(nowNanos)) > hostTimeoutNanos) {
+      outageEndNanos = nowNanos;
     }
   }
 
   private boolean hasPausedBeyondClockSkew(long nowNanos) {
     return nowNanos - pollDeadlineNanos > settings.maxClockSkew().toNanos();
-  }
-
-  private boolean hasCoordinator() {
-    return consensus.getCoordinatorHost() != Consensus.NO_HOST;
-  }
-
-  private boolean isHalted() {
-    return !prober.forkEvidence.isEmpty();
   }
 
   private void countEvent(Event event) {

@@ -65,10 +65,10 @@ final class ColdStart {
                 .add(host);
           } else if (!probe.syncingPromise()) {
             participants.add(host);
-            if (probe.watermark().isBeyond(last)) {
+            if (probe.watermark().isBeyond(last, true)) {
               newerReplicaHosts.add(host);
             }
-            if (probe.earlierStored().isBeyond(last)) {
+            if (probe.earlierStored().isBeyond(last, false)) {
               rolledBackHosts.add(host);
             }
             logCount += probe.last().index() > 0 ? 1 : 0;

@@ -3,15 +3,12 @@ package io.gridcast.wormhole.log;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;
-import io.gridcast.wormhole.log.ControlMessage.Handover;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotChunk;
 import io.gridcast.wormhole.log.ControlMessage.Suspicion;
 import io.gridcast.wormhole.log.ControlMessage.Vote;
-import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import io.gridcast.wormhole.log.LogRecord.Boot;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -40,6 +37,7 @@ final class Consensus {
   private final Queue<Effect> effects = new ArrayDeque<>();
 
   private Role role = Role.UNATTACHED;
+  private String haltReason = "";
   private int leaderHost = NO_HOST;
   private boolean isVoter;
   private long commitIndex;
@@ -48,7 +46,7 @@ final class Consensus {
   private long syncedIndex;
 
   /** The vote that waits for its term to be durable. Meanwhile this host casts no other. */
-  private Effect.@Nullable Send unsyncedVote;
+  private @Nullable Vote unsyncedVote;
 
   /** Present in the role {@code COORDINATOR}. */
   private @Nullable Coordinator coordinator;
@@ -80,6 +78,14 @@ final class Consensus {
     return isVoter;
   }
 
+  boolean isHalted() {
+    return role == Role.HALTED;
+  }
+
+  String getHaltReason() {
+    return haltReason;
+  }
+
   boolean isSyncingVote() {
     return unsyncedVote != null;
   }
@@ -102,11 +108,6 @@ final class Consensus {
         && getOutageNanos(nowNanos) < context.links().electionTimeoutNanos * 4 / 5;
   }
 
-  /** Returns the last record that this host stores, or knows to be committed. */
-  long getKnownIndex() {
-    return Math.max(store.getLastIndex(), follower == null ? 0 : follower.announcedCommitIndex);
-  }
-
   ControlFrame createFrame(int receiver, ControlMessage message) {
     Peers peers = context.peers();
     return new ControlFrame(
@@ -122,31 +123,24 @@ final class Consensus {
     ControlMessage message = frame.message();
     if (message instanceof Suspicion suspicion) {
       onSuspicion(sender, frame, suspicion, nowNanos);
-    } else if (message instanceof VoteRequest request) {
+    } else if (message instanceof Vote request && request.candidateHost() != host) {
       if (request.isCold() ? !hearsCoordinator(nowNanos) : isVoter) {
-        tryVote(sender, request, "it asks for votes");
+        tryVote(request, "a host asks for votes");
       }
     } else if (message instanceof Vote vote) {
       onVote(new Boot(sender, frame.senderBootId()), vote, nowNanos);
     } else if (frame.senderTerm() < store.getTerm()) {
       if (message instanceof Append) {
-        sendMessage(new Ack(false, commitIndex, false), sender); // Its term deposes the sender.
+        sendMessage(new Ack(0, 0, 0, false), sender); // Its term deposes the sender.
       }
     } else if (message instanceof Append || message instanceof SnapshotChunk) {
       onCoordinatorFrame(sender, frame, nowNanos);
     } else if (frame.senderTerm() > store.getTerm()) {
       enterTerm(frame.senderTerm());
       abandonLeader("a later term has begun", nowNanos);
-    } else if (coordinator != null) {
-      coordinator.onAnswer(sender, message, nowNanos);
+    } else if (coordinator != null && message instanceof Ack ack) {
+      coordinator.onAck(sender, ack, nowNanos);
       commitThrough(coordinator.getQuorumIndex(isVoter ? syncedIndex : 0));
-    } else if (message instanceof Handover handover
-        && isVoter
-        && sender == getCoordinatorHost()
-        && store.getLast().term() == store.getTerm()
-        && store.getLastIndex() == handover.lastIndex()) {
-      context.links().recordCoordinatorDelay(handover.quorumDelayNanos());
-      startCampaign(Event.HANDOVER_WON, List.of());
     }
   }
 
@@ -158,15 +152,15 @@ final class Consensus {
   }
 
   void onSynced(Effect.Sync sync, long syncNanos, long nowNanos) {
-    Effect.Send send = unsyncedVote;
-    if (send != null && send.frame().message() instanceof Vote vote && vote.term() <= sync.term()) {
+    Vote vote = unsyncedVote;
+    if (vote != null && vote.term() <= sync.term()) {
       unsyncedVote = null;
       if (role == Role.VOTED) {
-        election.awaitOutcome(vote.isCold() && send.host() == host, syncNanos, nowNanos);
-        if (send.host() == host) {
-          onFrame(host, send.frame(), nowNanos);
+        election.awaitOutcome(vote.isCold() && leaderHost == host, syncNanos, nowNanos);
+        if (leaderHost == host) {
+          onFrame(host, createFrame(host, vote), nowNanos);
         } else {
-          effects.add(send);
+          sendMessage(vote, leaderHost);
         }
       }
     }
@@ -182,12 +176,13 @@ final class Consensus {
   }
 
   /** A snapshot is committed state, so it is valid even if the term has ended meanwhile. */
-  void onSnapshotWritten(Snapshot snapshot) {
-    if (snapshot.position().index() > commitIndex) {
-      store.moveBase(snapshot.position());
-      commitIndex = snapshot.position().index();
-      effects.add(new Effect.RestoreSnapshot(snapshot));
+  boolean tryCommitSnapshot(LogPosition position) {
+    boolean isNewer = position.index() > commitIndex;
+    if (isNewer) {
+      store.moveBase(position);
+      commitIndex = position.index();
     }
+    return isNewer;
   }
 
   /** Runs the timers and sends what is due. Returns when to call again. */
@@ -195,18 +190,25 @@ final class Consensus {
     if (coordinator != null) {
       String failure = coordinator.findFailure(syncedIndex, nowNanos);
       if (failure == null) {
+        election.onCoordinatorHeard(nowNanos);
         for (Boot boot; (boot = coordinator.takeNewBoot()) != null; ) {
           appendRecord(List.of(boot), new byte[0], cellMicros);
         }
-        return coordinator.sendDueFrames(commitIndex, nowNanos);
+        long deadlineNanos = coordinator.sendDueFrames(commitIndex, nowNanos);
+        int successorHost = coordinator.selectSuccessor(commitIndex, nowNanos);
+        if (successorHost != NO_HOST && isVoter) { // The request follows the log's last record.
+          tryVote(
+              new Vote(successorHost, false, store.getTerm() + 1, store.getLast()), "it is faster");
+        }
+        return deadlineNanos;
       }
       abandonLeader(failure, nowNanos);
     }
     if (follower != null) {
-      follower.sendAnswers(syncedIndex, isVoter);
+      follower.sendAckIfDue(syncedIndex, isVoter);
       Snapshot snapshot = follower.findSnapshot(commitIndex);
       if (snapshot != null) {
-        effects.add(new Effect.WriteSnapshot(snapshot));
+        effects.add(new Effect.InstallSnapshot(snapshot));
       }
     }
     return pollElection(nowNanos);
@@ -224,23 +226,23 @@ final class Consensus {
     LogRecord record =
         Objects.requireNonNull(coordinator)
             .createRecord(boots, payload, cellMicros, commitIndex, syncedIndex);
-    store.appendRecord(record);
-    requestSync(record.index(), record.kind() != LogRecord.Kind.ORDINARY);
+    store.appendRecord(store.getLastIndex() + 1, record);
+    requestSync(store.getLastIndex(), record.kind() != LogRecord.Kind.ORDINARY);
   }
 
-  /** Asks for votes in a new term: those of all {@code coldBoots}, or else those of a quorum. */
-  void startCampaign(Event outcome, List<Boot> coldBoots) {
+  /** Asks all of {@code boots} for their votes in a new term. */
+  void startColdCampaign(Event outcome, List<Boot> boots) {
     long term = Math.max(store.getTerm(), context.peers().getHighestTerm()) + 1;
-    VoteRequest request = new VoteRequest(!coldBoots.isEmpty(), term, store.getLast());
-    if (tryVote(
-        host, request, request.isCold() ? "a cold start is due" : "the coordinator hands over")) {
-      election.campaign = new Campaign(request.toVote(), outcome, coldBoots, new HashSet<>());
+    Vote vote = new Vote(host, true, term, store.getLast());
+    if (tryVote(vote, "a cold start is due")) {
+      election.openCampaign(vote, outcome, boots);
     }
   }
 
   /** The caller passes on no further frame or timer. A halted voter would block a cold start. */
   void halt(String reason) {
     isVoter = false;
+    haltReason = reason;
     changeRole(Role.HALTED, NO_HOST, reason);
   }
 
@@ -251,7 +253,7 @@ final class Consensus {
     tryElect(nowNanos);
     if (election.takeSuspicionTurn(nowNanos) && isVoter && unsyncedVote == null) {
       Suspicion suspicion = new Suspicion(syncedIndex, election.isEligible(), store.getLast());
-      broadcastMessage(suspicion);
+      broadcastMessage(suspicion, host);
       onSuspicion(host, createFrame(host, suspicion), suspicion, nowNanos);
       tryElect(nowNanos);
     }
@@ -259,9 +261,9 @@ final class Consensus {
   }
 
   private void tryElect(long nowNanos) {
-    Election.Choice choice = isVoter ? election.selectCandidate(nowNanos) : null;
-    if (choice != null && role != Role.FOLLOWER) {
-      tryVote(choice.host(), choice.request(), "a quorum hears no coordinator");
+    Vote vote = isVoter ? election.selectCandidate(nowNanos) : null;
+    if (vote != null && role != Role.FOLLOWER) {
+      tryVote(vote, "a quorum hears no coordinator");
     }
   }
 
@@ -271,8 +273,9 @@ final class Consensus {
     if (coordinator != null || last.divergesFrom(suspicion.last())) {
       return;
     }
-    if (sender == getCoordinatorHost() && term >= store.getTerm()) {
-      abandonLeader("the coordinator has stepped down", nowNanos);
+    boolean isFromLeader = sender == leaderHost && sender != host && term >= store.getTerm();
+    if (isFromLeader && (role == Role.FOLLOWER || unsyncedVote == null)) {
+      abandonLeader("the leader has stepped down", nowNanos);
     }
     election.addSuspicion(sender, term, suspicion, nowNanos);
     // The votes that the term's last records void are then cast again in time for the next term.
@@ -283,43 +286,51 @@ final class Consensus {
     }
   }
 
-  private boolean tryVote(int candidateHost, VoteRequest request, String reason) {
+  /** A candidate asks the others to vote likewise, and so does a coordinator that hands over. */
+  private boolean tryVote(Vote vote, String reason) {
     if (unsyncedVote != null
-        || request.term() <= store.getTerm()
-        || !request.last().covers(store.getLast())) {
+        || vote.term() <= store.getTerm()
+        || !vote.last().covers(store.getLast())) {
       return false;
     }
-    enterTerm(request.term());
-    isVoter &= !request.isCold();
-    changeRole(Role.VOTED, candidateHost, reason);
-    if (candidateHost == host) {
-      broadcastMessage(request);
+    boolean requestsVotes = vote.candidateHost() == host || coordinator != null;
+    enterTerm(vote.term());
+    isVoter &= !vote.isCold();
+    changeRole(Role.VOTED, vote.candidateHost(), reason);
+    if (requestsVotes) {
+      broadcastMessage(vote, leaderHost); // The candidate would count it before its sync.
     }
-    unsyncedVote = new Effect.Send(candidateHost, createFrame(candidateHost, request.toVote()));
+    unsyncedVote = vote;
     requestSync(0, false);
     return true;
   }
 
   /** A quorum of other hosts suffices, so the candidate's own timer and disk delay nothing. */
   private void onVote(Boot voter, Vote vote, long nowNanos) {
-    if (vote.term() < store.getTerm()
-        || !vote.lastHash().equals(store.getLast().hash())
-        || !(isVoter || vote.isCold())) {
+    if (vote.term() < store.getTerm() || !(isVoter || vote.isCold())) {
       return;
     }
-    Campaign wonCampaign = election.addVote(voter, vote);
+    boolean isVoid = !vote.last().hash().equals(store.getLast().hash());
+    Campaign wonCampaign = isVoid ? null : election.addVote(voter, vote);
     if (wonCampaign != null) {
       enterTerm(vote.term());
       effects.add(new Effect.Count(wonCampaign.outcome()));
       changeRole(Role.COORDINATOR, host, "a quorum has voted");
       coordinator = new Coordinator(context, wonCampaign, this::sendMessage, nowNanos);
       effects.add(new Effect.BeginTerm(wonCampaign.getFirstRecordKind()));
+    } else if (isVoid && role == Role.FOLLOWER && vote.term() > store.getTerm()) {
+      enterTerm(vote.term()); // Its suspicion then releases the voters without their timeout.
+      abandonLeader("the log has changed since a vote for it", nowNanos);
+    } else if (!isVoid && !vote.isCold() && role == Role.FOLLOWER) {
+      tryVote(vote, "another host has voted for it");
     }
   }
 
   private void onCoordinatorFrame(int sender, ControlFrame frame, long nowNanos) {
     enterTerm(frame.senderTerm());
-    if (coordinator != null || Follower.contradictsCommit(frame.message(), store, commitIndex)) {
+    if (coordinator != null
+        || (frame.message() instanceof Append append
+            && Follower.contradictsCommit(append, store, commitIndex))) {
       String evidence =
           "host=%s in term=%s contradicts the log with commitIndex=%s and role=%s"
               .formatted(sender, store.getTerm(), commitIndex, role);
@@ -339,8 +350,8 @@ final class Consensus {
         requestSync(0, false);
       }
     }
-    if (frame.message() instanceof SnapshotChunk chunk) {
-      follower.onSnapshotChunk(chunk, commitIndex);
+    if (frame.message() instanceof SnapshotChunk chunk && chunk.index() > commitIndex) {
+      follower.onSnapshotChunk(chunk);
     } else if (frame.message() instanceof Append append) {
       onAppend(follower, append);
     }
@@ -376,6 +387,9 @@ final class Consensus {
 
   private void changeRole(Role newRole, int newLeaderHost, String reason) {
     boolean isNewLeader = newLeaderHost != leaderHost || newLeaderHost == NO_HOST;
+    if (role == Role.COORDINATOR) {
+      election.onSteppedDown();
+    }
     role = newRole;
     leaderHost = newLeaderHost;
     coordinator = null;
@@ -384,7 +398,7 @@ final class Consensus {
 
   /** Begins an election without its timeout, since the coordinator's term is known to be over. */
   private void abandonLeader(String reason, long nowNanos) {
-    election.suspectNow(role == Role.COORDINATOR, nowNanos);
+    election.suspectNow(nowNanos);
     changeRole(Role.UNATTACHED, NO_HOST, reason);
   }
 
@@ -406,9 +420,11 @@ final class Consensus {
     effects.add(new Effect.Send(receiver, createFrame(receiver, message)));
   }
 
-  private void broadcastMessage(ControlMessage message) {
+  private void broadcastMessage(ControlMessage message, int excludedHost) {
     for (int receiver : context.peers().otherHosts) {
-      sendMessage(message, receiver);
+      if (receiver != excludedHost) {
+        sendMessage(message, receiver);
+      }
     }
   }
 }

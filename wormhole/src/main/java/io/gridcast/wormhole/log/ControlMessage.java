@@ -6,7 +6,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.WormholePorts;
-import java.util.ArrayList;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
 /** The body of a control frame. */
@@ -18,7 +18,7 @@ sealed interface ControlMessage extends Encodable {
    * Sent to every peer at a low rate: liveness, the clock, and all that a cold start needs.
    *
    * @param coldCandidate whether a rule lets the sender form a term
-   * @param stalled see {@link CommitMonitor}
+   * @param stalled see {@link Prober#isStalled}
    * @param heardHostMask bit i is set if the sender has a recent probe from host i
    * @param syncedMicros see {@link WormholePorts#getSyncedMicros}
    * @param earlierStored what the sender had synced before its log was rolled back, if it was
@@ -38,7 +38,7 @@ sealed interface ControlMessage extends Encodable {
       boolean syncHung,
       boolean stalled,
       int heardHostMask,
-      Watermark watermark,
+      StoredPosition watermark,
       StoredPosition earlierStored,
       LogPosition last)
       implements ControlMessage {
@@ -67,23 +67,15 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
-  /** Asks for a vote in {@code term}. A refusal is not answered. */
-  record VoteRequest(boolean isCold, long term, LogPosition last) implements ControlMessage {
-    Vote toVote() {
-      return new Vote(isCold, term, last.hash());
-    }
-
+  /**
+   * A vote for {@code candidateHost}, which counts while its log ends at {@code last}. A cold one
+   * ends the sender's admission. Any other receiver takes it as a request to vote likewise.
+   */
+  record Vote(int candidateHost, boolean isCold, long term, LogPosition last)
+      implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(1).putBoolean(isCold).putLong(term).put(last);
-    }
-  }
-
-  /** A vote for the log that ends with {@code lastHash}. A cold one ends the sender's admission. */
-  record Vote(boolean isCold, long term, Digest lastHash) implements ControlMessage {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putBoolean(isCold).putLong(term).put(lastHash);
+      encoder.putByte(2).putByte(candidateHost).putBoolean(isCold).putLong(term).put(last);
     }
   }
 
@@ -111,28 +103,25 @@ sealed interface ControlMessage extends Encodable {
   }
 
   /**
-   * If {@code matched}, the sender has synced the coordinator's log through {@code index}.
-   * Otherwise it asks for the records after {@code index}.
+   * A follower's state.
+   *
+   * @param nextIndex if not 0, the sender asks for the records from this index on
+   * @param snapshotBytes how much it has of the snapshot that it is receiving
    */
-  record Ack(boolean matched, long index, boolean voter) implements ControlMessage {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(4).putBoolean(matched).putLong(index).putBoolean(voter);
-    }
-  }
-
-  record SnapshotChunk(long index, Digest hash, int totalBytes, int offset, byte[] bytes)
+  record Ack(long syncedIndex, long nextIndex, int snapshotBytes, boolean voter)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(5).putLong(index).put(hash).putInt(totalBytes).putInt(offset).putBytes(bytes);
+      encoder.putByte(4).putLong(syncedIndex).putLong(nextIndex);
+      encoder.putInt(snapshotBytes).putBoolean(voter);
     }
   }
 
-  record SnapshotAck(long index, int receivedBytes) implements ControlMessage {
+  record SnapshotChunk(long index, int totalBytes, int offset, byte[] bytes)
+      implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(6).putLong(index).putInt(receivedBytes);
+      encoder.putByte(5).putLong(index).putInt(totalBytes).putInt(offset).putBytes(bytes);
     }
   }
 
@@ -160,34 +149,13 @@ sealed interface ControlMessage extends Encodable {
    *
    * @param echoNanos the last {@code sentAtNanos} from the receiver plus the time since it arrived,
    *     or 0
-   * @param frameCount the frames sent to the receiver before this one
-   * @param linkLoss the fraction of the receiver's frames that the sender missed
-   * @param inboundLoss the mean of that over all the sender's links
    */
-  record Ping(
-      long sentAtNanos,
-      long echoNanos,
-      long frameCount,
-      double linkLoss,
-      double inboundLoss,
-      long quorumDelayNanos,
-      int linkCount)
+  record Ping(long sentAtNanos, long echoNanos, long quorumDelayNanos, int linkCount)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(8).putLong(sentAtNanos).putLong(echoNanos).putLong(frameCount);
-      encoder
-          .putLong(Double.doubleToLongBits(linkLoss))
-          .putLong(Double.doubleToLongBits(inboundLoss));
+      encoder.putByte(8).putLong(sentAtNanos).putLong(echoNanos);
       encoder.putLong(quorumDelayNanos).putByte(linkCount);
-    }
-  }
-
-  /** Tells the receiver to campaign at once, if its log reaches {@code lastIndex}. */
-  record Handover(long lastIndex, long quorumDelayNanos) implements ControlMessage {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(9).putLong(lastIndex).putLong(quorumDelayNanos);
     }
   }
 
@@ -210,60 +178,41 @@ sealed interface ControlMessage extends Encodable {
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getByte(),
-              Watermark.readFrom(decoder),
+              StoredPosition.readFrom(decoder),
               StoredPosition.readFrom(decoder),
               LogPosition.readFrom(decoder));
-      case 1 ->
-          new VoteRequest(
-              decoder.getBoolean(), decoder.getCounter(), LogPosition.readFrom(decoder));
-      case 2 -> new Vote(decoder.getBoolean(), decoder.getCounter(), Digest.readFrom(decoder));
-      case 3 -> readAppend(decoder);
-      case 4 -> new Ack(decoder.getBoolean(), decoder.getCounter(), decoder.getBoolean());
+      case 2 ->
+          new Vote(
+              Thresholds.readSlot(decoder),
+              decoder.getBoolean(),
+              decoder.getCounter(),
+              LogPosition.readFrom(decoder));
+      case 3 ->
+          new Append(
+              decoder.getCounter(),
+              Digest.readFrom(decoder),
+              decoder.getCounter(),
+              decoder.getCounter(),
+              decoder.getCounter(),
+              decoder.getBoolean(),
+              decoder.getList(MAX_BODY_BYTES, LogRecord::readFrom));
+      case 4 ->
+          new Ack(
+              decoder.getCounter(), decoder.getCounter(), decoder.getInt(), decoder.getBoolean());
       case 5 ->
           new SnapshotChunk(
               decoder.getCounter(),
-              Digest.readFrom(decoder),
               decoder.getInt(),
               decoder.getInt(),
               decoder.getBytes(MAX_BODY_BYTES));
-      case 6 -> new SnapshotAck(decoder.getCounter(), decoder.getInt());
       case 7 ->
           new Reports(decoder.getCounter(), decoder.getCounter(), decoder.getBytes(MAX_BODY_BYTES));
       case 8 ->
-          new Ping(
-              decoder.getLong(),
-              decoder.getLong(),
-              decoder.getCounter(),
-              Double.longBitsToDouble(decoder.getLong()),
-              Double.longBitsToDouble(decoder.getLong()),
-              decoder.getCounter(),
-              decoder.getByte());
-      case 9 -> new Handover(decoder.getCounter(), decoder.getCounter());
+          new Ping(decoder.getLong(), decoder.getLong(), decoder.getCounter(), decoder.getByte());
       case 10 ->
           new Suspicion(decoder.getCounter(), decoder.getBoolean(), LogPosition.readFrom(decoder));
       case 11 -> new ReportsLost(decoder.getCounter(), decoder.getCounter());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
-  }
-
-  private static Append readAppend(Decoder decoder) {
-    List<LogRecord> records = new ArrayList<>();
-    Append append =
-        new Append(
-            decoder.getCounter(),
-            Digest.readFrom(decoder),
-            decoder.getCounter(),
-            decoder.getCounter(),
-            decoder.getCounter(),
-            decoder.getBoolean(),
-            records);
-    int recordCount = decoder.getBoundedInt("recordCount", MAX_BODY_BYTES);
-    Digest previousHash = append.previousHash();
-    for (int offset = 1; offset <= recordCount; offset++) {
-      LogRecord record = LogRecord.readFrom(decoder, append.previousIndex() + offset, previousHash);
-      records.add(record);
-      previousHash = record.computeHash();
-    }
-    return append;
   }
 }

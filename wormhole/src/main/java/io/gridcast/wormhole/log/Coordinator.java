@@ -1,10 +1,7 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
-import io.gridcast.wormhole.log.ControlMessage.Handover;
-import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.LogRecord.Boot;
 import io.gridcast.wormhole.log.LogRecord.Kind;
 import java.util.Arrays;
@@ -33,11 +30,6 @@ final class Coordinator {
 
   /** Since when a quorum has answered. It never moves back, although a follower may restart. */
   private long quorumHeardAtNanos;
-
-  /** The host that is told to take over. A record appended meanwhile would cost it the vote. */
-  private int successorHost = Consensus.NO_HOST;
-
-  private long handoverDeadlineNanos;
 
   Coordinator(
       LogContext context, Campaign campaign, ObjIntConsumer<ControlMessage> sender, long nowNanos) {
@@ -69,13 +61,8 @@ final class Coordinator {
     return follower;
   }
 
-  void onAnswer(int host, ControlMessage answer, long nowNanos) {
-    FollowerProgress progress = Objects.requireNonNull(followers.get(host));
-    if (answer instanceof Ack ack) {
-      progress.onAck(ack, nowNanos);
-    } else if (answer instanceof SnapshotAck ack) {
-      progress.onSnapshotAck(ack, nowNanos);
-    }
+  void onAck(int host, Ack ack, long nowNanos) {
+    Objects.requireNonNull(followers.get(host)).onAck(ack, nowNanos);
     long heardAtNanos =
         getQuorumValue(
             Long.MAX_VALUE,
@@ -84,9 +71,6 @@ final class Coordinator {
                     ? follower.answeredAtNanos
                     : Long.MIN_VALUE);
     quorumHeardAtNanos = Math.max(quorumHeardAtNanos, heardAtNanos);
-    if (host == successorHost) {
-      sendHandover(); // It may have lacked a record.
-    }
   }
 
   /** Returns the last record of this term that a quorum of voters has synced, or 0. */
@@ -100,25 +84,18 @@ final class Coordinator {
     if (store.getLastIndex() - Math.max(syncedIndex, termStartIndex) > MAX_UNSYNCED_RECORDS) {
       return "the disk is stalled";
     }
-    LinkMonitor links = context.links();
-    return nowNanos >= links.graceUntilNanos
-            && nowNanos - quorumHeardAtNanos > links.electionTimeoutNanos * 3 / 2
-        ? "no quorum answers"
-        : null;
+    long timeoutNanos = context.links().electionTimeoutNanos * 3 / 2;
+    return nowNanos - quorumHeardAtNanos > timeoutNanos ? "no quorum answers" : null;
   }
 
   boolean canAppend(long commitIndex) {
-    return successorHost == Consensus.NO_HOST
-        && store.getLastIndex() - commitIndex < MAX_UNCOMMITTED_RECORDS;
+    return store.getLastIndex() - commitIndex < MAX_UNCOMMITTED_RECORDS;
   }
 
   /** Returns a boot that waits for its admission, which the next record must name. */
   @Nullable Boot takeNewBoot() {
     for (FollowerProgress follower : followers.values()) {
-      if (successorHost == Consensus.NO_HOST
-          && follower.answered
-          && !follower.voter
-          && follower.bootRecordIndex == 0) {
+      if (follower.answered && !follower.voter && follower.bootRecordIndex == 0) {
         follower.bootRecordIndex = store.getLastIndex() + 1;
         return new Boot(follower.host, follower.bootId);
       }
@@ -128,15 +105,13 @@ final class Coordinator {
 
   LogRecord createRecord(
       List<Boot> boots, byte[] payload, long cellMicros, long commitIndex, long syncedIndex) {
-    LogPosition last = store.getLast();
     int syncedHostMask = syncedIndex > 0 || termStartIndex > 1 ? 1 << context.settings().host() : 0;
     for (FollowerProgress follower : followers.values()) {
       syncedHostMask |= follower.matchIndex > 0 ? 1 << follower.host : 0;
     }
-    Kind kind = last.index() < termStartIndex ? campaign.getFirstRecordKind() : Kind.ORDINARY;
+    Kind kind =
+        store.getLastIndex() < termStartIndex ? campaign.getFirstRecordKind() : Kind.ORDINARY;
     return new LogRecord(
-        last.index() + 1,
-        last.hash(),
         store.getTerm(),
         cellMicros,
         commitIndex,
@@ -148,31 +123,16 @@ final class Coordinator {
 
   /** Returns when to call again. */
   long sendDueFrames(long commitIndex, long nowNanos) {
-    long deadlineNanos =
-        successorHost == Consensus.NO_HOST ? Long.MAX_VALUE : handoverDeadlineNanos;
-    if (nowNanos >= deadlineNanos) {
-      successorHost = Consensus.NO_HOST;
-    }
+    long deadlineNanos = Long.MAX_VALUE;
     for (FollowerProgress follower : followers.values()) {
       deadlineNanos = Math.min(deadlineNanos, follower.sendDueFrames(commitIndex, nowNanos));
-    }
-    int selectedHost = handoverPolicy.selectSuccessor(followers.values(), commitIndex, nowNanos);
-    if (selectedHost != Consensus.NO_HOST) {
-      CoreSettings settings = context.settings();
-      successorHost = selectedHost;
-      handoverDeadlineNanos =
-          nowNanos
-              + Math.min(
-                  settings.getHeartbeatNanos() + context.links().quorumDelayNanos,
-                  settings.electionTimeout().toNanos());
-      sendHandover();
     }
     return deadlineNanos;
   }
 
-  private void sendHandover() {
-    sender.accept(
-        new Handover(store.getLastIndex(), context.links().quorumDelayNanos), successorHost);
+  /** Returns the host to hand over to now, or {@link Consensus#NO_HOST}. */
+  int selectSuccessor(long commitIndex, long nowNanos) {
+    return handoverPolicy.selectSuccessor(followers.values(), commitIndex, nowNanos);
   }
 
   private long getQuorumValue(long localValue, ToLongFunction<FollowerProgress> getValue) {

@@ -17,10 +17,8 @@ sealed interface Effect {
   /** Applies the records through {@code index}. */
   record Commit(long index) implements Effect {}
 
-  /** Stores a snapshot, and then passes it to {@link Consensus#onSnapshotWritten}. */
-  record WriteSnapshot(Snapshot snapshot) implements Effect {}
-
-  record RestoreSnapshot(Snapshot snapshot) implements Effect {}
+  /** Stores a snapshot, and restores it if {@link Consensus#tryCommitSnapshot} agrees. */
+  record InstallSnapshot(Snapshot snapshot) implements Effect {}
 
   /** Calls {@link Consensus#appendRecord} with the epoch of a new coordinator's term. */
   record BeginTerm(LogRecord.Kind kind) implements Effect {}

@@ -4,10 +4,8 @@ import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Suspicion;
 import io.gridcast.wormhole.log.ControlMessage.Vote;
-import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import io.gridcast.wormhole.log.LogRecord.Boot;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +23,21 @@ final class Election {
   /** Broken links can split the selection every time, so later attempts begin at random times. */
   private static final int MAX_SELECTION_COUNT = 2;
 
-  record Choice(int host, VoteRequest request) {}
-
   private record Entry(long term, Suspicion suspicion, long receivedAtNanos) {}
-
-  @Nullable Campaign campaign;
 
   private final LogContext context;
   private final int host;
   private final SplittableRandom random;
   private final @Nullable Entry[] entries = new Entry[Thresholds.SLOT_COUNT];
+  private @Nullable Campaign campaign;
+  private int voterMask;
   private long coordinatorHeardAtNanos;
 
   /** The time of the last frame from the leader, vote or suspicion. */
   private long timerStartNanos;
 
   private boolean isSuspecting;
+  private long suspectedAtNanos = Long.MIN_VALUE;
 
   /** Whether this host was the last coordinator, and so may be the faulty one. */
   private boolean hasSteppedDown;
@@ -57,7 +54,7 @@ final class Election {
     this.context = context;
     host = context.settings().host();
     random = new SplittableRandom(context.peers().get(host).bootId);
-    suspectNow(false, nowNanos);
+    suspectNow(nowNanos);
   }
 
   void onCoordinatorHeard(long nowNanos) {
@@ -67,9 +64,14 @@ final class Election {
     restartTimeout(nowNanos);
   }
 
-  void suspectNow(boolean wasCoordinator, long nowNanos) {
+  /** A pause that cost this host its role says nothing about the next coordinator. */
+  void onSteppedDown() {
+    hasSteppedDown = true;
+    context.links().electionTimeoutNanos = context.settings().electionTimeout().toNanos();
+  }
+
+  void suspectNow(long nowNanos) {
     coordinatorHeardAtNanos = nowNanos;
-    hasSteppedDown = wasCoordinator;
     voteCount = 0;
     timerStartNanos = Long.MIN_VALUE;
   }
@@ -100,6 +102,7 @@ final class Election {
       return false;
     }
     isSuspecting = true;
+    suspectedAtNanos = nowNanos;
     timerStartNanos = nowNanos;
     return true;
   }
@@ -117,8 +120,8 @@ final class Election {
     entries[sender] = null;
   }
 
-  /** Returns the candidate to vote for now, if any. */
-  @Nullable Choice selectCandidate(long nowNanos) {
+  /** Returns the vote to cast now, if any. */
+  @Nullable Vote selectCandidate(long nowNanos) {
     LogPosition last = context.store().getLast();
     long timeoutNanos = context.links().electionTimeoutNanos;
     long term = context.store().getTerm();
@@ -146,20 +149,32 @@ final class Election {
           nowNanos + (isEligible() ? 1 : 3) * timeoutNanos + random.nextLong(timeoutNanos);
     }
     if (nowNanos >= campaignAtNanos && coveredCount >= Thresholds.QUORUM) {
-      return new Choice(host, new VoteRequest(false, term + 1, last));
+      return new Vote(host, false, term + 1, last);
     }
     boolean isComplete = eligibleCount >= entries.length - 1 || nowNanos >= selectAtNanos;
     return isComplete && voteCount < MAX_SELECTION_COUNT ? selectBestLog(term + 1) : null;
   }
 
+  /** Counts the copies of {@code vote} from now on, and no other vote. */
+  void openCampaign(Vote vote, Event outcome, List<Boot> coldBoots) {
+    if (campaign == null || !campaign.vote().equals(vote)) {
+      campaign = new Campaign(vote, outcome, coldBoots);
+      voterMask = 0;
+    }
+  }
+
   /** Returns the campaign if {@code vote} wins it. Only an ordinary vote needs no request. */
   @Nullable Campaign addVote(Boot voter, Vote vote) {
-    if (!vote.isCold()
-        && (campaign == null
-            || (!campaign.vote().equals(vote) && campaign.vote().term() <= vote.term()))) {
-      campaign = new Campaign(vote, Event.ELECTION_WON, List.of(), new HashSet<>());
+    if (!vote.isCold() && (campaign == null || campaign.vote().term() <= vote.term())) {
+      boolean isHandover = suspectedAtNanos < coordinatorHeardAtNanos - 2 * getExchangeNanos();
+      openCampaign(vote, isHandover ? Event.HANDOVER_WON : Event.ELECTION_WON, List.of());
     }
-    return campaign != null && campaign.vote().equals(vote) && campaign.addVoter(voter)
+    if (campaign == null || !campaign.vote().equals(vote)) {
+      return null;
+    }
+    List<Boot> boots = campaign.coldBoots();
+    voterMask |= !vote.isCold() || boots.contains(voter) ? 1 << voter.host() : 0;
+    return Integer.bitCount(voterMask) >= Math.max(Thresholds.QUORUM, boots.size())
         ? campaign
         : null;
   }
@@ -170,15 +185,15 @@ final class Election {
   }
 
   /** Among equal logs each term prefers another host. */
-  private @Nullable Choice selectBestLog(long term) {
-    Choice best = null;
+  private @Nullable Vote selectBestLog(long term) {
+    Vote best = null;
     for (int rank = 0; rank < entries.length; rank++) {
       int candidate = Math.floorMod(term - 1 + rank, entries.length);
       Entry entry = entries[candidate];
       if (entry != null
           && entry.suspicion.isEligible()
-          && (best == null || !best.request.last().covers(entry.suspicion.last()))) {
-        best = new Choice(candidate, new VoteRequest(false, term, entry.suspicion.last()));
+          && (best == null || !best.last().covers(entry.suspicion.last()))) {
+        best = new Vote(candidate, false, term, entry.suspicion.last());
       }
     }
     return best;

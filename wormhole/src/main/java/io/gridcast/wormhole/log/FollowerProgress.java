@@ -2,7 +2,6 @@ package io.gridcast.wormhole.log;
 
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;
-import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,13 +36,11 @@ final class FollowerProgress {
   private long windowStartIndex;
   private long sentCommitIndex;
 
-  private long ackRequestedAtNanos;
   private long sentAtNanos;
   private long rewoundAtNanos;
   private @Nullable Snapshot snapshot;
   private int snapshotSentBytes;
   private int snapshotAckedBytes;
-  private long snapshotProgressAtNanos;
 
   FollowerProgress(
       LogContext context,
@@ -61,7 +58,6 @@ final class FollowerProgress {
     nextIndex = store.getLastIndex() + 1;
     windowStartIndex = nextIndex - 1;
     answeredAtNanos = nowNanos;
-    ackRequestedAtNanos = nowNanos;
     sentAtNanos = nowNanos - heartbeatNanos;
     rewoundAtNanos = sentAtNanos;
   }
@@ -70,40 +66,26 @@ final class FollowerProgress {
     answered = true;
     answeredAtNanos = nowNanos;
     voter |= ack.voter(); // Within one boot and term, a voter stays one.
-    if (snapshot != null && ack.index() >= snapshot.position().index()) {
+    matchIndex = Math.max(matchIndex, ack.syncedIndex());
+    windowStartIndex = Math.max(windowStartIndex, matchIndex);
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    long resumeIndex = Math.max(matchIndex, Math.min(ack.nextIndex() - 1, store.getLastIndex()));
+    if (snapshot != null && resumeIndex >= snapshot.position().index()) {
       snapshot = null;
     }
-    if (ack.matched()) {
-      matchIndex = Math.max(matchIndex, ack.index());
-      windowStartIndex = Math.max(windowStartIndex, matchIndex);
-      nextIndex = Math.max(nextIndex, matchIndex + 1);
-      return;
-    }
-    long resumeIndex = Math.max(matchIndex, Math.min(ack.index(), store.getLastIndex()));
+    snapshotAckedBytes = ack.snapshotBytes();
     boolean repeated =
         resumeIndex == windowStartIndex && nowNanos - rewoundAtNanos < heartbeatNanos;
-    if (snapshot == null && !repeated) {
+    if (ack.nextIndex() > 0 && snapshot == null && !repeated) {
       rewoundAtNanos = nowNanos;
+      context.peers().get(host).lossCount++;
       windowStartIndex = resumeIndex;
       nextIndex = resumeIndex + 1;
-
       if (resumeIndex < store.getBaseIndex()) {
         snapshot = context.snapshotSource().get();
         snapshotSentBytes = 0;
         snapshotAckedBytes = 0;
-        snapshotProgressAtNanos = nowNanos;
       }
-    }
-  }
-
-  void onSnapshotAck(SnapshotAck ack, long nowNanos) {
-    answeredAtNanos = nowNanos;
-    if (snapshot != null
-        && ack.index() == snapshot.position().index()
-        && ack.receivedBytes() != snapshotAckedBytes) {
-      snapshotAckedBytes = ack.receivedBytes();
-      snapshotSentBytes = Math.max(snapshotSentBytes, snapshotAckedBytes);
-      snapshotProgressAtNanos = nowNanos;
     }
   }
 
@@ -111,8 +93,7 @@ final class FollowerProgress {
   long sendDueFrames(long commitIndex, long nowNanos) {
     boolean withinBudget = sendSnapshotChunks(nowNanos);
     // Each sync is answered anyway. The request finds a lost answer, or a host with a slow disk.
-    boolean ackDue =
-        nowNanos - Math.max(answeredAtNanos, ackRequestedAtNanos) >= heartbeatNanos * 3 / 2;
+    boolean ackDue = nowNanos - answeredAtNanos >= heartbeatNanos * 3 / 2;
     boolean noticeDue = sentCommitIndex < Math.min(commitIndex, windowStartIndex + WINDOW_RECORDS);
     while (withinBudget && hasSendableRecord()) {
       boolean catchingUp = nextIndex <= sentCommitIndex;
@@ -148,9 +129,6 @@ final class FollowerProgress {
       freeBytes -= record.getEncodedSize();
       records.add(record);
     }
-    if (ackRequested) {
-      ackRequestedAtNanos = nowNanos;
-    }
     sentAtNanos = nowNanos;
     sentCommitIndex = commitIndex;
     // The first record of a term names boots only in a cold start, whose promises replace a commit.
@@ -176,10 +154,9 @@ final class FollowerProgress {
     if (snapshot == null) {
       return true;
     }
-    if (nowNanos - snapshotProgressAtNanos > heartbeatNanos * 5 / 4) {
+    if (nowNanos - sentAtNanos >= heartbeatNanos) { // Each heartbeat repeats the window.
       // At least the last byte, since the follower may have discarded what it acknowledged.
       snapshotSentBytes = Math.min(snapshotAckedBytes, snapshot.bytes().length - 1);
-      snapshotProgressAtNanos = nowNanos;
     }
     byte[] bytes = snapshot.bytes();
     while (snapshotSentBytes < Math.min(bytes.length, snapshotAckedBytes + WINDOW_BYTES)) {
@@ -190,7 +167,6 @@ final class FollowerProgress {
       SnapshotChunk chunk =
           new SnapshotChunk(
               snapshot.position().index(),
-              snapshot.position().hash(),
               bytes.length,
               snapshotSentBytes,
               Arrays.copyOfRange(bytes, snapshotSentBytes, endOffset));

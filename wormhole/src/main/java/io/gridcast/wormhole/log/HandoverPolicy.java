@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a coordinator passes its role to a host that reaches a quorum clearly sooner. It
- * adds up each host's advantage, so a large one acts soon, a small one late, and a passing one
+ * adds up the best host's advantage, so a large one acts soon, a small one late, and a passing one
  * never. See journal/coordinator-handover.md.
  */
 final class HandoverPolicy {
@@ -20,22 +20,15 @@ final class HandoverPolicy {
   /** The evaluations that the largest advantage needs, and so the minimum term. */
   private static final int STEP_COUNT = 5;
 
-  /** Halves {@code toleratedDelayNanos} in about 30 s on a LAN. */
+  /** Halves the predecessor's delay in about 30 s on a LAN. */
   private static final double TOLERANCE_DECAY = 0.995;
 
-  /** On busy hosts the delays vary widely, and a few low readings prove nothing. */
-  private static final int JITTER_FACTOR = 2;
-
   private final LinkMonitor links;
-  private final long[] lastDelayNanos = new long[Thresholds.SLOT_COUNT];
-  private final long[] jitterNanos = new long[Thresholds.SLOT_COUNT];
-  private final long[] advantageNanos = new long[Thresholds.SLOT_COUNT];
 
-  /**
-   * Twice the predecessor's delay, until this host has proved fast as the coordinator. If the
-   * role's own load causes the delay, another handover gains nothing.
-   */
-  private double toleratedDelayNanos;
+  /** On busy hosts the delays vary widely, and a few low readings prove nothing. */
+  private final long[] peakDelayNanos = new long[Thresholds.SLOT_COUNT];
+
+  private long advantageNanos;
 
   private long evaluationCount;
   private long evaluatedAtNanos;
@@ -43,7 +36,6 @@ final class HandoverPolicy {
 
   HandoverPolicy(LinkMonitor links, long nowNanos) {
     this.links = links;
-    toleratedDelayNanos = 2.0 * links.coordinatorDelayNanos;
     evaluatedAtNanos = nowNanos;
   }
 
@@ -52,45 +44,36 @@ final class HandoverPolicy {
     if (nowNanos - evaluatedAtNanos < links.intervalNanos) {
       return Consensus.NO_HOST;
     }
-    links.recordCoordinatorDelay(links.quorumDelayNanos);
     int bestHost = Consensus.NO_HOST;
-    long bestDelayNanos = Long.MAX_VALUE;
-    boolean isDue = false;
     for (FollowerProgress follower : followers) {
       ControlMessage.Ping ping = links.findRecentPing(follower.host, nowNanos);
       if (ping != null
           && ping.linkCount() >= links.linkCount
           && follower.voter
           && follower.matchIndex >= evaluatedCommitIndex) {
-        isDue |= addAdvantage(follower.host, ping.quorumDelayNanos());
-        if (ping.quorumDelayNanos() < bestDelayNanos) {
-          bestHost = follower.host;
-          bestDelayNanos = ping.quorumDelayNanos();
+        int host = follower.host;
+        peakDelayNanos[host] = Math.max(ping.quorumDelayNanos(), peakDelayNanos[host] * 7 / 8);
+        if (bestHost == Consensus.NO_HOST || peakDelayNanos[host] < peakDelayNanos[bestHost]) {
+          bestHost = host;
         }
       }
     }
     evaluatedAtNanos = nowNanos;
     evaluatedCommitIndex = commitIndex;
-    boolean hasProvedFast =
-        ++evaluationCount >= STEP_COUNT
-            && bestHost != Consensus.NO_HOST
-            && getAdvantageNanos(bestDelayNanos) <= 0;
-    toleratedDelayNanos *= hasProvedFast ? 0.5 : TOLERANCE_DECAY;
-    return isDue ? bestHost : Consensus.NO_HOST;
-  }
-
-  /** Returns whether the host's advantage now justifies a handover. */
-  private boolean addAdvantage(int host, long delayNanos) {
-    jitterNanos[host] += (Math.abs(delayNanos - lastDelayNanos[host]) - jitterNanos[host]) / 4;
-    lastDelayNanos[host] = delayNanos;
+    if (bestHost == Consensus.NO_HOST) {
+      return bestHost;
+    }
+    // If the role's own load causes the delay, another handover gains nothing.
     long stepNanos =
-        getAdvantageNanos(
-            Math.max(delayNanos + JITTER_FACTOR * jitterNanos[host], (long) toleratedDelayNanos));
-    advantageNanos[host] = Math.max(0, advantageNanos[host] + Math.min(stepNanos, MAX_STEP_NANOS));
-    return advantageNanos[host] >= STEP_COUNT * MAX_STEP_NANOS;
+        getAdvantageNanos(Math.max(peakDelayNanos[bestHost], 2 * links.coordinatorDelayNanos));
+    advantageNanos = Math.max(0, advantageNanos + Math.min(stepNanos, MAX_STEP_NANOS));
+    boolean hasProvedFast =
+        ++evaluationCount >= STEP_COUNT && getAdvantageNanos(peakDelayNanos[bestHost]) <= 0;
+    links.coordinatorDelayNanos *= hasProvedFast ? 0.5 : TOLERANCE_DECAY;
+    return advantageNanos >= STEP_COUNT * MAX_STEP_NANOS ? bestHost : Consensus.NO_HOST;
   }
 
-  private long getAdvantageNanos(long delayNanos) {
+  private long getAdvantageNanos(double delayNanos) {
     return (long) (links.quorumDelayNanos - MARGIN_FACTOR * delayNanos - MARGIN_NANOS);
   }
 }

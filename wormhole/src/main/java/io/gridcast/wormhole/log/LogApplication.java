@@ -6,10 +6,7 @@ import io.gridcast.base.Encodable;
 /** The state that the cell log replicates, and the source of its records. */
 public interface LogApplication {
   /** Applies the next committed record. */
-  void applyRecord(LogRecord record);
-
-  /** Returns an upper estimate of the size that {@link #captureSnapshot} encodes to. */
-  int estimateSnapshotBytes();
+  void applyRecord(long index, LogRecord record);
 
   /** Returns the present state, which another thread may encode while records are applied. */
   Encodable captureSnapshot();

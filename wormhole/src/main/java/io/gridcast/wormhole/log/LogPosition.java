@@ -32,20 +32,20 @@ record LogPosition(
 
   /** Returns the position of {@code record}, which follows this one. */
   LogPosition appendRecord(LogRecord record) {
-    Digest recordHash = record.computeHash();
+    Digest recordHash = record.computeHash(index + 1, hash);
     List<Branch> nextBranches = branches;
     if (record.kind() != LogRecord.Kind.ORDINARY) {
       long id = recordHash.word0();
       HistoryId historyId =
           record.kind() == LogRecord.Kind.NEW_HISTORY ? new HistoryId(id) : getHistoryId();
       nextBranches = new ArrayList<>(branches);
-      nextBranches.add(new Branch(id, historyId, record.index(), term));
+      nextBranches.add(new Branch(id, historyId, index + 1, term));
       if (nextBranches.size() > MAX_BRANCHES) {
         nextBranches.remove(0);
       }
     }
     return new LogPosition(
-        record.index(),
+        index + 1,
         record.term(),
         record.timestampMicros(),
         Math.max(commitIndex, record.commitIndex()),

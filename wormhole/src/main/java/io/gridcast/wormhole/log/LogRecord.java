@@ -16,8 +16,6 @@ import java.util.List;
  * @param payload opaque to the log
  */
 public record LogRecord(
-    long index,
-    Digest previousHash,
     long term,
     long timestampMicros,
     long commitIndex,
@@ -28,6 +26,8 @@ public record LogRecord(
     implements Encodable {
   /** The longest payload; a record with it still fits one control frame. */
   public static final int MAX_PAYLOAD_BYTES = 1180;
+
+  private static final int HEADER_BYTES = 3 * Long.BYTES + 2 + 2 * Integer.BYTES;
 
   /** A cold start begins a branch. A cell's first one, and a forced one, begin a history too. */
   public enum Kind {
@@ -44,16 +44,13 @@ public record LogRecord(
     }
   }
 
-  Digest computeHash() {
+  Digest computeHash(long index, Digest previousHash) {
     Encoder encoder = new Encoder(Digest.BYTES + Long.BYTES + getEncodedSize());
-    return Digest.compute(encoder.put(previousHash).putLong(index).put(this).toBytes());
+    return encoder.put(previousHash).putLong(index).put(this).computeDigest();
   }
 
-  /** Reads a record whose position is known from its context. */
-  static LogRecord readFrom(Decoder decoder, long index, Digest previousHash) {
+  static LogRecord readFrom(Decoder decoder) {
     return new LogRecord(
-        index,
-        previousHash,
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
@@ -65,11 +62,7 @@ public record LogRecord(
   }
 
   int getEncodedSize() {
-    return 3 * Long.BYTES
-        + 2
-        + 2 * Integer.BYTES
-        + boots.size() * (1 + Long.BYTES)
-        + payload.length;
+    return HEADER_BYTES + boots.size() * (1 + Long.BYTES) + payload.length;
   }
 
   @Override

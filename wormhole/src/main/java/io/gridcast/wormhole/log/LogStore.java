@@ -25,9 +25,6 @@ final class LogStore {
   private long term;
   private boolean diskEmpty = true;
 
-  /** The older segment may be overwritten once a durable snapshot reaches this index. */
-  private long olderSegmentEndIndex;
-
   /** The log's last record when the last recovered item was written. */
   private long recoveredTerm;
 
@@ -48,7 +45,6 @@ final class LogStore {
         }
       }
     }
-    olderSegmentEndIndex = getLastIndex();
     // Damage to the snapshot or the older segment matters only if it leaves a gap.
     boolean complete =
         base.isAfter(recoveredTerm, recoveredIndex)
@@ -103,16 +99,16 @@ final class LogStore {
     files.appendItem(item.putLong(getLast().term()).putLong(getLastIndex()).toBytes());
   }
 
-  /** Appends {@code record}, discarding any records from its index on. */
-  void appendRecord(LogRecord record) {
-    putRecord(record);
-    Encoder item = new Encoder(1 + Long.BYTES + Digest.BYTES + record.getEncodedSize());
-    files.appendItem(
-        item.putByte(RECORD_ITEM)
-            .putLong(record.index())
-            .put(record.previousHash())
-            .put(record)
-            .toBytes());
+  /** Puts {@code record} at {@code index}. If it differs from the one there, it ends the log. */
+  void appendRecord(long index, LogRecord record) {
+    LogPosition previous = getPosition(index - 1);
+    LogPosition position = previous.appendRecord(record);
+    if (!contains(index, position.hash())) {
+      putRecord(record, position);
+      Encoder item = new Encoder(1 + Long.BYTES + Digest.BYTES + record.getEncodedSize());
+      item.putByte(RECORD_ITEM).putLong(index).put(previous.hash()).put(record);
+      files.appendItem(item.toBytes());
+    }
   }
 
   /** Moves the base to a committed position, keeping the later records that follow from it. */
@@ -122,19 +118,6 @@ final class LogStore {
         .subList(0, contained ? (int) (position.index() - base.index()) : records.size())
         .clear();
     base = position;
-  }
-
-  /** Returns the index that a snapshot must reach to free the older segment. */
-  long getOlderSegmentEndIndex() {
-    return olderSegmentEndIndex;
-  }
-
-  void rotateIfPossible(long durableSnapshotIndex) {
-    if (files.isFull() && durableSnapshotIndex >= olderSegmentEndIndex) {
-      olderSegmentEndIndex = getLastIndex();
-      files.startNextSegment();
-      writePromise(term, diskEmpty);
-    }
   }
 
   private Entry getEntry(long index) {
@@ -149,17 +132,18 @@ final class LogStore {
       recoveredIndex = item.getCounter();
       return;
     }
-    LogRecord record = LogRecord.readFrom(item, item.getCounter(), Digest.readFrom(item));
+    recoveredIndex = item.getCounter();
+    Digest previousHash = Digest.readFrom(item);
+    LogRecord record = LogRecord.readFrom(item);
     recoveredTerm = record.term();
-    recoveredIndex = record.index();
     // Otherwise the snapshot covers or supersedes it.
-    if (contains(record.index() - 1, record.previousHash())) {
-      putRecord(record);
+    if (contains(recoveredIndex - 1, previousHash)) {
+      putRecord(record, getPosition(recoveredIndex - 1).appendRecord(record));
     }
   }
 
-  private void putRecord(LogRecord record) {
-    records.subList((int) (record.index() - base.index() - 1), records.size()).clear();
-    records.add(new Entry(record, getLast().appendRecord(record)));
+  private void putRecord(LogRecord record, LogPosition position) {
+    records.subList((int) (position.index() - base.index() - 1), records.size()).clear();
+    records.add(new Entry(record, position));
   }
 }

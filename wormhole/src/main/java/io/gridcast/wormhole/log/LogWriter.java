@@ -4,6 +4,8 @@ import io.gridcast.base.Encodable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -17,7 +19,8 @@ final class LogWriter {
   /** The last record that the application has. */
   LogPosition applied;
 
-  volatile Watermark watermark = Watermark.NONE;
+  volatile StoredPosition watermark = StoredPosition.NONE;
+  long syncCount;
 
   /** What an earlier boot had synced, until this boot's log reaches it or this boot votes. */
   StoredPosition earlierStored = StoredPosition.NONE;
@@ -27,10 +30,17 @@ final class LogWriter {
   private final Storage storage;
   private final LogApplication application;
   private final LogPosition initialPosition;
+  private final List<Runnable> syncCallbacks = new ArrayList<>();
+
+  /** The older segment may be overwritten once a durable snapshot reaches this index. */
+  private long olderSegmentEndIndex;
+
   private long durableSnapshotIndex;
   private boolean isWritingSnapshot;
-  private long syncStartNanos;
-  private long syncEndNanos;
+
+  /** When the sync in progress began, or {@code Long.MAX_VALUE}. */
+  private long syncStartNanos = Long.MAX_VALUE;
+
   private long lastSyncNanos;
 
   LogWriter(
@@ -53,59 +63,67 @@ final class LogWriter {
     }
     durableSnapshotIndex = applied.index();
     initialPosition = store.getLast();
+    olderSegmentEndIndex = store.getLastIndex();
   }
 
   void applyThrough(long index, boolean isVoter) {
     while (applied.index() < index) {
       applied = store.getPosition(applied.index() + 1);
-      application.applyRecord(store.getRecord(applied.index()));
+      application.applyRecord(applied.index(), store.getRecord(applied.index()));
     }
-    if (isVoter
-        || !watermark.isBeyond(applied)) { // An old log does not lower it while catching up.
-      watermark = new Watermark(applied.getHistoryId(), applied.index());
+    // An old log does not lower it while catching up.
+    if (isVoter || !watermark.isBeyond(applied, true)) {
+      watermark = new StoredPosition(applied);
     }
   }
 
+  /** Nothing is written without a request, so a refused host leaves its files unchanged. */
+  void requestSync(Runnable onSynced) {
+    syncCallbacks.add(onSynced);
+  }
+
+  /** Starts one sync for all requests, unless another is in progress. */
   void startSync(boolean isVoter, long nowNanos) {
     LogPosition last = store.getLast();
-    if (isVoter || !earlierStored.isBeyond(last)) {
+    if (isVoter || !earlierStored.isBeyond(last, false)) {
       earlierStored = StoredPosition.NONE;
+    }
+    if (syncCallbacks.isEmpty() || syncStartNanos != Long.MAX_VALUE) {
+      return;
     }
     // A log may be rolled back, and lack the epoch for that, until a live term has extended it.
     long markerMicros =
         last.equals(initialPosition) || last.term() < store.getTerm() ? 0 : last.timestampMicros();
-    StoredPosition stored =
-        earlierStored.index() > 0
-            ? earlierStored
-            : new StoredPosition(last.getHistoryId(), last.term(), last.index());
-    if (store.files.startSync(stored, () -> ports.recordSync(markerMicros))) {
-      syncStartNanos = nowNanos;
-      syncEndNanos = Long.MAX_VALUE;
-      store.files.runWhenSynced(
-          () -> {
-            syncEndNanos = ports.getNanos();
-            lastSyncNanos = syncEndNanos - nowNanos;
-          });
-    }
+    StoredPosition stored = earlierStored.index() > 0 ? earlierStored : new StoredPosition(last);
+    List<Runnable> callbacks = List.copyOf(syncCallbacks);
+    syncCallbacks.clear();
+    syncStartNanos = nowNanos;
+    store.files.writeItems(
+        stored,
+        () -> {
+          ports.recordSync(markerMicros);
+          syncStartNanos = Long.MAX_VALUE;
+          lastSyncNanos = ports.getNanos() - nowNanos;
+          syncCount++;
+          callbacks.forEach(Runnable::run);
+        });
   }
 
   /** Returns how long the last sync took, or the one in progress if that is longer. */
   long getSyncNanos(long nowNanos) {
-    return Math.max(lastSyncNanos, Math.min(nowNanos, syncEndNanos) - syncStartNanos);
+    return Math.max(lastSyncNanos, nowNanos - Math.min(nowNanos, syncStartNanos));
   }
 
   /** Returns whether the sync in progress has taken longer than a host timeout. */
   boolean isSyncHung(long nowNanos) {
-    return syncEndNanos == Long.MAX_VALUE
-        && nowNanos - syncStartNanos > settings.hostTimeout().toNanos();
+    return syncStartNanos < nowNanos - settings.hostTimeout().toNanos();
   }
 
   /** The result encodes the present state, on any thread and at any later time. */
   Supplier<Snapshot> captureSnapshot() {
     LogPosition position = applied;
-    int expectedBytes = application.estimateSnapshotBytes();
     Encodable state = application.captureSnapshot();
-    return () -> Snapshot.capture(position, expectedBytes, state);
+    return () -> Snapshot.capture(position, state);
   }
 
   /** Drops old records from memory, and frees the older segment by a snapshot. */
@@ -114,11 +132,13 @@ final class LogWriter {
     if (applied.index() - store.getBaseIndex() > retainedCount * 5L / 4) {
       store.moveBase(store.getPosition(applied.index() - retainedCount));
     }
-    store.rotateIfPossible(durableSnapshotIndex);
-    long requiredIndex = store.getOlderSegmentEndIndex();
-    if (!isWritingSnapshot
-        && durableSnapshotIndex < requiredIndex
-        && applied.index() >= requiredIndex) {
+    if (durableSnapshotIndex >= olderSegmentEndIndex) {
+      if (store.files.isFull()) {
+        olderSegmentEndIndex = store.getLastIndex();
+        store.files.startNextSegment();
+        store.writePromise(store.getTerm(), store.isDiskEmpty());
+      }
+    } else if (!isWritingSnapshot && applied.index() >= olderSegmentEndIndex) {
       tryWriteSnapshot(applied.index(), captureSnapshot(), onSnapshotWritten);
     }
   }

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.log;
 
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.log.ControlMessage.Ping;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -10,15 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What was last heard from each host of the cell. */
 final class Peers {
-  /** One host. The local host's entry has only its boot id. */
+  /** One boot of a host. The local host's entry has only its boot id. */
   static final class Peer {
     long bootId;
     long term;
     long heardAtNanos;
     long probedAtNanos;
-    long sentFrameCount;
     long reportNumber;
     @Nullable Probe probe;
+    @Nullable Ping ping;
+    long pingedAtNanos;
+
+    long roundTripNanos;
+
+    /** The requests to repeat lost records or reports since the last ping. */
+    int lossCount;
 
     /** Why the last frame did not update {@code heardAtNanos}, or empty. */
     String failure = "";
@@ -47,16 +54,15 @@ final class Peers {
 
   /** Records a frame, and returns whether it comes from another boot than the last one did. */
   boolean recordFrame(int host, ControlFrame frame, long nowNanos) {
-    Peer peer = peers[host];
-    boolean bootChanged = peer.bootId != frame.senderBootId();
+    boolean bootChanged = peers[host].bootId != frame.senderBootId();
+    Peer peer = bootChanged ? new Peer() : peers[host];
+    peer.heardAtNanos = peers[host].heardAtNanos;
+    peers[host] = peer;
     peer.bootId = frame.senderBootId();
-    peer.reportNumber = bootChanged ? 0 : peer.reportNumber;
     peer.term = frame.senderTerm();
     if (frame.message() instanceof Probe probe) {
       peer.probe = probe;
       peer.probedAtNanos = nowNanos;
-    } else if (bootChanged) {
-      peer.probe = null;
     }
     if (peer.probe != null && peer.probe.halted()) {
       peer.failure = "has halted with the alarm fork";
@@ -80,25 +86,21 @@ final class Peers {
   }
 
   /**
-   * Returns the median clock minus the local one. Peers' clocks are extrapolated on the monotonic
+   * Returns the median wall clock. The peers' last readings are extrapolated on the monotonic
    * clock, so a jump of the local wall clock shows at once.
    */
-  long computeClockOffsetMicros(long wallMicros, long nowNanos, long sinceNanos) {
+  long getMedianWallMicros(long wallMicros, long nowNanos) {
     long[] offsets = new long[peers.length];
     int count = 1; // The local clock, with offset 0.
     for (Peer peer : peers) {
       Probe probe = peer.probe;
-      if (probe != null && peer.probedAtNanos >= sinceNanos) {
+      if (probe != null) {
         offsets[count++] = probe.wallMicros() + (nowNanos - peer.probedAtNanos) / 1000 - wallMicros;
       }
-    }
-    if (count < Thresholds.QUORUM && sinceNanos != Long.MIN_VALUE) {
-      // After a pause no probe is recent, and the local clock alone must not set the cell's time.
-      return computeClockOffsetMicros(wallMicros, nowNanos, Long.MIN_VALUE);
     }
     Arrays.sort(offsets, 0, count);
     long lower = offsets[(count - 1) / 2];
     long upper = offsets[count / 2];
-    return Math.abs(lower) < Math.abs(upper) ? lower : upper;
+    return wallMicros + (Math.abs(lower) < Math.abs(upper) ? lower : upper);
   }
 }

@@ -20,11 +20,6 @@ final class Prober {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  final CommitMonitor commits;
-
-  /** Why this wormhole halted, in this boot or an earlier one, or empty. */
-  String forkEvidence = "";
-
   long forcedUntilNanos = Long.MIN_VALUE;
 
   private final CoreSettings settings;
@@ -44,6 +39,11 @@ final class Prober {
 
   private long evaluateAtNanos = Long.MIN_VALUE;
 
+  /** This host is stalled unless it applies {@code pendingIndex} by then. */
+  private long applyDeadlineNanos = NEVER;
+
+  private long pendingIndex;
+
   Prober(
       LogContext context,
       WormholePorts ports,
@@ -58,7 +58,6 @@ final class Prober {
     store = context.store();
     peers = context.peers();
     timeoutNanos = settings.electionTimeout().toNanos();
-    commits = new CommitMonitor(settings.hostTimeout().toNanos());
   }
 
   Probe createProbe(long nowNanos) {
@@ -73,13 +72,29 @@ final class Prober {
         nowNanos < forcedUntilNanos,
         consensus.isSyncingVote(),
         coldCandidateSinceNanos != NEVER,
-        !forkEvidence.isEmpty(),
+        consensus.isHalted(),
         writer.isSyncHung(nowNanos),
-        commits.isStalled(nowNanos),
+        isStalled(nowNanos),
         getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
         writer.watermark,
         writer.earlierStored,
         store.getLast());
+  }
+
+  /** Time without a coordinator does not count, or every outage would end with a false stall. */
+  void recordProgress(long nowNanos) {
+    int host = consensus.getCoordinatorHost();
+    Probe probe = host == Consensus.NO_HOST ? null : peers.get(host).probe;
+    long knownIndex =
+        probe != null ? probe.last().index() : host == settings.host() ? store.getLastIndex() : 0;
+    if (writer.applied.index() >= Math.min(pendingIndex, knownIndex)) {
+      pendingIndex = knownIndex;
+      applyDeadlineNanos = nowNanos + settings.hostTimeout().toNanos();
+    }
+  }
+
+  boolean isStalled(long nowNanos) {
+    return writer.applied.index() < pendingIndex && nowNanos > applyDeadlineNanos;
   }
 
   void onRoleChanged(Role role, long nowNanos) {
@@ -171,11 +186,7 @@ final class Prober {
   }
 
   long getMedianWallMicros() {
-    long nowNanos = ports.getNanos();
-    long wallMicros = ports.getWallMicros();
-    return wallMicros
-        + peers.computeClockOffsetMicros(
-            wallMicros, nowNanos, nowNanos - 4 * settings.getProbeIntervalNanos());
+    return peers.getMedianWallMicros(ports.getWallMicros(), ports.getNanos());
   }
 
   /** Returns the probes of the hosts that count as reachable. */
@@ -217,7 +228,7 @@ final class Prober {
           coldStart.participants.stream()
               .map(host -> new Boot(host, peers.get(host).bootId))
               .toList();
-      consensus.startCampaign(rule.orElseThrow(), boots);
+      consensus.startColdCampaign(rule.orElseThrow(), boots);
     }
   }
 

@@ -44,6 +44,7 @@ final class ReportChannel {
   void onReports(int sender, Peers.Peer peer, long senderTerm, boolean isLeader, Reports reports) {
     long startNumber = Math.max(reports.firstNumber(), peer.reportNumber + 1);
     if (reports.number() > startNumber) {
+      peer.lossCount++;
       transmitter.accept(sender, new ReportsLost(startNumber, reports.number()));
     }
     peer.reportNumber = Math.max(peer.reportNumber, reports.number());

@@ -20,29 +20,24 @@ final class Segment {
   /** Whether blocks are missing that had been synced, as opposed to a torn last write. */
   boolean damaged;
 
+  boolean hasUnreadableBlock;
+
   Segment(byte[] content) {
     this.content = content;
     for (int index = 0; index < content.length / SegmentBlock.BYTES; index++) {
       int offset = index * SegmentBlock.BYTES;
       SegmentBlock.readAt(content, offset).ifPresent(block -> addBlock(block, offset));
+      if (IntStream.range(offset, offset + SegmentBlock.BYTES)
+          .allMatch(position -> content[position] == Storage.UNREADABLE_BYTE)) {
+        hasUnreadableBlock = true;
+        damaged |= offset == getSize(); // It may hold a last write that was confirmed.
+      }
     }
     damaged |= !blocks.isEmpty() && blocks.get(blocks.size() - 1).fileSize() > content.length;
-    damaged |= isUnreadable(getSize()); // It may hold a last write that was confirmed.
   }
 
   int getSize() {
     return blocks.size() * SegmentBlock.BYTES;
-  }
-
-  boolean hasUnreadableBlock() {
-    return IntStream.range(0, content.length / SegmentBlock.BYTES)
-        .anyMatch(index -> isUnreadable(index * SegmentBlock.BYTES));
-  }
-
-  private boolean isUnreadable(int offset) {
-    return offset + SegmentBlock.BYTES <= content.length
-        && IntStream.range(offset, offset + SegmentBlock.BYTES)
-            .allMatch(index -> content[index] == Storage.UNREADABLE_BYTE);
   }
 
   private void addBlock(SegmentBlock block, int offset) {

@@ -27,9 +27,8 @@ final class SegmentFiles {
   private final DiskOwner owner;
   private final int segmentBytes;
   private final int[] fileSizes = new int[NAMES.size()];
-  private final List<ByteArrayOutputStream> unwrittenBlocks = new ArrayList<>();
-  private List<Runnable> unwrittenCallbacks = new ArrayList<>();
-  private List<Runnable> lastWriteCallbacks = new ArrayList<>();
+  private final List<byte[]> unwrittenBlocks = new ArrayList<>();
+  private final ByteArrayOutputStream openBlock = new ByteArrayOutputStream();
 
   /** The newer segment as it was found, until this boot's first write. */
   private @Nullable Segment recovered;
@@ -37,11 +36,8 @@ final class SegmentFiles {
   private @Nullable Segment damagedOlder;
   private long generation;
   private long highestGeneration;
-  private long savedGeneration;
   private int fileIndex;
   private int size;
-  private boolean writing;
-  private long syncCount;
 
   SegmentFiles(Storage storage, DiskOwner owner, int segmentBytes) {
     this.storage = storage;
@@ -65,7 +61,7 @@ final class SegmentFiles {
                 .orElse(0L)
             > newer.generation;
     newer.damaged |= older.damaged && older.blocks.isEmpty(); // Its generation is unknown.
-    damagedOlder = older.damaged || older.hasUnreadableBlock() ? older : null;
+    damagedOlder = older.damaged || older.hasUnreadableBlock ? older : null;
     recovered = newer;
     return List.of(older, newer);
   }
@@ -82,68 +78,23 @@ final class SegmentFiles {
   }
 
   void appendItem(byte[] item) {
-    if (unwrittenBlocks.isEmpty()
-        || getLastBlock().size() + item.length > SegmentBlock.MAX_ITEM_BYTES) {
-      unwrittenBlocks.add(new ByteArrayOutputStream(item.length));
+    if (openBlock.size() + item.length > SegmentBlock.MAX_ITEM_BYTES) {
+      closeBlock();
     }
-    getLastBlock().writeBytes(item);
-  }
-
-  long getSyncCount() {
-    return syncCount;
-  }
-
-  /** Runs {@code callback} when all items so far are durable, which may be at once. */
-  void runWhenSynced(Runnable callback) {
-    if (!unwrittenBlocks.isEmpty()) {
-      unwrittenCallbacks.add(callback);
-    } else if (writing) {
-      lastWriteCallbacks.add(callback);
-    } else {
-      callback.run();
-    }
+    openBlock.writeBytes(item);
   }
 
   /**
-   * Starts a write unless one is in progress, so that one sync serves all items that waited.
-   * Nothing is written until a callback needs it, so a refused host leaves its files unchanged.
+   * Writes and syncs the appended items. No other write may be in progress.
    *
-   * @param stored the position that is durable after this write
-   * @param firstCallback runs before all other callbacks of this write
-   * @return whether a write began
-   */
-  boolean startSync(StoredPosition stored, Runnable firstCallback) {
-    if (writing || unwrittenCallbacks.isEmpty()) {
-      return false;
-    }
-    unwrittenCallbacks.add(0, firstCallback);
-    submitWrite(stored);
-    return true;
-  }
-
-  private ByteArrayOutputStream getLastBlock() {
-    return unwrittenBlocks.get(unwrittenBlocks.size() - 1);
-  }
-
-  /**
-   * The first write copies the segment to a new file. After a failed sync the page cache shows
+   * <p>The first write copies the segment to a new file. After a failed sync the page cache shows
    * blocks that no later sync stores, and writing them again in place could tear them.
    */
-  private void submitWrite(StoredPosition stored) {
+  void writeItems(StoredPosition stored, Runnable onSynced) {
+    closeBlock();
     int startOffset = recovered == null ? size : 0;
     byte[] bytes = encodeBlocks(startOffset);
-    List<Runnable> callbacks = unwrittenCallbacks;
-    lastWriteCallbacks = callbacks;
-    unwrittenCallbacks = new ArrayList<>();
-    writing = true;
-    long writtenGeneration = generation;
-    Runnable onDurable =
-        () -> {
-          writing = false;
-          saveGeneration(writtenGeneration);
-          syncCount++;
-          callbacks.forEach(Runnable::run);
-        };
+    Runnable onDurable = startOffset > 0 ? onSynced : createGenerationWriter(onSynced);
     if (recovered == null) {
       storage.write(NAMES.get(fileIndex), startOffset, bytes, stored, onDurable);
     } else {
@@ -173,12 +124,17 @@ final class SegmentFiles {
     }
   }
 
-  private void saveGeneration(long durableGeneration) {
-    if (savedGeneration != durableGeneration) {
-      savedGeneration = durableGeneration;
-      byte[] bytes = StoredFormat.startEncoding(16).putLong(durableGeneration).toBytes();
+  private void closeBlock() {
+    unwrittenBlocks.add(openBlock.toByteArray());
+    openBlock.reset();
+  }
+
+  private Runnable createGenerationWriter(Runnable next) {
+    byte[] bytes = StoredFormat.startEncoding(16).putLong(generation).toBytes();
+    return () -> {
       storage.replace(GENERATION_FILE_NAME, () -> StoredFormat.addChecksum(bytes), null, () -> {});
-    }
+      next.run();
+    };
   }
 
   /** Takes the unwritten blocks, and returns the file's bytes from {@code startOffset}. */
@@ -195,8 +151,8 @@ final class SegmentFiles {
     }
     int fileSize = recovered == null ? durableFileSize : endOffset;
     byte[] bytes = new byte[endOffset - startOffset];
-    for (ByteArrayOutputStream items : unwrittenBlocks) {
-      new SegmentBlock(owner, generation, syncedSize, fileSize, items.toByteArray())
+    for (byte[] items : unwrittenBlocks) {
+      new SegmentBlock(owner, generation, syncedSize, fileSize, items)
           .writeAt(bytes, size - startOffset);
       size += SegmentBlock.BYTES;
     }

@@ -9,8 +9,8 @@ import java.util.Optional;
 record Snapshot(LogPosition position, byte[] bytes) {
   static final String FILE_NAME = "snapshot";
 
-  static Snapshot capture(LogPosition position, int expectedStateBytes, Encodable state) {
-    Encoder encoder = StoredFormat.startEncoding(expectedStateBytes + 2048);
+  static Snapshot capture(LogPosition position, Encodable state) {
+    Encoder encoder = StoredFormat.startEncoding(2048);
     return new Snapshot(
         position, StoredFormat.addChecksum(encoder.put(position).put(state).toBytes()));
   }

@@ -6,16 +6,23 @@ import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 
 /**
- * The last record that a host has synced. Unlike a {@link Watermark} it is durable before the host
- * acknowledges that record, which may never commit.
+ * A record that a host has synced, or knows to be committed. It is kept beside the replicas' data,
+ * and so reveals a rollback of the log.
  */
 public record StoredPosition(HistoryId historyId, long term, long index) implements Encodable {
   public static final StoredPosition NONE = new StoredPosition(Branch.NONE.historyId(), 0, 0);
 
-  /** Returns whether a log that ends at {@code last} lacks the record without a forced start. */
-  boolean isBeyond(LogPosition last) {
+  StoredPosition(LogPosition position) {
+    this(position.getHistoryId(), position.term(), position.index());
+  }
+
+  /**
+   * Returns whether a log that ends at {@code last} lacks the record without a forced start. A
+   * later term may discard a record unless it {@code isCommitted}.
+   */
+  boolean isBeyond(LogPosition last, boolean isCommitted) {
     return historyId.equals(last.getHistoryId())
-        ? term > last.term() || (term == last.term() && index > last.index())
+        ? term > last.term() || ((isCommitted || term == last.term()) && index > last.index())
         : index > 0 && !last.replaces(historyId);
   }
 

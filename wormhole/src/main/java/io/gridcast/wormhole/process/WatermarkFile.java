@@ -10,7 +10,6 @@ import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.StoredPosition;
-import io.gridcast.wormhole.log.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -32,14 +31,14 @@ final class WatermarkFile {
   private static final long WRITE_INTERVAL_MILLIS = 200;
 
   private final Path file;
-  private Watermark written = Watermark.NONE;
+  private StoredPosition written = StoredPosition.NONE;
 
   WatermarkFile(WormholeConfig config) {
     file = config.replicasDirectory().resolve("watermark");
   }
 
-  Watermark readWatermark() throws IOException {
-    return readRecord(0, Watermark::readFrom, Watermark.NONE);
+  StoredPosition readWatermark() throws IOException {
+    return readRecord(0, StoredPosition::readFrom, StoredPosition.NONE);
   }
 
   StoredPosition readStoredPosition() throws IOException {
@@ -56,17 +55,17 @@ final class WatermarkFile {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
-  void startWriting(Supplier<Watermark> source) {
+  void startWriting(Supplier<StoredPosition> source) {
     Runnable task = () -> writeWatermark(source);
     Runtime.getRuntime().addShutdownHook(new Thread(task));
     Executors.newSingleThreadScheduledExecutor(body -> EventLoop.createThread("watermark", body))
         .scheduleWithFixedDelay(task, 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private synchronized void writeWatermark(Supplier<Watermark> source) {
-    Watermark watermark = source.get();
+  private synchronized void writeWatermark(Supplier<StoredPosition> source) {
+    StoredPosition watermark = source.get();
     if (!watermark.equals(written)) {
-      written = tryWriteRecord(0, watermark) ? watermark : Watermark.NONE;
+      written = tryWriteRecord(0, watermark) ? watermark : StoredPosition.NONE;
     }
   }
 

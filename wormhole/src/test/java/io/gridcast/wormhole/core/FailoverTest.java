@@ -37,8 +37,8 @@ class FailoverTest {
     "PARTITION, 2, 100",
     "OUTBOUND_LOSS, 2, 100",
     "INBOUND_LOSS, 2, 120",
-    "PAUSE, 20, 200",
-    "PARTITION, 20, 200"
+    "PAUSE, 20, 170",
+    "PARTITION, 20, 170"
   })
   void outageOfAnyLengthDelaysNoCommitBeyondLimit(
       Fault fault, int roundTripMillis, int maxLatencyMillis) {

@@ -15,8 +15,8 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.log.TestLogs;
-import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -76,7 +76,7 @@ final class SimulatedHost implements WormholePorts {
   void start() {
     storage.setBackground(task -> scheduleEvent(syncNanos, task));
     core = new WormholeCore(settings, cell.cellId, this, storage);
-    core.getLog().restoreWatermark(Watermark.NONE, storage.storedPosition);
+    core.getLog().restoreWatermark(StoredPosition.NONE, storage.storedPosition);
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});
   }

@@ -10,7 +10,6 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.core.MemoryStorage;
 import io.gridcast.wormhole.log.ControlMessage.Append;
 import io.gridcast.wormhole.log.ControlMessage.Suspicion;
-import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -123,7 +122,7 @@ class PeerAckTest {
   void doesNotAcknowledgeAfterPromisingLaterTerm(boolean isCold) {
     LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
     nowNanos += Duration.ofMillis(40).toNanos();
-    receiveMessage(1, 1, new VoteRequest(isCold, 2, first));
+    receiveMessage(1, 1, new ControlMessage.Vote(1, isCold, 2, first));
 
     assertThat(log.getStatus().term()).isEqualTo(2);
     assertThat(collectAcksAfterSilence()).isEmpty();
@@ -148,16 +147,7 @@ class PeerAckTest {
   private LogPosition receiveRecord(
       LogPosition previous, long term, long termStartIndex, long admitIndex) {
     LogRecord record =
-        new LogRecord(
-            previous.index() + 1,
-            previous.hash(),
-            term,
-            0,
-            0,
-            0,
-            LogRecord.Kind.ORDINARY,
-            List.of(),
-            new byte[0]);
+        new LogRecord(term, 0, 0, 0, LogRecord.Kind.ORDINARY, List.of(), new byte[0]);
     receiveMessage(
         COORDINATOR_HOST,
         term,

@@ -8,10 +8,8 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.core.MemoryStorage;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;
-import io.gridcast.wormhole.log.ControlMessage.Handover;
 import io.gridcast.wormhole.log.ControlMessage.Suspicion;
 import io.gridcast.wormhole.log.ControlMessage.Vote;
-import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import io.gridcast.wormhole.log.LogRecord.Boot;
 import io.gridcast.wormhole.log.LogRecord.Kind;
 import java.time.Duration;
@@ -49,7 +47,7 @@ final class ScriptedHost {
 
   ScriptedHost() {
     CoreSettings settings = CoreSettings.createDefault(0, List.of(0), Duration.ZERO);
-    LinkMonitor links = new LinkMonitor(settings.electionTimeout().toNanos(), 0);
+    LinkMonitor links = new LinkMonitor(peers, settings.electionTimeout().toNanos(), 0);
     consensus =
         new Consensus(
             new LogContext(
@@ -81,7 +79,7 @@ final class ScriptedHost {
       }
       case "propose" -> consensus.appendRecord(List.of(), new byte[0], 0);
       case "cold-start" ->
-          consensus.startCampaign(
+          consensus.startColdCampaign(
               Event.COLD_START_ALL_HOSTS,
               getNumbers("hosts").mapToObj(host -> new Boot(host, BOOT_ID)).toList());
       default -> getNumbers("from").forEach(sender -> receiveMessage(sender, words[0]));
@@ -99,30 +97,25 @@ final class ScriptedHost {
     long bootId = Math.max(BOOT_ID, getNumber("boot"));
     ControlFrame frame =
         new ControlFrame(
-            bootId, BOOT_ID, getNumber("term"), store.getLast().getBranchId(), createMessage(verb));
+            bootId,
+            BOOT_ID,
+            getNumber("term"),
+            store.getLast().getBranchId(),
+            createMessage(sender, verb));
     if (peers.recordFrame(sender, frame, nowNanos)) {
       consensus.onBootChanged(sender, nowNanos);
     }
     consensus.onFrame(sender, frame, nowNanos);
   }
 
-  private ControlMessage createMessage(String verb) {
+  private ControlMessage createMessage(int sender, String verb) {
     long term = getNumber("term");
     List<LogRecord> records = new ArrayList<>();
     LogPosition last = LogPosition.START;
     for (int recordTerm : getNumbers("log").toArray()) {
       LogRecord record =
           nameRecord(
-              new LogRecord(
-                  last.index() + 1,
-                  last.hash(),
-                  recordTerm,
-                  0,
-                  0,
-                  0,
-                  Kind.ORDINARY,
-                  List.of(),
-                  new byte[0]));
+              last, new LogRecord(recordTerm, 0, 0, 0, Kind.ORDINARY, List.of(), new byte[0]));
       records.add(record);
       last = last.appendRecord(record);
     }
@@ -137,21 +130,19 @@ final class ScriptedHost {
               getNumber("admit"),
               false,
               records);
-      case "ack" -> new Ack(true, getNumber("index"), Boolean.parseBoolean(arguments.get("voter")));
+      case "ack" -> new Ack(getNumber("index"), 0, 0, Boolean.parseBoolean(arguments.get("voter")));
       case "suspicion" ->
           new Suspicion(getNumber("synced"), Boolean.parseBoolean(arguments.get("eligible")), last);
-      case "vote-request" -> new VoteRequest(isCold, term, last);
-      case "vote" -> new Vote(isCold, term, last.hash());
-      case "handover" -> new Handover(getNumber("index"), 0);
+      case "vote-request" -> new Vote(sender, isCold, term, last);
+      case "vote" -> new Vote(0, isCold, term, last);
       default -> throw new IllegalArgumentException("unknown verb=" + verb);
     };
   }
 
   /** Returns the first record that has ended a log with the same terms as {@code record}'s. */
-  private LogRecord nameRecord(LogRecord record) {
-    String name =
-        logNames.get(record.previousHash()) + (record.index() > 1 ? "," : "") + record.term();
-    logNames.put(record.computeHash(), name);
+  private LogRecord nameRecord(LogPosition previous, LogRecord record) {
+    String name = logNames.get(previous.hash()) + (previous.index() > 0 ? "," : "") + record.term();
+    logNames.put(previous.appendRecord(record).hash(), name);
     return lastRecords.computeIfAbsent(name, key -> record);
   }
 
@@ -163,12 +154,12 @@ final class ScriptedHost {
         syncs.add(sync);
       }
       LongStream.rangeClosed(1, store.getLastIndex())
-          .mapToObj(store::getRecord)
-          .forEach(this::nameRecord);
+          .forEach(index -> nameRecord(store.getPosition(index - 1), store.getRecord(index)));
       if (effect instanceof Effect.Send send) {
         receiversByLine
             .computeIfAbsent(
-                "send " + describeFrame(send.frame()) + " to=", key -> new ArrayList<>())
+                "send " + describeFrame(send.host(), send.frame()) + " to=",
+                key -> new ArrayList<>())
             .add(Integer.toString(send.host()));
       } else {
         receiversByLine.put(effect.toString(), List.of());
@@ -176,19 +167,16 @@ final class ScriptedHost {
     }
   }
 
-  private String describeFrame(ControlFrame frame) {
+  private String describeFrame(int receiver, ControlFrame frame) {
     ControlMessage message = frame.message();
     long term = frame.senderTerm();
     if (message instanceof Append append) {
-      Digest lastHash =
-          append.records().stream()
-              .map(LogRecord::computeHash)
-              .reduce(append.previousHash(), (previous, next) -> next);
+      Digest lastHash = store.getPosition(append.previousIndex() + append.records().size()).hash();
       return "append term=%s log=%s commit=%s admit=%s"
           .formatted(term, logNames.get(lastHash), append.commitIndex(), append.admitIndex());
     } else if (message instanceof Ack ack) {
-      return "%s term=%s index=%s voter=%s"
-          .formatted(ack.matched() ? "ack" : "refusal", term, ack.index(), ack.voter());
+      return "ack term=%s index=%s voter=%s".formatted(term, ack.syncedIndex(), ack.voter())
+          + (ack.nextIndex() > 0 ? " next=" + ack.nextIndex() : "");
     } else if (message instanceof Suspicion suspicion) {
       return "suspicion term=%s log=%s synced=%s eligible=%s"
           .formatted(
@@ -196,15 +184,15 @@ final class ScriptedHost {
               logNames.get(suspicion.last().hash()),
               suspicion.syncedIndex(),
               suspicion.isEligible());
-    } else if (message instanceof VoteRequest request) {
-      return "vote-request " + describeVote(request.toVote());
     }
-    return message instanceof Vote vote ? "vote " + describeVote(vote) : message.toString();
+    return message instanceof Vote vote
+        ? (vote.candidateHost() == receiver ? "vote " : "vote-request ") + describeVote(vote)
+        : message.toString();
   }
 
   private String describeVote(Vote vote) {
     return "term=%s log=%s cold=%s"
-        .formatted(vote.term(), logNames.get(vote.lastHash()), vote.isCold());
+        .formatted(vote.term(), logNames.get(vote.last().hash()), vote.isCold());
   }
 
   private long getNumber(String name) {

@@ -41,8 +41,7 @@ class SegmentFilesTest {
 
   private static void writeItem(SegmentFiles files, int value) {
     files.appendItem(new byte[] {(byte) value});
-    files.runWhenSynced(() -> {});
-    files.startSync(StoredPosition.NONE, () -> {});
+    files.writeItems(StoredPosition.NONE, () -> {});
   }
 
   private static void runTasks(Queue<Runnable> tasks) {

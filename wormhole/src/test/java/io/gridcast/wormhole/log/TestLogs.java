@@ -11,7 +11,6 @@ public final class TestLogs {
   public static void writeEmptyLog(Storage storage, CellId cellId, int host) {
     LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, LogPosition.START);
     store.writePromise(0, false);
-    store.files.runWhenSynced(() -> {});
-    store.files.startSync(StoredPosition.NONE, () -> {});
+    store.files.writeItems(StoredPosition.NONE, () -> {});
   }
 }
