@@ -130,3 +130,61 @@ makes redundant. The rest of the reduction would have had to come from the expli
 | a `HashSet` in place of the table in `EntryHistory` | 50 | A throttled shard retains 98,304 entries, which would each cost two objects. |
 | no estimate of a snapshot's size | 27 | The encoder would grow its buffer repeatedly for a snapshot of 10 MB. |
 | flushing every socket after each poll | 6 | A replica that does not read would wake the event loop continually. |
+
+## Below the size of 0.3.0
+
+We had looked for rules that the election made redundant. The savings were in mechanisms that did one job twice. `log` now has 3,816 lines, and no code was moved out of it.
+
+| before | now |
+| --- | --- |
+| The coordinator stopped appending and sent `Handover`, with a deadline and repetitions. | It votes for its successor, and asks the others to. |
+| `VoteRequest`, `Vote` and the election's `Choice` | one `Vote`, which is a request to any host but its candidate |
+| Pings carried frame counts and two loss rates. | The coordinator counts the requests to repeat a record or a report. |
+| `Ack`, a refusal and `SnapshotAck` | one `Ack` with the follower's state; each heartbeat repeats a snapshot's window |
+| `SegmentFiles` and `LogWriter` both tracked the sync in progress. | only `LogWriter` does |
+| A record held its index and its predecessor's hash, and a follower hashed it 3 times. | Only its position does, and it is hashed once. |
+| a jitter and an advantage for each host, over a mean of two samples | one decaying peak for each host |
+| `Watermark` and `StoredPosition`; a grace period beside the extended timeout; an estimate of a snapshot's size | one type; the timeout; no estimate |
+
+The price is in the handover. Loss on every link, and reordering, now look like the coordinator's own, so they can move the role about every 40 s.
+The first version failed on a capped link in 11 of 20 seeds. We took it that the request was lost and the old coordinator, with the longest log, was elected again, so a host that hands over is now ineligible.
+
+Giving the clock file the log's checksum saved 9 lines. We reverted it: the upgrade keeps that file, so that pending commands do not expire.
+
+## A coordinator that returns during the vote
+
+With round trips of 20 ms, the test's limit had been raised from 170 to 200 ms. We blamed the timeouts that the pauses extend. The slow cases were all a coordinator that returned
+as the others voted: its next record voided the votes, and the voters then waited 36 ms before they suspected again. The slowest commit in ms, over 6 seeds:
+
+| change, each on top of the one above | pauses | partitions |
+| --- | --- | --- |
+| a coordinator that steps down drops its extension | 176 | 174 |
+| a candidate that gets a void vote suspects at once, and its voters follow | 160 | 174 |
+| a follower that gets a valid vote votes for itself, and so takes no further record | 160 | 161 |
+
+## The busiest shard
+
+The earlier traces counted untraced messages as network time, so their 142 ms before the vote meant nothing. In 62 s of the workload, the 5 failovers stopped commits for 60 to 73 ms. Most late messages were
+elsewhere: at gaps of 90 to 115 ms without a fault, with syncs as long; at checkpoints; at the views 3 s after a host's death; and in the busiest shard, for 300 ms after any of these.
+
+That shard gets about 4,900 requests a second, and changed between direct votes and proposals at 4,000. We paused the coordinator 38 times in one minute, and a patched build changed variants every 3 s.
+The times are that shard's, in ms. Each block is one run on a machine that also ran builds.
+
+| variant, on tmpfs | p50 | p90 | p99 | max |
+| --- | --- | --- | --- | --- |
+| as before | 16 | 51 | 158 | 345 |
+| no `RequestPacer` | 16 | 27 | 76 | 142 |
+| proposals and the client's checks 100 ms later | 17 | 39 | 84 | 166 |
+| those, and always direct votes | 13 | 21 | 72 | 105 |
+| those, and no pacer | 12 | 20 | 67 | 144 |
+
+| variant, on the disk | p50 | p90 | p99 | max |
+| --- | --- | --- | --- | --- |
+| direct votes up to 8,000 a second (chosen) | 18 | 44 | 93 | 185 |
+| and a stall's backlog may use the budget that the stall left | 19 | 53 | 118 | 202 |
+| that, and the later timeouts | 20 | 53 | 96 | 158 |
+| that, and no pacer | 21 | 44 | 87 | 140 |
+
+The second run had 2 late messages of 598,477. Its variants differ about as much in the other shards, so we kept none of them. The pacer stays for `peak.toml`, where we did not measure its removal.
+
+**The client's profile is flat.** Of its I/O threads' time, 43% is in `write`, `read` and `epoll_wait`, 19% in TLS and 6% in signing. We changed nothing there.

@@ -2,6 +2,7 @@ package io.gridcast.replica;
 
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Placement;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,9 @@ public record ReplicaSettings(
     long checkpointIntervalMicros,
     int maxDirectRequestsPerSecond,
     GroupLimits declaredLimits) {
-  public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = 4000;
+  /** Leaves a third of a voter's budget for commands and repeated votes. */
+  public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = Budgets.VOTES_PER_SECOND * 2 / 3;
+
   public static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   public static final long DEFAULT_CHECKPOINT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
 

@@ -30,6 +30,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StormScenarioTest {
   private static final int NORMAL_RATE = 83;
 
+  /** A group switches to proposals at 60 times the normal rate. */
+  private static final CellSettings LOW_DIRECT_RATE =
+      CellSettings.DEFAULT.withMaxDirectRequestsPerSecond(4000);
+
   @ParameterizedTest
   @CsvSource({"SLOW,CENSOR,1,30", "EQUIVOCATE,LIE,2,200", "FLOOD,SILENT,3,30"})
   void tenfoldRateWithHostileMembersAndClientsMeetsTheDeadline(
@@ -93,21 +97,20 @@ class StormScenarioTest {
   @CsvSource({"25,1,20,25", "25,2,20,25", "60,3,50,100", "60,4,50,100"})
   void shortBurstAndTheSwitchesThatItCausesAddNoTimeout(
       int multiplier, long seed, long maxP99Millis, long maxMillis) {
-    assertBurstLatencies(multiplier, seed, maxP99Millis, maxMillis);
+    assertBurstLatencies(LOW_DIRECT_RATE, multiplier, seed, maxP99Millis, maxMillis);
   }
 
-  /** The latencies are close to these limits, so the outcome of one seed depends on its timing. */
   @Test
   @ExpectedFailure("weakened-fault-tests")
   void shortBurstOfSixtyTimesTheRateIsAsFastAsOneOfTwentyFive() {
     for (long seed = 3; seed <= 34; seed++) {
-      assertBurstLatencies(60, seed, 20, 25);
+      assertBurstLatencies(CellSettings.DEFAULT, 60, seed, 20, 25);
     }
   }
 
   private static void assertBurstLatencies(
-      int multiplier, long seed, long maxP99Millis, long maxMillis) {
-    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 30, seed);
+      CellSettings settings, int multiplier, long seed, long maxP99Millis, long maxMillis) {
+    AttackedGroup shard = new AttackedGroup(settings, 30, seed);
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
 
     for (int round = 0; round < 3; round++) {
@@ -125,7 +128,7 @@ class StormScenarioTest {
 
   @Test
   void busyGroupProposesAllButCommandsUntilTheLoadEnds() {
-    AttackedGroup shard = new AttackedGroup(CellSettings.DEFAULT, 30);
+    AttackedGroup shard = new AttackedGroup(LOW_DIRECT_RATE, 30);
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.CENSOR));
     shard.measureBurst(5000, Nanos.SECOND / 5);
     long initialBatchCount = shard.countBatches();

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
 public final class BatchFetcher {
-  /** Keeps up with a shard's 4,000 batches a second while a fetch takes 60 ms. */
+  /** Keeps up with a shard's 8,000 batches a second while a fetch takes 30 ms. */
   private static final int MAX_OUTSTANDING = 256;
 
   /** Covers the retries during several seconds in which a correct peer is slow to answer. */

@@ -20,6 +20,7 @@ final class FailureDetector {
   private static final int SILENT_TICKS = 4;
   private static final int EXTENDED_TIMEOUT_TICKS = 30;
   private static final int FLOOD_TICKS = 3;
+  private static final int LAGGING_TICKS = 3;
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ReplicaContext context;
@@ -36,6 +37,7 @@ final class FailureDetector {
   void onPong(Peer peer, long token, long nowNanos) {
     if (peer.pingSentNanos != Long.MAX_VALUE && token == peer.pingToken) {
       peer.silentTickCount = 0;
+      peer.roundTripNanos = nowNanos - peer.pingSentNanos;
       if (isOverdue(peer, nowNanos)) {
         peer.extendedTimeoutTicks = EXTENDED_TIMEOUT_TICKS;
       } else {
@@ -65,7 +67,11 @@ final class FailureDetector {
     }
     // A replica that hears no quorum is more likely to be cut off itself than to be right.
     boolean hearsQuorum = promptCount + 1 >= Thresholds.QUORUM;
+    long maxRoundTripNanos =
+        2 * getMedianRoundTripNanos(peers) + context.getSettings().hedgeDelayNanos();
     for (Peer peer : peers) {
+      peer.laggingTickCount =
+          peer.roundTripNanos > maxRoundTripNanos ? peer.laggingTickCount + 1 : 0;
       peer.floodTickCount = peer.wasThrottledInTick ? peer.floodTickCount + 1 : 0;
       peer.wasThrottledInTick = false;
       if (!hearsQuorum || !peer.isMemberOf(context.getView())) {
@@ -91,6 +97,11 @@ final class FailureDetector {
       }
       sendPing(peer, nowNanos);
     }
+  }
+
+  /** Returns whether a hedge would overtake the proposals of {@code peer} anyway. */
+  static boolean isLagging(Peer peer) {
+    return peer.laggingTickCount >= LAGGING_TICKS;
   }
 
   static boolean isFlooding(Peer peer) {
@@ -121,6 +132,11 @@ final class FailureDetector {
           .send(new WormholeCall.Accusation(peer.slot, peer.member.incarnation(), reason));
       context.getCounters().increment(ReplicaCounter.ACCUSATIONS);
     }
+  }
+
+  private static long getMedianRoundTripNanos(List<Peer> peers) {
+    long[] nanos = peers.stream().mapToLong(peer -> peer.roundTripNanos).sorted().toArray();
+    return nanos.length == 0 ? 0 : nanos[nanos.length / 2];
   }
 
   private boolean isOverdue(Peer peer, long nowNanos) {

@@ -48,6 +48,12 @@ final class Peer {
 
   int slowTickCount;
   int floodTickCount;
+
+  /** Consecutive ticks in which {@code roundTripNanos} was far above that of most peers. */
+  int laggingTickCount;
+
+  long roundTripNanos;
+
   boolean wasThrottledInTick;
 
   /** For how many more ticks its host is restricted, since its key opened a link in vain. */

@@ -187,11 +187,15 @@ public final class Peers implements LinkListener {
     return peer != null && detector.isResponsive(peer, nowNanos);
   }
 
-  /** Returns a bit for each peer that {@link #isResponsive}. */
+  /** Returns a bit for each peer that {@link #isResponsive}, and about as fast as the others. */
   public int getResponsiveSlots(long nowNanos) {
     int slots = 0;
     for (Peer peer : peers) {
-      slots |= !peer.isSuccessor && detector.isResponsive(peer, nowNanos) ? 1 << peer.slot : 0;
+      if (!peer.isSuccessor
+          && detector.isResponsive(peer, nowNanos)
+          && !FailureDetector.isLagging(peer)) {
+        slots |= 1 << peer.slot;
+      }
     }
     return slots;
   }
