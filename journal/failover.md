@@ -133,7 +133,7 @@ makes redundant. The rest of the reduction would have had to come from the expli
 
 ## Below the size of 0.3.0
 
-We had looked for rules that the election made redundant. The savings were in mechanisms that did one job twice. `log` now has 3,816 lines, and no code was moved out of it.
+We had looked for rules that the election made redundant. The savings were in mechanisms that did one job twice. `log` now has 3,817 lines, and no code was moved out of it.
 
 | before | now |
 | --- | --- |
@@ -148,6 +148,12 @@ We had looked for rules that the election made redundant. The savings were in me
 
 The price is in the handover. Loss on every link, and reordering, now look like the coordinator's own, so they can move the role about every 40 s.
 The first version failed on a capped link in 11 of 20 seeds. We took it that the request was lost and the old coordinator, with the longest log, was elected again, so a host that hands over is now ineligible.
+
+Without the jitter, an overload of all hosts caused up to 2 handovers in 10 s. A slower decay of the peak left an election in 1 of 16 runs, and a margin that grows with
+the delay kept the role at an outer site. A successor that needs over 20 ms must now be 4 times faster: no handover or election in those 16 runs.
+
+**The wormhole's CPU is about the same.** In the one quiet pair of 3 with `CommitBenchmark` at 5,000 commits a second, it was 0.38 ms before and 0.37 after. A third of it is the
+syncs, of which the second guards against a restored log.
 
 Giving the clock file the log's checksum saved 9 lines. We reverted it: the upgrade keeps that file, so that pending commands do not expire.
 
@@ -186,5 +192,8 @@ The times are that shard's, in ms. Each block is one run on a machine that also 
 | that, and no pacer | 21 | 44 | 87 | 140 |
 
 The second run had 2 late messages of 598,477. Its variants differ about as much in the other shards, so we kept none of them. The pacer stays for `peak.toml`, where we did not measure its removal.
+
+**Messages are still late when a host dies.** One run had 9 faults of 7 kinds in 85 s, with 26 of 32 cores busy, partly with builds: 3,336 of 847,581 were late, and the slowest took 410 ms. They waited a mean
+of 133 ms for cores. The worst seconds began 3 s after a host was killed, when all shards commit a view together. We did not find what that costs.
 
 **The client's profile is flat.** Of its I/O threads' time, 43% is in `write`, `read` and `epoll_wait`, 19% in TLS and 6% in signing. We changed nothing there.

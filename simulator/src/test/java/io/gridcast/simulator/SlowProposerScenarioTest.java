@@ -6,7 +6,6 @@ import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.simulator.AttackedGroup.FirstProposers;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -16,7 +15,6 @@ class SlowProposerScenarioTest {
   private final AttackedGroup shard = new AttackedGroup(false, FirstProposers.HOSTILE_SLOTS);
 
   @Test
-  @ExpectedFailure("weakened-fault-tests")
   void demotesProposersThatRaiseTheirDelaySlowly() {
     long normalNanos = measureMedianNanos();
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));

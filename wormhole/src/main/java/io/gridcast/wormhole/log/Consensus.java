@@ -197,8 +197,8 @@ final class Consensus {
         long deadlineNanos = coordinator.sendDueFrames(commitIndex, nowNanos);
         int successorHost = coordinator.selectSuccessor(commitIndex, nowNanos);
         if (successorHost != NO_HOST && isVoter) { // The request follows the log's last record.
-          tryVote(
-              new Vote(successorHost, false, store.getTerm() + 1, store.getLast()), "it is faster");
+          Vote vote = new Vote(successorHost, false, true, store.getTerm() + 1, store.getLast());
+          tryVote(vote, "it is faster");
         }
         return deadlineNanos;
       }
@@ -233,7 +233,7 @@ final class Consensus {
   /** Asks all of {@code boots} for their votes in a new term. */
   void startColdCampaign(Event outcome, List<Boot> boots) {
     long term = Math.max(store.getTerm(), context.peers().getHighestTerm()) + 1;
-    Vote vote = new Vote(host, true, term, store.getLast());
+    Vote vote = new Vote(host, true, false, term, store.getLast());
     if (tryVote(vote, "a cold start is due")) {
       election.openCampaign(vote, outcome, boots);
     }

@@ -71,11 +71,12 @@ sealed interface ControlMessage extends Encodable {
    * A vote for {@code candidateHost}, which counts while its log ends at {@code last}. A cold one
    * ends the sender's admission. Any other receiver takes it as a request to vote likewise.
    */
-  record Vote(int candidateHost, boolean isCold, long term, LogPosition last)
+  record Vote(int candidateHost, boolean isCold, boolean isHandover, long term, LogPosition last)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putByte(candidateHost).putBoolean(isCold).putLong(term).put(last);
+      encoder.putByte(2).putByte(candidateHost).putBoolean(isCold).putBoolean(isHandover);
+      encoder.putLong(term).put(last);
     }
   }
 
@@ -184,6 +185,7 @@ sealed interface ControlMessage extends Encodable {
       case 2 ->
           new Vote(
               Thresholds.readSlot(decoder),
+              decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getCounter(),
               LogPosition.readFrom(decoder));

@@ -130,7 +130,6 @@ final class Coordinator {
     return deadlineNanos;
   }
 
-  /** Returns the host to hand over to now, or {@link Consensus#NO_HOST}. */
   int selectSuccessor(long commitIndex, long nowNanos) {
     return handoverPolicy.selectSuccessor(followers.values(), commitIndex, nowNanos);
   }

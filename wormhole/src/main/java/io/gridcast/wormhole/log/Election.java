@@ -37,7 +37,6 @@ final class Election {
   private long timerStartNanos;
 
   private boolean isSuspecting;
-  private long suspectedAtNanos = Long.MIN_VALUE;
 
   /** Whether this host was the last coordinator, and so may be the faulty one. */
   private boolean hasSteppedDown;
@@ -102,7 +101,6 @@ final class Election {
       return false;
     }
     isSuspecting = true;
-    suspectedAtNanos = nowNanos;
     timerStartNanos = nowNanos;
     return true;
   }
@@ -149,7 +147,7 @@ final class Election {
           nowNanos + (isEligible() ? 1 : 3) * timeoutNanos + random.nextLong(timeoutNanos);
     }
     if (nowNanos >= campaignAtNanos && coveredCount >= Thresholds.QUORUM) {
-      return new Vote(host, false, term + 1, last);
+      return new Vote(host, false, false, term + 1, last);
     }
     boolean isComplete = eligibleCount >= entries.length - 1 || nowNanos >= selectAtNanos;
     return isComplete && voteCount < MAX_SELECTION_COUNT ? selectBestLog(term + 1) : null;
@@ -166,8 +164,7 @@ final class Election {
   /** Returns the campaign if {@code vote} wins it. Only an ordinary vote needs no request. */
   @Nullable Campaign addVote(Boot voter, Vote vote) {
     if (!vote.isCold() && (campaign == null || campaign.vote().term() <= vote.term())) {
-      boolean isHandover = suspectedAtNanos < coordinatorHeardAtNanos - 2 * getExchangeNanos();
-      openCampaign(vote, isHandover ? Event.HANDOVER_WON : Event.ELECTION_WON, List.of());
+      openCampaign(vote, vote.isHandover() ? Event.HANDOVER_WON : Event.ELECTION_WON, List.of());
     }
     if (campaign == null || !campaign.vote().equals(vote)) {
       return null;
@@ -193,7 +190,7 @@ final class Election {
       if (entry != null
           && entry.suspicion.isEligible()
           && (best == null || !best.last().covers(entry.suspicion.last()))) {
-        best = new Vote(candidate, false, term, entry.suspicion.last());
+        best = new Vote(candidate, false, false, term, entry.suspicion.last());
       }
     }
     return best;

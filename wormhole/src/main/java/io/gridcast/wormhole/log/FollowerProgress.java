@@ -35,7 +35,6 @@ final class FollowerProgress {
   private long nextIndex;
   private long windowStartIndex;
   private long sentCommitIndex;
-
   private long sentAtNanos;
   private long rewoundAtNanos;
   private @Nullable Snapshot snapshot;

@@ -26,7 +26,7 @@ final class HandoverPolicy {
   private final LinkMonitor links;
 
   /** On busy hosts the delays vary widely, and a few low readings prove nothing. */
-  private final long[] peakDelayNanos = new long[Thresholds.SLOT_COUNT];
+  private final double[] peakDelayNanos = new double[Thresholds.SLOT_COUNT];
 
   private long advantageNanos;
 
@@ -52,7 +52,8 @@ final class HandoverPolicy {
           && follower.voter
           && follower.matchIndex >= evaluatedCommitIndex) {
         int host = follower.host;
-        peakDelayNanos[host] = Math.max(ping.quorumDelayNanos(), peakDelayNanos[host] * 7 / 8);
+        peakDelayNanos[host] =
+            Math.max((double) ping.quorumDelayNanos(), peakDelayNanos[host] * 7 / 8);
         if (bestHost == Consensus.NO_HOST || peakDelayNanos[host] < peakDelayNanos[bestHost]) {
           bestHost = host;
         }
@@ -74,6 +75,8 @@ final class HandoverPolicy {
   }
 
   private long getAdvantageNanos(double delayNanos) {
-    return (long) (links.quorumDelayNanos - MARGIN_FACTOR * delayNanos - MARGIN_NANOS);
+    // If even the best host is slow, the cell is overloaded and the delays vary severalfold.
+    double factor = delayNanos > (double) links.intervalNanos / 10 ? 4 : MARGIN_FACTOR;
+    return (long) ((double) links.quorumDelayNanos - factor * delayNanos - MARGIN_NANOS);
   }
 }

@@ -48,7 +48,8 @@ final class LinkMonitor {
 
   void onPing(int sender, boolean isCoordinator, Ping ping, long nowNanos) {
     if (isCoordinator) {
-      coordinatorDelayNanos = Math.max(ping.quorumDelayNanos(), coordinatorDelayNanos * 63 / 64);
+      coordinatorDelayNanos =
+          Math.max((double) ping.quorumDelayNanos(), coordinatorDelayNanos * 63 / 64);
     }
     Peers.Peer peer = peers.get(sender);
     long lossNanos = Math.min(peer.lossCount * timeoutNanos / LOSS_COST_DIVISOR, timeoutNanos / 2);

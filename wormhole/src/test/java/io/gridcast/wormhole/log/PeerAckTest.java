@@ -122,7 +122,7 @@ class PeerAckTest {
   void doesNotAcknowledgeAfterPromisingLaterTerm(boolean isCold) {
     LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
     nowNanos += Duration.ofMillis(40).toNanos();
-    receiveMessage(1, 1, new ControlMessage.Vote(1, isCold, 2, first));
+    receiveMessage(1, 1, new ControlMessage.Vote(1, isCold, false, 2, first));
 
     assertThat(log.getStatus().term()).isEqualTo(2);
     assertThat(collectAcksAfterSilence()).isEmpty();

@@ -133,8 +133,8 @@ final class ScriptedHost {
       case "ack" -> new Ack(getNumber("index"), 0, 0, Boolean.parseBoolean(arguments.get("voter")));
       case "suspicion" ->
           new Suspicion(getNumber("synced"), Boolean.parseBoolean(arguments.get("eligible")), last);
-      case "vote-request" -> new Vote(sender, isCold, term, last);
-      case "vote" -> new Vote(0, isCold, term, last);
+      case "vote-request" -> new Vote(sender, isCold, false, term, last);
+      case "vote" -> new Vote(0, isCold, arguments.containsKey("handover"), term, last);
       default -> throw new IllegalArgumentException("unknown verb=" + verb);
     };
   }
