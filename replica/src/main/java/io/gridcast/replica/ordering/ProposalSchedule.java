@@ -102,6 +102,10 @@ final class ProposalSchedule {
       memberSlots |= slot != context.getSlot() && context.getView().isMember(slot) ? 1 << slot : 0;
     }
     int unresponsiveSlots = memberSlots & ~peers.getResponsiveSlots(nowNanos);
+    int slowSlots = unresponsiveSlots | (memberSlots & peers.getLaggingSlots());
+    if (Integer.bitCount(slowSlots) <= Thresholds.MAX_HOSTILE) {
+      return memberSlots & ~slowSlots;
+    }
     // More than f that look faulty means overload. Skipping them would have everyone propose all.
     return Integer.bitCount(unresponsiveSlots) > Thresholds.MAX_HOSTILE
         ? memberSlots

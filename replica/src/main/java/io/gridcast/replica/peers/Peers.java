@@ -187,15 +187,20 @@ public final class Peers implements LinkListener {
     return peer != null && detector.isResponsive(peer, nowNanos);
   }
 
-  /** Returns a bit for each peer that {@link #isResponsive}, and about as fast as the others. */
+  /** Returns a bit for each peer that {@link #isResponsive}. */
   public int getResponsiveSlots(long nowNanos) {
     int slots = 0;
     for (Peer peer : peers) {
-      if (!peer.isSuccessor
-          && detector.isResponsive(peer, nowNanos)
-          && !FailureDetector.isLagging(peer)) {
-        slots |= 1 << peer.slot;
-      }
+      slots |= !peer.isSuccessor && detector.isResponsive(peer, nowNanos) ? 1 << peer.slot : 0;
+    }
+    return slots;
+  }
+
+  /** Returns a bit for each peer that answers far more slowly than the others. */
+  public int getLaggingSlots() {
+    int slots = 0;
+    for (Peer peer : peers) {
+      slots |= !peer.isSuccessor && FailureDetector.isLagging(peer) ? 1 << peer.slot : 0;
     }
     return slots;
   }
