@@ -29,3 +29,9 @@ Beside other work that left no core idle, the backoff had 1,794 late commands. I
 Commands, claims and results are 3,750 urgent messages a second, which no interval holds back.
 
 The next things to try are one verdict for all shards of a host, and a slower decrease: the interval swung between 130 and 500 ms.
+
+## One console or one group
+
+A review found that the first version counted all slow commands alike. A console can delay its own, by exceeding its rate or by sending them out of order, and so can a group's slow application. On a thread that was
+over 40% busy, either one would have held the telemetry of the whole shard for 500 ms. A member now omits the sender or the group with the most slow commands.
+The results above predate that rule. Two hostile consoles in two groups can still start a backoff on such a thread.

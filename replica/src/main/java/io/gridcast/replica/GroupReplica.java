@@ -223,7 +223,7 @@ final class GroupReplica implements GroupStatus {
           long latencyNanos = replica.getPollNanos() - arrivals.remove().arrivalNanos;
           latencies.recordLatency(latencyNanos);
           if (RequestCosts.isCommand(request)) {
-            shard.clients().recordCommandLatency(latencyNanos);
+            shard.clients().recordCommandLatency(request.request().credential(), latencyNanos);
           }
           replica.getCounters().recordLatency(latencyNanos);
         }

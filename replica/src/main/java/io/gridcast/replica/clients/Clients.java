@@ -187,13 +187,13 @@ public final class Clients {
     leases.requestCertificate(nowNanos);
   }
 
-  public void recordCommandLatency(long latencyNanos) {
-    overload.recordCommand(latencyNanos);
+  public void recordCommandLatency(Credential sender, long latencyNanos) {
+    overload.recordCommand(sender.group(), sender.client(), latencyNanos);
   }
 
   /** See {@link OverloadController#finishSample}. */
   public void updateBackoff(double cpuDemand) {
-    int intervalMillis = overload.finishSample(cpuDemand);
+    int intervalMillis = overload.finishSample(cpuDemand, groups.size());
     backoffFrame = intervalMillis == 0 ? null : new ReplicaFrame.Backoff(intervalMillis).encode();
   }
 

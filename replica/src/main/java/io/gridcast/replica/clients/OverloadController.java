@@ -1,5 +1,6 @@
 package io.gridcast.replica.clients;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ReplicaFrame;
 import java.util.concurrent.TimeUnit;
 
@@ -26,24 +27,31 @@ final class OverloadController {
 
   // The commands of the current sample.
   private int commandCount;
-  private int slowCount;
-  private int nearlySlowCount;
+  private SlowCommandCounter slowCommands = new SlowCommandCounter();
+  private SlowCommandCounter nearlySlowCommands = new SlowCommandCounter();
 
   private int overloadedSampleCount;
   private int intervalMillis;
 
-  void recordCommand(long latencyNanos) {
+  void recordCommand(int group, ClientId sender, long latencyNanos) {
     commandCount++;
-    slowCount += latencyNanos > SLOW_NANOS ? 1 : 0;
-    nearlySlowCount += latencyNanos > SLOW_NANOS / 2 ? 1 : 0;
+    if (latencyNanos > SLOW_NANOS) {
+      slowCommands.addCommand(group, sender);
+    }
+    if (latencyNanos > SLOW_NANOS / 2) {
+      nearlySlowCommands.addCommand(group, sender);
+    }
   }
 
   /**
    * Ends a sample of about a second, and returns the interval in milliseconds, or 0 for none.
    *
    * @param cpuDemand the fraction of the sample in which the thread ran or waited for a core
+   * @param groupCount the number of groups in the shard
    */
-  int finishSample(double cpuDemand) {
+  int finishSample(double cpuDemand, int groupCount) {
+    int slowCount = slowCommands.getTrimmedCount(groupCount);
+    int nearlySlowCount = nearlySlowCommands.getTrimmedCount(groupCount);
     boolean lacksCpu = cpuDemand > MIN_OVERLOADED_DEMAND;
     boolean isOverloaded = lacksCpu && slowCount > OVERLOADED_SLOW_FRACTION * commandCount;
     overloadedSampleCount =
@@ -60,8 +68,8 @@ final class OverloadController {
       intervalMillis = intervalMillis <= MIN_INTERVAL_MILLIS ? 0 : intervalMillis * 4 / 5;
     }
     commandCount = 0;
-    slowCount = 0;
-    nearlySlowCount = 0;
+    slowCommands = new SlowCommandCounter();
+    nearlySlowCommands = new SlowCommandCounter();
     return intervalMillis;
   }
 }

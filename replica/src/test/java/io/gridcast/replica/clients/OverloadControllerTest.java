@@ -2,11 +2,16 @@ package io.gridcast.replica.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class OverloadControllerTest {
+  private static final int CONSOLE_COUNT = 5;
+
   private final OverloadController controller = new OverloadController();
+  private int groupCount = 12;
 
   @Test
   void lastingOverloadRaisesTheIntervalAndItsEndRemovesIt() {
@@ -29,13 +34,43 @@ class OverloadControllerTest {
     assertThat(runSamples(9, 100, 0.1)).endsWith(0);
   }
 
+  @Test
+  void slowCommandsOfOneConsoleStartNoBackoffAndKeepNone() {
+    assertNoBackoff(command -> command % CONSOLE_COUNT == 0);
+  }
+
+  @Test
+  void slowCommandsOfOneGroupStartNoBackoffAndKeepNone() {
+    assertNoBackoff(command -> command % groupCount == 0);
+  }
+
+  @Test
+  void shardOfOneGroupBacksOff() {
+    groupCount = 1;
+
+    assertThat(runSamples(9, 10, 0.8)).endsWith(500);
+  }
+
+  private void assertNoBackoff(IntPredicate isSlow) {
+    assertThat(runSamples(20, isSlow, 0.8)).containsOnly(0);
+    assertThat(runSamples(9, 100, 0.8)).endsWith(500);
+    assertThat(runSamples(9, isSlow, 0.8)).endsWith(0);
+  }
+
   private int[] runSamples(int sampleCount, int slowPercent, double cpuDemand) {
+    return runSamples(sampleCount, command -> command < slowPercent, cpuDemand);
+  }
+
+  private int[] runSamples(int sampleCount, IntPredicate isSlow, double cpuDemand) {
     int[] intervalMillis = new int[sampleCount];
     for (int index = 0; index < sampleCount; index++) {
       for (int command = 0; command < 100; command++) {
-        controller.recordCommand(TimeUnit.MILLISECONDS.toNanos(command < slowPercent ? 150 : 20));
+        controller.recordCommand(
+            command % groupCount,
+            ClientId.ofConsole(command % CONSOLE_COUNT),
+            TimeUnit.MILLISECONDS.toNanos(isSlow.test(command) ? 150 : 20));
       }
-      intervalMillis[index] = controller.finishSample(cpuDemand);
+      intervalMillis[index] = controller.finishSample(cpuDemand, groupCount);
     }
     return intervalMillis;
   }
