@@ -2,6 +2,7 @@ package io.gridcast.cli.grid;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
@@ -49,6 +50,11 @@ public final class CallCommand extends GridSubcommand {
     Kind kind = Values.parseEnum("the first argument", kindText, Kind.values());
     Encoding encoding = Values.parseEnum("--encoding", encodingText, Encoding.values());
     byte[] payload = decodePayload(encoding);
+    ClientBundle bundle = client.loadNamedBundle();
+    if (bundle.groups().size() > 1 && !client.hasTarget(bundle)) {
+      // A default group would answer for a substation of which it knows nothing.
+      throw new IllegalArgumentException(bundle.getClient() + " has several groups: pass --group");
+    }
     try (Connection connection = client.connectAsAnyClient()) {
       GroupClient group = connection.getGroupClient();
       SendOptions options = connection.getSendOptions();

@@ -91,6 +91,13 @@ class FleetIT {
     ServeChecks serve = new ServeChecks(directory, load);
     serve.checkHistorianAndCommandAcrossKills();
     checkSingleGroupCursor();
+    assertThat(startCommand("call query text").expectExitCode(2).getErrors())
+        .contains("pass --group");
+    assertThat(
+            startCommand("call query text --console 0 --substation 1")
+                .expectExitCode(2)
+                .getErrors())
+        .contains("malformed message");
     checkUnreachableGroup();
     serve.checkOperations();
     checkRevocation();
