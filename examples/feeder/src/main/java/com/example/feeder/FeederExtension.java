@@ -13,6 +13,7 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.SwitchState;
@@ -181,6 +182,7 @@ public final class FeederExtension implements GridExtension {
   private static SwitchState readState(int substation, PointId point, GridView grid) {
     return grid.readPoint(substation, point)
         .filter(state -> isGood(state.quality()))
+        .filter(state -> state.type() == PointType.SINGLE || state.type() == PointType.DOUBLE)
         .map(PointState::getSwitchState)
         .orElse(null);
   }

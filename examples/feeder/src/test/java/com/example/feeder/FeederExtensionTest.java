@@ -84,6 +84,13 @@ class FeederExtensionTest {
     assertTrue(readStatus().matches("opening_breaker; .*crew on site.*"), readStatus());
   }
 
+  @Test
+  void faultOpensABreakerWhosePositionHasNoType() {
+    group.submitUpdate(SUBSTATION, new PointUpdate(BREAKER.position(), 1));
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+  }
+
   private void reportPosition(FeederExtension.Switch target, SwitchState state) {
     group.submitUpdate(SUBSTATION, new PointUpdate(target.position(), state));
   }
