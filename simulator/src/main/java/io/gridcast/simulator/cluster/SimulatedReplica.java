@@ -16,6 +16,7 @@ import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.LogUnavailableException;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.process.worker.SharedWorkers;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.ObservedStateMachine;
 import io.gridcast.simulator.check.RetainedSize;
@@ -42,12 +43,15 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +75,11 @@ public final class SimulatedReplica {
   private final SimulatedProcess workerThread;
   private final Map<Integer, ObservedStateMachine> stateMachines = new TreeMap<>();
   private final Map<Integer, SimulatedProcess> applicationWorkers = new TreeMap<>();
+  private final List<SimulatedProcess> sharedWorkerProcesses = new ArrayList<>();
+
+  /** By group and version, since a simulated worker reports to one group's checker. */
+  private final Map<Map.Entry<Integer, Digest>, SharedWorkers> sharedWorkers = new HashMap<>();
+
   private @Nullable LsmService stateService;
   private @Nullable SegmentedBatchLog batchLog;
   private @Nullable ReplicaCore core;
@@ -271,6 +280,7 @@ public final class SimulatedReplica {
   public void killWorker() {
     environment.addCoverage("WORKER_KILLED", applicationWorkers.size());
     applicationWorkers.values().forEach(SimulatedProcess::kill);
+    List.copyOf(sharedWorkerProcesses).forEach(SimulatedProcess::kill);
   }
 
   /** Returns the number of the newest view that its wormhole has told it. */
@@ -415,6 +425,9 @@ public final class SimulatedReplica {
           public @Nullable StateMachine findDirectApplication(int group, Digest version) {
             StateMachine application =
                 wrapper.createApplication(version, getApplication(group, version));
+            if (hasDirectPart(version)) {
+              getSharedWorkers(group, version).startProcesses();
+            }
             return isVerified(version) && !isExtended(version) ? null : application;
           }
 
@@ -425,21 +438,41 @@ public final class SimulatedReplica {
 
           @Override
           public Worker startWorker(int group, Digest version, Worker.Listener listener) {
-            SimulatedProcess process = createThread(orderingThread + ".application" + group);
-            applicationWorkers.put(group, process);
-            return new SimulatedWorker(
-                environment,
-                shard.getGroup(group).getHistory(),
-                orderingThread,
-                process,
-                version,
-                listener);
+            return hasDirectPart(version)
+                ? getSharedWorkers(group, version).acquireWorker(group, listener)
+                : createWorker(
+                    group, version, listener, process -> applicationWorkers.put(group, process));
           }
         };
     ReplicaCore created = new ReplicaCore(settings, ports, applications);
     core = created;
     settings.listGroups().forEach(group -> addStateMachine(shard.getGroup(group)));
     return created;
+  }
+
+  private SharedWorkers getSharedWorkers(int group, Digest version) {
+    return sharedWorkers.computeIfAbsent(
+        Map.entry(group, version),
+        unused ->
+            new SharedWorkers(
+                2,
+                (listener, abortListener) ->
+                    createWorker(group, version, listener, sharedWorkerProcesses::add),
+                (location, abortedGroup) -> {},
+                task -> orderingThread.sendEvent(orderingThread, 0, task)));
+  }
+
+  private Worker createWorker(
+      int group, Digest version, Worker.Listener listener, Consumer<SimulatedProcess> registry) {
+    SimulatedProcess process = createThread(orderingThread + ".application" + group);
+    registry.accept(process);
+    return new SimulatedWorker(
+        environment,
+        shard.getGroup(group).getHistory(),
+        orderingThread,
+        process,
+        version,
+        listener);
   }
 
   private boolean isVerified(Digest version) {
@@ -489,7 +522,7 @@ public final class SimulatedReplica {
   private List<SimulatedProcess> getThreads() {
     return Stream.concat(
             Stream.of(orderingThread, transferThread, workerThread),
-            applicationWorkers.values().stream())
+            Stream.concat(applicationWorkers.values().stream(), sharedWorkerProcesses.stream()))
         .toList();
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedWorkers {
   /** Starts one process. */
-  interface Starter {
+  public interface Starter {
     Worker startWorker(Worker.Listener listener, Consumer<String> abortListener);
   }
 
@@ -30,7 +30,7 @@ public final class SharedWorkers {
   private int processCount;
 
   /** {@code loop} runs a task later, and then polls the core. */
-  SharedWorkers(
+  public SharedWorkers(
       int maxProcessCount, Starter starter, ObjIntConsumer<String> abortListener, Executor loop) {
     this.maxProcessCount = maxProcessCount;
     this.starter = starter;
@@ -50,7 +50,8 @@ public final class SharedWorkers {
     return lease;
   }
 
-  private void startProcesses() {
+  /** Starts those that are missing. */
+  public void startProcesses() {
     for (; processCount < maxProcessCount; processCount++) {
       new PooledProcess().startWorker();
     }
