@@ -45,6 +45,12 @@ may use a quarter of the group's time, 4 substations could use all of it.
 The timer that records a failure is exempt. Otherwise a new event would set the delivery timer again before it, and the failing event would never be skipped.
 `ExtensionThrottleTest` covers both.
 
+## A fork that the simulator found
+
+Seed 29 of `simulate --extended --timers` gave a restored member another checkpoint root. A restore marked each queued first request of a session
+as unregistered, also if the open round's start had registered it. If that round emptied the queue, the restored member alone started another round,
+and stored its time. Verified applications had the same defect. A restore now marks only the requests that follow the round.
+
 ## Measurements
 
 `experiments/extension/measure WORKLOAD OUT 190-199 100-199` watches 10 and validates 100 of each substation's 200 points, the rarer ones.

@@ -305,7 +305,10 @@ public final class Rounds {
       throttles.restoreFrom(decoder);
       expiry.restoreFrom(decoder);
       revocations.restoreFrom(decoder);
-      queue.getItems().forEach(item -> noteSessionStart(item.signed()));
+      // The last round's start has registered the earlier ones.
+      queue.getItems().stream()
+          .filter(item -> item.firstNumber() >= roundEndNumber)
+          .forEach(item -> noteSessionStart(item.signed()));
     }
   }
 

@@ -122,6 +122,34 @@ class DirectEquivalenceTest {
     assertThat(extended.workerMessageCount).isGreaterThan(1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDuringTheRoundOfAFirstRequestChangesNoRow(boolean isExtended) {
+    assertThat(decideFirstRequest(isExtended, true))
+        .isEqualTo(decideFirstRequest(isExtended, false));
+  }
+
+  /** Returns all rows of the next checkpoint. */
+  private static List<String> decideFirstRequest(boolean isExtended, boolean isRestored) {
+    VerifiedMember member = new VerifiedMember(new RandomApplication());
+    if (isExtended) {
+      member.setDirectPart(new DirectPart(new RandomApplication()));
+    }
+    member.commitRequest(
+        ClientId.ofSubstation(0), new Operation(Operation.Kind.UPDATE, new byte[8]));
+    assertThat(member.getRound()).isNotNull();
+    member.executor.sealCheckpoint();
+    if (isRestored) {
+      member.restoreFromCheckpoint();
+    }
+    member.nowMicros += 1000;
+    member.decideAllRounds();
+    member.executor.sealCheckpoint();
+    return member.store.scan(new byte[] {0}, new byte[] {-1}, 1000).stream()
+        .map(row -> Arrays.toString(row.getKey()) + Digest.compute(row.getValue()))
+        .toList();
+  }
+
   private static void checkEquivalence(long seed, VerifiedMember verified) {
     SplittableRandom random = new SplittableRandom(seed);
     VerifiedMember direct = new VerifiedMember(new RandomApplication());
