@@ -50,7 +50,7 @@ public record Event(
         decoder.getCounter(),
         decoder.getLong(),
         decoder.getEnum(KINDS),
-        new String(decoder.getFixedBytes(decoder.getByte()), StandardCharsets.US_ASCII),
+        new String(decoder.getFixedBytes(decoder.getByte()), StandardCharsets.ISO_8859_1),
         decoder.getBoolean() ? ClientIds.read(decoder) : null,
         decoder.getBytes(Transaction.MAX_EVENT_BYTES));
   }
@@ -64,7 +64,7 @@ public record Event(
         .putLong(expiryMicros)
         .putEnum(kind)
         .putByte(topic.length())
-        .putFixedBytes(topic.getBytes(StandardCharsets.US_ASCII))
+        .putFixedBytes(topic.getBytes(StandardCharsets.ISO_8859_1))
         .putBoolean(sender != null);
     if (sender != null) {
       ClientIds.write(encoder, sender);
