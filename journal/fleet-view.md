@@ -43,5 +43,10 @@ It now prints pages as they arrive. That gain is not yet measured. Formatting 26
 
 ## Memory
 
-The `memory` mode of `experiments/fleet-view/run` has not produced a figure. Confined to 5 cores of a busy machine, runs with 300 groups in one shard timed out after 200 and 240 s.
-In the shorter one `dev` had not become ready.
+The `memory` mode of `experiments/fleet-view/run` first timed out, because `dev` read all of its descriptors for each of 4,200 ports that it reserved.
+It now does that once for each replica. Each row is one run with 300 groups and 69,000 alarms, with the cell and the clients on 5 cores of a busy machine.
+
+| shards | peak resident memory of `watch` | threads | outcome |
+| --- | --- | --- | --- |
+| 5 | 127 MiB | 46 | all alarms arrived |
+| 25 | 128 MiB | 39 | not all arrived within the 30 s timeout; 175 replicas shared the 5 cores |
