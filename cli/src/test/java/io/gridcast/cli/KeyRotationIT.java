@@ -111,6 +111,7 @@ class KeyRotationIT {
       sendMessage(runtime.connect(firstBundle, 0));
     }
     ClientBundle revoked = rotateAuthorityKey(runtime.connect(firstBundle, 0));
+    gridcast.getOutput("init", writeInventory(2), "--dir", fleet);
 
     runs.forEach(Run::close);
     runs.clear();

@@ -65,6 +65,9 @@ final class DeploymentWriter {
         existing == null
             ? generateAuthority()
             : Deployment.readAuthority(directory, existing.getGroupDescriptor(0));
+    // A bundle names the first authority key, from which its placement derives the later ones.
+    VerificationKey initialKey =
+        existing == null ? authority.getKey() : existing.getGroupDescriptor(0).authorityKey();
     Inventory signed = PlacementFile.signPlacements(planned, authority);
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     if (existing != null) {
@@ -83,12 +86,11 @@ final class DeploymentWriter {
       } else {
         InheritedOwnership.createDirectories(cellDirectory);
       }
-      new HostBundle(cellDirectory, signed, hosts.get(0), image, authority.getKey(), keys)
-          .writeFiles();
+      new HostBundle(cellDirectory, signed, hosts.get(0), image, initialKey, keys).writeFiles();
       for (HostSpec host : hosts) {
         Path bundle = Deployment.getHostDirectory(directory, host.name());
         addImage(bundle, images, image);
-        new HostBundle(bundle, signed, host, image, authority.getKey(), keys).writeFiles();
+        new HostBundle(bundle, signed, host, image, initialKey, keys).writeFiles();
         if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
           log.accept(
               "bundle=%s has no %s, so it cannot replace its host; copy that file back from the host"

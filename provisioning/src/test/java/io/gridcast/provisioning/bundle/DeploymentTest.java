@@ -297,6 +297,32 @@ class DeploymentTest {
   }
 
   @Test
+  void repeatedInitKeepsTheInitialKeyAfterAnAuthorityRotation() throws IOException {
+    Deployment deployment = Deployment.create(directory, INVENTORY, null);
+    Identity initial = Deployment.readAuthority(directory, deployment.getGroupDescriptor(0));
+    Identity successor = Identity.generate();
+    Files.writeString(directory.resolve(Deployment.AUTHORITY_FILE), successor.formatPrivateKey());
+    CellPlacements placements = new CellPlacements(deployment, 0);
+    placements.writePlacement(
+        placements
+            .getPlacement()
+            .withKeys(
+                placements.getPlacement().keys().addAuthorityKey(initial, successor.getKey(), 1)));
+
+    Deployment repeated = Deployment.create(directory, INVENTORY, null);
+
+    assertThat(
+            List.of(
+                repeated.getGroupDescriptor(0),
+                repeated.getClientBundle(ClientId.ofConsole(0)).getGroup(0).descriptor()))
+        .allSatisfy(
+            descriptor -> {
+              assertThat(descriptor.authorityKey()).isEqualTo(initial.getKey());
+              assertThat(descriptor.getCurrentAuthorityKey()).isEqualTo(successor.getKey());
+            });
+  }
+
+  @Test
   void rotatedBundleRevokesNothingUntilOneGroupHasSeenIt() throws IOException {
     ClientId console = ClientId.ofConsole(0);
     Deployment deployment = Deployment.create(directory, INVENTORY, null);
