@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,9 @@ public final class PlacementExchange implements LinkListener {
   /** The address index of each link. */
   private final Map<Link, Integer> links = new LinkedHashMap<>();
 
-  /** By slot. A successor's answer may precede or follow its predecessor's. */
-  private final Map<Integer, Long> committedVersions = new HashMap<>();
+  /** The last answer from each address index. */
+  private final Map<Integer, PlacementStatus> answers = new HashMap<>();
 
-  private @Nullable Placement newest;
   private long dialNanos = Long.MIN_VALUE;
 
   /** {@code network} reaches the shard's endpoints. Only an administrator may have an offer. */
@@ -65,19 +65,32 @@ public final class PlacementExchange implements LinkListener {
 
   /** Returns whether 3 slots, and so a correct one, have answered and committed any offer. */
   public boolean isComplete() {
-    long version = offer == null ? Placement.NO_VERSION : offer.version();
-    return committedVersions.values().stream().filter(committed -> committed >= version).count()
-        >= Thresholds.MATCHING_COPIES;
+    Placement offered = offer;
+    return offered == null
+        ? findNewest() != null
+        : hasCorrectAnswer(
+            answer ->
+                answer.committedVersion() >= offered.version()
+                    && isAtLeast(answer.placement(), offered));
   }
 
   /** Returns whether every connection has failed before any answer. */
   public boolean isUnreachable() {
-    return dialNanos != Long.MIN_VALUE && links.isEmpty() && committedVersions.isEmpty();
+    return dialNanos != Long.MIN_VALUE && links.isEmpty() && answers.isEmpty();
   }
 
-  /** Returns the newest verified placement among the answers. */
+  /**
+   * Returns the newest placement that continues a correct replica's. A signature is not enough: a
+   * replaced key or an old copy of the administrator's directory can sign one that the cell
+   * refuses.
+   */
   public @Nullable Placement findNewest() {
-    return newest;
+    return answers.values().stream()
+        .map(PlacementStatus::placement)
+        .distinct()
+        .filter(candidate -> hasCorrectAnswer(answer -> isAtLeast(candidate, answer.placement())))
+        .reduce((first, second) -> second.supersedes(first) ? second : first)
+        .orElse(null);
   }
 
   public void close() {
@@ -99,11 +112,8 @@ public final class PlacementExchange implements LinkListener {
   public void onFrame(Link link, byte[] frame, long nowNanos) {
     try {
       PlacementStatus status = Decoder.decode(frame, PlacementStatus::readFrom);
-      if (newest == null || status.placement().supersedes(newest)) {
-        newest = verifyPlacement(status.placement());
-      }
-      int slot = Objects.requireNonNull(links.get(link)) % Thresholds.SLOT_COUNT;
-      committedVersions.merge(slot, status.committedVersion(), Math::max);
+      verifyPlacement(status.placement());
+      answers.put(Objects.requireNonNull(links.get(link)), status);
     } catch (MalformedDataException e) {
       link.close();
       onClose(link, nowNanos);
@@ -115,8 +125,21 @@ public final class PlacementExchange implements LinkListener {
     links.remove(link);
   }
 
+  private boolean hasCorrectAnswer(Predicate<PlacementStatus> condition) {
+    return answers.entrySet().stream()
+            .filter(answer -> condition.test(answer.getValue()))
+            .map(answer -> answer.getKey() % Thresholds.SLOT_COUNT)
+            .distinct()
+            .count()
+        >= Thresholds.MATCHING_COPIES;
+  }
+
+  private static boolean isAtLeast(Placement placement, Placement other) {
+    return placement.supersedes(other) || placement.equals(other);
+  }
+
   /** One authority signs all cells' placements, and no two cells share an address and a port. */
-  private Placement verifyPlacement(Placement placement) {
+  private void verifyPlacement(Placement placement) {
     GroupDescriptor descriptor = access.descriptor();
     boolean isOfCell =
         IntStream.range(0, Thresholds.SLOT_COUNT)
@@ -125,6 +148,5 @@ public final class PlacementExchange implements LinkListener {
     if (!isOfCell || !placement.isIssuedBy(descriptor.authorityKey(), verifier)) {
       throw new MalformedDataException("invalid placement with version=" + placement.version());
     }
-    return placement;
   }
 }
