@@ -33,6 +33,9 @@ public final class Provisioner {
 
   private final Deployment deployment;
 
+  /** Why each group failed. An instance serves one command, which waits for a group only once. */
+  private final Map<Integer, String> failureCauses = new TreeMap<>();
+
   private interface GroupCall<T> {
     CompletableFuture<T> startCall(int group, GroupClient groupClient) throws IOException;
   }
@@ -245,28 +248,28 @@ public final class Provisioner {
       Collection<Integer> groups, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
     ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
     Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
-    List<Integer> failedGroups = new ArrayList<>();
-    String cause = "";
-
     try (ClientRuntime runtime = ClientRuntime.start()) {
-
       for (int group : groups) {
-
-        results.put(group, call.startCall(group, runtime.connect(administrator, group)));
+        if (!failureCauses.containsKey(group)) {
+          results.put(group, call.startCall(group, runtime.connect(administrator, group)));
+        }
       }
       for (Map.Entry<Integer, CompletableFuture<T>> result : results.entrySet()) {
         try {
           handler.handleAnswer(result.getKey(), result.getValue().join());
         } catch (CompletionException e) {
-          failedGroups.add(result.getKey());
-
-          cause = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+          failureCauses.put(
+              result.getKey(),
+              String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
         }
       }
     }
 
+    List<Integer> failedGroups =
+        groups.stream().filter(failureCauses::containsKey).sorted().toList();
     if (!failedGroups.isEmpty()) {
-      throw new IOException("groups=" + failedGroups + " did not confirm: " + cause);
+      throw new IOException(
+          "groups=" + failedGroups + " did not confirm: " + failureCauses.get(failedGroups.get(0)));
     }
   }
 }
