@@ -30,3 +30,11 @@ The name of the sync marker derives from the control key, so a wormhole's first 
 **Checked.** `KeyRotationIT` replaces every key under load. One further run used a directory and client bundles that release 0.3.0 had created, with 301 clients,
 on 7 hosts of one machine. Two publishers sent about 190 messages/s each through a new control key, a new wormhole key, the authority's first step, `client rotate --all` (3.2 s)
 and a rollout whose first successor was killed. All 13,669 messages were confirmed, and the image reached 7 of 7 slots. Each `key rotate` took 1.4 to 1.7 s. Latency was not measured.
+
+## What a review found
+
+- After a rotation of the authority, a repeated `init` wrote the newest key into each `host.toml`, where the initial one belongs. No command
+  could then open the directory. The runbook asks for exactly that `init`, and no test had run it. `KeyRotationIT` now does.
+- `PlacementExchange` kept the first signed placement unless a later answer superseded it. A hostile replica could thus plant one of a
+  replaced key in the administrator's directory. A placement now counts only if it equals or supersedes those of 3 slots.
+  Comparing it with the bundle's keys would fail after an interrupted rotation, when the directory is ahead of a cell.
