@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Progress;
@@ -41,6 +42,19 @@ class HealthScenarioTest {
     scenario.faults.partitionLinks(List.of(0, 1, 2));
     scenario.faults.partitionLinks(List.of(3, 4));
     assertThat(runUntilStalled(2 * DETECTION_NANOS)).isTrue();
+  }
+
+  @Test
+  void reportsNoBlockedMemberInAQuorumWithOneDistantHost() {
+    scenario.workload.setRate(0);
+    List.of(0, 1, 2).forEach(scenario.faults::killWormhole);
+    Faults.delayTraffic(scenario.environment.getLinks().getConditions(), 3, 10 * Nanos.MILLISECOND);
+
+    scenario.cell.runFor(3 * DETECTION_NANOS);
+
+    assertThat(scenario.getStatus().shards().get(0).slots().subList(3, 7))
+        .noneMatch(slot -> slot.progress() == Progress.BLOCKED);
+    assertThat(isStalled()).isFalse();
   }
 
   @Test
