@@ -23,4 +23,20 @@ An operator must watch 300 groups on many machines. The wormhole may not grow an
 - A group with a convicted suspect still in its view showed 2 faults to spare. Suspects now count.
 - The latency columns were cut off at 1,440 pixels; the slot columns now shrink, and 1,280 is enough.
 
-The screenshot is a real cell of 6 groups under load, in which two replicas were paused with SIGSTOP.
+## History and plots
+
+The page showed only the present, so a rebuild of 0.6 s or an outage that had ended left no trace.
+
+- **Hosts record the history.** A record in the browser or the dashboard process lacks what happened before either
+  started. The audit log has exclusions and rebuilds, but no stall and no start time of an alarm, and the wormhole may not grow.
+  So each launcher samples its status every 2 s, and the dashboard merges the overlapping periods of all hosts.
+  A host that does not answer is left out, since its open periods would never end.
+- **Each type has its own bound.** With one queue, a replica that alternates between silent and active could evict an outage.
+- **Differences first, then the third-highest.** Counters begin at 0 with each incarnation, so correct totals differ widely.
+  Two liars could move the third-highest total from one correct value to another, and its difference would show a spike.
+- **A rate divides by the time between a host's own answers.** Remote hosts are polled every 2 s, which would
+  otherwise add up to 20% of error to an interval of 10 s.
+- **The plots are plain SVG**, since the page has no build step and its policy forbids inline styles and HTML sinks.
+
+The screenshot is a real cell of 12 groups under load, with each host in its own network namespace. Four replicas were
+paused with SIGSTOP, and then one host's wormhole was paused and its link cut.

@@ -67,7 +67,12 @@ class DashboardTest {
               "10 unknown · 1 degraded · 1 rebuilding · 288 healthy",
               "<span>&lt;img src=x",
               "slot 0: &lt;img src=x",
-              "<strong>silent</strong>",
+              "<strong>silent</strong><span>failed for ",
+              ">!150</a>",
+              ">?29</a>",
+              "What to do: Copy a missing image again.",
+              "<td>The replica is silent.</td>",
+              "<path class=\"series-0\"",
               "203 of 210 healthy");
     }
   }

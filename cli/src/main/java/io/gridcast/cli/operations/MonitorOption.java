@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
 
 /** The options of the monitoring endpoints that {@code dev} and {@code start} serve, as a mixin. */
 final class MonitorOption {
+  private static final long HISTORY_INTERVAL_MILLIS = 2000;
+
   @Option(
       names = "--monitor-address",
       paramLabel = "HOST[:PORT]",
@@ -46,13 +48,36 @@ final class MonitorOption {
     }
   }
 
+  private static void recordHistory(HostMonitor monitor, Consumer<String> log) {
+    boolean isFailing = false;
+    while (true) {
+      try {
+        Thread.sleep(HISTORY_INTERVAL_MILLIS);
+        monitor.recordHistory(System.currentTimeMillis());
+        isFailing = false;
+      } catch (IOException e) {
+        if (!isFailing) {
+          log.accept("warning: cannot record the dashboard's history: " + e.getMessage());
+        }
+        isFailing = true;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+    }
+  }
+
   private Endpoint createEndpoint(HostBundle host, Consumer<String> log) throws IOException {
     List<String> hostNames = new ArrayList<>(allowedHosts);
     hostNames.add(host.host().address());
+    HostMonitor monitor = new HostMonitor(host, new StatusCache(List.of(host)));
+    Thread recorder = new Thread(() -> recordHistory(monitor, log), "gridcast-history");
+    recorder.setDaemon(true);
+    recorder.start();
     return new Endpoint(
         ListenAddress.parseAddress(address, host.host().basePort()),
         hostNames,
-        new HostMonitor(host, new StatusCache(List.of(host))).getResources(),
+        monitor.getResources(),
         cause ->
             log.accept("warning: host=" + host.host().name() + " serves no metrics: " + cause));
   }

@@ -1,10 +1,10 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.cli.DeploymentOption;
+import io.gridcast.monitoring.source.StatusSource;
 import io.gridcast.monitoring.status.DeploymentStatus;
-import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.monitoring.status.StatusJson;
 import io.gridcast.monitoring.status.StatusTable;
+import io.gridcast.monitoring.status.Timeline;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,18 +22,29 @@ import picocli.CommandLine.Option;
       "3:Unavailable: a group commits nothing. Or unknown: the hosts of D are down or cut off."
     })
 public final class StatusCommand extends OperatorCommand {
-  @Mixin private DeploymentOption deployment = new DeploymentOption();
+  @Mixin private StatusSourceOption hosts = new StatusSourceOption();
 
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
 
   @Override
-  public Integer call() throws IOException {
-    DeploymentStatus status = StatusCollector.collectStatus(deployment.openHostBundles());
+  public Integer call() throws IOException, InterruptedException {
+    try (StatusSource source = hosts.openSource()) {
+      return printStatus(source);
+    }
+  }
+
+  private int printStatus(StatusSource source) {
+    DeploymentStatus status = source.get();
     if (json) {
       printLine(StatusJson.toJson(status).toString());
     } else {
-      StatusTable.formatLines(status).forEach(this::printLine);
+      Timeline timeline =
+          new Timeline(
+              source.listHistories(status).stream()
+                  .flatMap(history -> history.incidents().stream()),
+              System.currentTimeMillis());
+      StatusTable.formatLines(status, timeline).forEach(this::printLine);
     }
     return switch (status.getHealth()) {
       case HEALTHY, REBUILDING -> 0;

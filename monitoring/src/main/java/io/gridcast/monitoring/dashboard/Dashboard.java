@@ -1,27 +1,44 @@
 package io.gridcast.monitoring.dashboard;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
+import io.gridcast.monitoring.source.StatusSource;
 import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostHistory;
+import io.gridcast.monitoring.status.IncidentLog;
+import io.gridcast.monitoring.status.Timeline;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** The dashboard's resources: a static page, and the JSON document that its script polls. */
 public final class Dashboard {
-  private final Supplier<DeploymentStatus> statusSource;
+  private final StatusSource statusSource;
+  private final LongSupplier wallClockMillis;
+  private final IncidentLog incidents = new IncidentLog();
+  private final TrafficSeries traffic = new TrafficSeries();
   private final LateRequestTotals lateTotals = new LateRequestTotals();
 
-  public Dashboard(Supplier<DeploymentStatus> statusSource) {
+  public Dashboard(StatusSource statusSource) {
+    this(statusSource, System::currentTimeMillis);
+  }
+
+  public Dashboard(StatusSource statusSource, LongSupplier wallClockMillis) {
+    this.wallClockMillis = wallClockMillis;
     this.statusSource = statusSource;
   }
 
   /** Call it regularly, so that a replica's counters are recorded while no browser is open. */
   public synchronized DeploymentStatus pollStatus() {
     DeploymentStatus status = statusSource.get();
+    long nowMillis = wallClockMillis.getAsLong();
     lateTotals.recordStatus(status);
+    incidents.recordStatus(status, nowMillis);
+    traffic.recordStatus(status, statusSource, nowMillis);
     return status;
   }
 
@@ -30,13 +47,25 @@ public final class Dashboard {
         "/", createAsset("index.html", "text/html"),
         "/dashboard.css", createAsset("dashboard.css", "text/css"),
         "/dashboard.js", createAsset("dashboard.js", "text/javascript"),
-        "/overview.json",
-            new Resource(
-                "application/json",
-                () ->
-                    OverviewJson.toJson(pollStatus(), lateTotals, Instant.now())
-                        .toString()
-                        .getBytes(StandardCharsets.UTF_8)));
+        "/elements.js", createAsset("elements.js", "text/javascript"),
+        "/events.js", createAsset("events.js", "text/javascript"),
+        "/plots.js", createAsset("plots.js", "text/javascript"),
+        "/overview.json", new Resource("application/json", this::encodeOverview));
+  }
+
+  private synchronized byte[] encodeOverview() {
+    DeploymentStatus status = pollStatus();
+    List<HostHistory> histories = statusSource.listHistories(status);
+    Timeline timeline =
+        new Timeline(
+            Stream.concat(
+                histories.stream().flatMap(history -> history.incidents().stream()),
+                incidents.listIncidents().stream()),
+            wallClockMillis.getAsLong());
+    ObjectNode root = OverviewJson.toJson(status, lateTotals, timeline);
+    EventsJson.writeEvents(status, histories, timeline, root.putArray("events"));
+    traffic.writePoints(root.putArray("traffic"));
+    return root.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   private static Resource createAsset(String name, String mediaType) {

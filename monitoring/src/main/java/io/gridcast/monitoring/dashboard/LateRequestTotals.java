@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateRequestTotals {
   /** Far above any true count, and keeps a false one from overflowing a sum. */
-  private static final long MAX_REPORTED_COUNT = 1L << 40;
+  static final long MAX_REPORTED_COUNT = 1L << 40;
 
   private final Map<Integer, Map<Integer, SlotTotal>> slotsByGroup = new HashMap<>();
 

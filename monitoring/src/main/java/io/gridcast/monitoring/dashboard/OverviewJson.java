@@ -3,19 +3,19 @@ package io.gridcast.monitoring.dashboard;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.monitoring.Labels;
+import io.gridcast.monitoring.status.AlarmAdvice;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.monitoring.status.StatusJson;
+import io.gridcast.monitoring.status.Timeline;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** The document that the dashboard shows, with groups in display order. Unknown values are null. */
 final class OverviewJson {
@@ -29,10 +29,11 @@ final class OverviewJson {
 
   private OverviewJson() {}
 
-  static ObjectNode toJson(DeploymentStatus status, LateRequestTotals lateTotals, Instant now) {
+  static ObjectNode toJson(
+      DeploymentStatus status, LateRequestTotals lateTotals, Timeline timeline) {
     ObjectNode root =
         StatusJson.toJson(new DeploymentStatus(status.hosts(), status.cells(), List.of()));
-    root.put("version", VERSION);
+    root.put("version", VERSION).put("time_ms", timeline.getNowMillis());
     root.put(
         "health",
         status.groups().stream()
@@ -43,7 +44,11 @@ final class OverviewJson {
     for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {
       // One line for a whole shard, unlike in the status.
       Integer group = alarm.groups().size() == 1 ? alarm.groups().get(0) : null;
-      StatusJson.writeAlarm(alarm, group, alarms.addObject());
+      ObjectNode node = alarms.addObject();
+      StatusJson.writeAlarm(alarm, group, node);
+      AlarmAdvice advice = AlarmAdvice.getAdvice(alarm.alarm().type());
+      node.put("problem", advice.problem()).put("action", advice.action());
+      node.put("since_ms", timeline.getNowMillis() - timeline.getDurationMillis(alarm));
     }
 
     ArrayNode groups = root.putArray("groups");
@@ -63,7 +68,7 @@ final class OverviewJson {
                     .putArray("slots"));
     status.groups().stream()
         .sorted(UNHEALTHY_FIRST)
-        .forEach(group -> writeGroup(group, lateTotals, now, groups.addObject()));
+        .forEach(group -> writeGroup(group, lateTotals, timeline, groups.addObject()));
     return root;
   }
 
@@ -75,27 +80,26 @@ final class OverviewJson {
   }
 
   private static void writeGroup(
-      GroupReport group, LateRequestTotals lateTotals, Instant now, ObjectNode node) {
+      GroupReport group, LateRequestTotals lateTotals, Timeline timeline, ObjectNode node) {
     node.put("group", group.getGroup()).put("shard", group.getShard()).put("cell", group.cell());
     node.put("health", getDisplayedHealth(group).getLabel());
     node.put("view", group.committed().view().number());
     node.put("tolerable_faults", group.findTolerableFaultCount());
     long nextTurnMicros = group.committed().nextTurnMicros();
     if (nextTurnMicros != 0) {
-      node.put("next_rebuild_s", nextTurnMicros / 1e6 - now.toEpochMilli() / 1e3);
+      node.put("next_rebuild_s", nextTurnMicros / 1e6 - timeline.getNowMillis() / 1e3);
     }
-    node.put("p50_us", findLatency(group, ReplicaCounter.LATENCY_P50_MICROS));
-    node.put("p99_us", findLatency(group, ReplicaCounter.LATENCY_P99_MICROS));
+    node.put("p50_us", group.findLatency(ReplicaCounter.LATENCY_P50_MICROS));
+    node.put("p99_us", group.findLatency(ReplicaCounter.LATENCY_P99_MICROS));
     node.put("late_requests", lateTotals.findTotal(group.getGroup()));
     ArrayNode slots = node.putArray("slots");
-    group.replicas().forEach(replica -> writeSlot(replica, slots.addObject()));
-  }
-
-  private static @Nullable Long findLatency(GroupReport group, ReplicaCounter counter) {
-    return ReplicaReport.findCorroboratedValue(
-        group.replicas().stream()
-            .filter(group::hasCurrentLatency)
-            .map(replica -> Math.max(0, group.getCounter(replica, counter))));
+    for (ReplicaReport replica : group.replicas()) {
+      ObjectNode slot = slots.addObject();
+      writeSlot(replica, slot);
+      if (replica.isFailed()) {
+        slot.put("failed_s", timeline.getFailedMillis(group, replica) / 1000);
+      }
+    }
   }
 
   private static void writeSlot(ReplicaReport replica, ObjectNode node) {

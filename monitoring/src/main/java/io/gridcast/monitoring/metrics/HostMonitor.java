@@ -5,9 +5,11 @@ import io.gridcast.monitoring.source.HostAnswer;
 import io.gridcast.monitoring.source.RemoteHosts;
 import io.gridcast.monitoring.status.AuditReader;
 import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HistoryRecorder;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
+import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
@@ -22,15 +24,25 @@ import java.util.function.Supplier;
  */
 public final class HostMonitor implements AutoCloseable {
   private final Supplier<DeploymentStatus> statusSource;
+  private final HostBundle bundle;
   private final AuditReader auditReader;
+  private final HistoryRecorder history = new HistoryRecorder();
   private final HostMetrics metrics = new HostMetrics();
 
   /** Creates the endpoints of {@code host}, whose status {@code statusSource} returns. */
   public HostMonitor(HostBundle host, Supplier<DeploymentStatus> statusSource) throws IOException {
     this.statusSource = statusSource;
+    bundle = host;
     auditReader = new AuditReader(host.getLogDirectory());
     // Counters start at zero, or Prometheus would count old events again after each restart.
-    auditReader.readNewEvents();
+    auditReader.readNewEvents().forEach(history::recordEvent);
+  }
+
+  /** Call it regularly, so that incidents are recorded while no dashboard runs. */
+  public synchronized void recordHistory(long nowMillis) throws IOException {
+    history.recordStatus(statusSource.get(), nowMillis);
+    readAuditEvents();
+    history.getHistory().publishHistory(bundle);
   }
 
   public Map<String, Resource> getResources() {
@@ -47,13 +59,20 @@ public final class HostMonitor implements AutoCloseable {
   }
 
   private synchronized byte[] encodeMetrics() throws IOException {
-    auditReader.readNewEvents().forEach(metrics::countEvent);
+    readAuditEvents();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, metrics.collectMetrics(statusSource.get()));
     return output.toByteArray();
   }
 
-  private byte[] encodeStatus() throws IOException {
+  private void readAuditEvents() throws IOException {
+    for (AuditEvent event : auditReader.readNewEvents()) {
+      metrics.countEvent(event);
+      history.recordEvent(event);
+    }
+  }
+
+  private synchronized byte[] encodeStatus() throws IOException {
     HostReport host = statusSource.get().hosts().get(0);
     WormholeStatus status = host.status();
     if (status == null) {
@@ -61,7 +80,8 @@ public final class HostMonitor implements AutoCloseable {
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     AdminCodec.writeMessage(
-        new DataOutputStream(output), new HostAnswer(status, host.shards(), host.counters()));
+        new DataOutputStream(output),
+        new HostAnswer(status, host.shards(), host.counters(), history.getHistory()));
     return output.toByteArray();
   }
 }

@@ -3,6 +3,7 @@ package io.gridcast.monitoring.source;
 import io.gridcast.base.Digest;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostHistory;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.protocol.transport.HostAddresses;
@@ -29,10 +30,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** Polls the status endpoint of every host in an inventory. A slow host delays no other. */
-public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoCloseable {
+public final class RemoteHosts implements StatusSource {
   public static final String STATUS_PATH = "/status";
 
   private static final int POLL_INTERVAL_MILLIS = 2000;
@@ -44,7 +44,7 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
   private final Map<URI, InetAddress> lastAddresses = new ConcurrentHashMap<>();
   private final ScheduledExecutorService pollers;
 
-  private record Sample(HostReport report, long receivedNanos) {}
+  private record Sample(HostReport report, HostHistory history, long receivedNanos) {}
 
   private RemoteHosts(Inventory inventory) {
     pollers = Executors.newScheduledThreadPool(inventory.hosts().size());
@@ -84,6 +84,28 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
     return StatusCollector.mergeReports(hosts.stream().map(this::getReport).toList());
   }
 
+  /** Returns once each host has answered or failed, or when an answer would be out of date. */
+  public void waitForFirstAnswers() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (samples.size() < hosts.size() && System.nanoTime() - startNanos < MAX_AGE_NANOS) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Override
+  public HostHistory getHistory(HostBundle host) {
+    Sample sample = samples.get(host.host().name());
+    return sample == null ? HostHistory.EMPTY : sample.history();
+  }
+
+  @Override
+  public long getReportAgeMillis(HostBundle host) {
+    Sample sample = samples.get(host.host().name());
+    return sample == null
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sample.receivedNanos());
+  }
+
   @Override
   public void close() {
     pollers.shutdownNow();
@@ -97,10 +119,12 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
   }
 
   private void pollHost(HostBundle host, URI uri) {
+    HostHistory history = HostHistory.EMPTY;
     HostReport report;
     try {
       HostAnswer answer = fetchStatusFromAnyAddress(uri);
       checkAnswer(host, answer);
+      history = answer.history();
       WormholeStatus status = answer.status();
       report =
           new HostReport(
@@ -114,7 +138,7 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
     } catch (IOException e) {
       report = new HostReport(host, null, null, uri + ": " + e.getMessage());
     }
-    samples.put(host.host().name(), new Sample(report, System.nanoTime()));
+    samples.put(host.host().name(), new Sample(report, history, System.nanoTime()));
   }
 
   /** Begins with the address that answered last, so that a silent one delays only one poll. */

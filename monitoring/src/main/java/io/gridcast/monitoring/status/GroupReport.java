@@ -72,6 +72,14 @@ public record GroupReport(
         && replica.committed().progress() != Progress.SILENT;
   }
 
+  /** Returns the (f+1)-th highest of the members' current reports of a latency counter. */
+  public @Nullable Long findLatency(ReplicaCounter counter) {
+    return ReplicaReport.findCorroboratedValue(
+        replicas.stream()
+            .filter(this::hasCurrentLatency)
+            .map(replica -> Math.max(0, getCounter(replica, counter))));
+  }
+
   public int getMemberCount() {
     return (int) replicas.stream().filter(ReplicaReport::isMember).count();
   }

@@ -48,6 +48,14 @@ public record ReplicaReport(
     return committed.state() == Member.State.MEMBER;
   }
 
+  /** Returns whether the slot is faulty, other than absent for a timely, unforced rebuild. */
+  public boolean isFailed() {
+    boolean isAbsenceExpected = isRebuilding() && committed.rebuildKind() != RebuildKind.REACTIVE;
+    return committed.overdue()
+        || !committed.suspicion().isEmpty()
+        || !(isActive() || isAbsenceExpected);
+  }
+
   public boolean isActive() {
     return isMember() && committed.progress() == Progress.ACTIVE;
   }

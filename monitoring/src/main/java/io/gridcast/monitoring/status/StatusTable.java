@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The text form of a status: alarms, wormholes, and one line for each group, unhealthy first. */
 public final class StatusTable {
@@ -21,6 +22,10 @@ public final class StatusTable {
   private StatusTable() {}
 
   public static List<String> formatLines(DeploymentStatus status) {
+    return formatLines(status, new Timeline(Stream.empty(), System.currentTimeMillis()));
+  }
+
+  public static List<String> formatLines(DeploymentStatus status, Timeline timeline) {
     List<String> lines = new ArrayList<>();
     lines.add(formatSummary(status));
     if (status.getHealth() == Health.UNKNOWN) {
@@ -34,7 +39,16 @@ public final class StatusTable {
         .forEach(
             (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
     List<DeploymentStatus.CellAlarm> alarms = status.getAlarms();
-    alarms.stream().limit(MAX_ALARM_LINES).map(StatusTable::formatAlarm).forEach(lines::add);
+    for (DeploymentStatus.CellAlarm alarm : alarms.stream().limit(MAX_ALARM_LINES).toList()) {
+      AlarmAdvice advice = AlarmAdvice.getAdvice(alarm.alarm().type());
+      lines.add(formatAlarm(alarm));
+      lines.add(
+          "  For %s: %s %s"
+              .formatted(
+                  formatDuration(timeline.getDurationMillis(alarm)),
+                  advice.problem(),
+                  advice.action()));
+    }
     if (alarms.size() > MAX_ALARM_LINES) {
       lines.add("... and " + (alarms.size() - MAX_ALARM_LINES) + " more alarms; --json lists all");
     }
@@ -64,9 +78,11 @@ public final class StatusTable {
               Comparator.comparing(GroupReport::getHealth)
                   .reversed()
                   .thenComparingInt(GroupReport::getMemberCount))
-          .map(StatusTable::formatGroup)
+          .map(group -> formatGroup(group, timeline))
           .forEach(lines::add);
-      lines.add("FAULTS: how many more members may turn hostile or fail without harm.");
+      lines.add(
+          "FAULTS: how many more members may turn hostile or fail without harm."
+              + " A failed slot shows how long it has failed.");
     }
     return lines;
   }
@@ -136,7 +152,7 @@ public final class StatusTable {
             groups.size());
   }
 
-  private static String formatGroup(GroupReport group) {
+  private static String formatGroup(GroupReport group, Timeline timeline) {
     return GROUP_FORMAT.formatted(
         group.getGroup(),
         group.getHealth().getLabel(),
@@ -145,12 +161,14 @@ public final class StatusTable {
         Objects.toString(group.findTolerableFaultCount(), "-"),
         group.getShard(),
         group.replicas().stream()
-            .map(replica -> "%-6s".formatted(formatSlot(replica)))
+            .map(
+                replica ->
+                    "%-6s".formatted(formatSlot(replica, timeline.getFailedMillis(group, replica))))
             .collect(Collectors.joining(" "))
             .stripTrailing());
   }
 
-  private static String formatSlot(ReplicaReport replica) {
+  private static String formatSlot(ReplicaReport replica, long failedMillis) {
     ShardStatus.Slot slot = replica.committed();
     List<String> notes = new ArrayList<>();
     if (!replica.isMember()) {
@@ -167,7 +185,7 @@ public final class StatusTable {
     if (slot.overdue()) {
       notes.add("OVERDUE");
     }
-    return formatDuration(slot.ageMillis())
+    return formatDuration(replica.isFailed() ? failedMillis : slot.ageMillis())
         + (notes.isEmpty() ? "" : "(" + String.join(",", notes) + ")");
   }
 }

@@ -1,32 +1,16 @@
-// Every value enters the page as a text node or a property; the page's policy forbids HTML sinks.
+import { createBadge, createElement, formatDuration, getElement } from "./elements.js";
+import { renderAlarms, renderEvents } from "./events.js";
+import { renderPlots } from "./plots.js";
+
 const POLL_INTERVAL_MILLIS = 2000;
 const TIMEOUT_MILLIS = 5000;
-const MAX_ALARM_COUNT = 100;
 const LATE_MICROS = 200_000;
 const COLUMN_COUNT = 15;
 const HEALTH_LABELS = ["unavailable", "unknown", "degraded", "rebuilding", "healthy"];
-
-const getElement = (id) => document.getElementById(id);
-
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-const createBadge = (health, text, title = "") =>
-  createElement("span", { className: `badge ${health}`, title }, text);
+const HEALTH_SYMBOLS = { unavailable: "×", unknown: "?", degraded: "!", rebuilding: "↻", healthy: "" };
 
 const createNumberCell = (value, critical = false) =>
-  createElement("td", { className: critical ? "number critical" : "number" }, value ?? "–");
-
-function formatDuration(totalSeconds) {
-  const seconds = Math.floor(totalSeconds);
-  const padNumber = (value) => String(Math.floor(value) % 60).padStart(2, "0");
-  if (seconds < 60) return `${seconds}s`;
-  if (seconds < 3600) return `${Math.floor(seconds / 60)}m ${padNumber(seconds)}s`;
-  return `${Math.floor(seconds / 3600)}h ${padNumber(seconds / 60)}m`;
-}
+  createElement("td", { className: critical ? "number critical" : "number" }, `${critical ? "! " : ""}${value ?? "–"}`);
 
 // A replica reports 0 for a window without requests.
 const formatLatency = (micros) => (micros > 0 ? (micros / 1000).toFixed(1) : null);
@@ -39,35 +23,42 @@ function formatNextRebuild(seconds) {
   return seconds >= 1 ? `in ${formatDuration(seconds)}` : "due";
 }
 
-/** Returns [health, heading, detail] for a slot that is not a plain member, or null. */
+const formatRemaining = (bytes) => `${Math.ceil(bytes / 2 ** 20)} MiB left`;
+
+function describeFailure(slot) {
+  const remainingBytes = (slot.successor ?? slot).remaining_bytes;
+  const progress = slot.rebuild && remainingBytes > 0 ? [formatRemaining(remainingBytes)] : [];
+  if (slot.overdue) return ["unavailable", "overdue", slot.state, ...progress];
+  if (slot.suspicion) return ["degraded", "suspect", slot.suspicion.replaceAll("_", " "), ...progress];
+  if (slot.state === "member") return ["degraded", slot.progress, ...progress];
+  return slot.rebuild ? ["rebuilding", "rebuilding", ...progress] : ["degraded", slot.state];
+}
+
+/** Returns [health, heading, ...details] for a slot that is not a plain member, or null. */
 function describeSlot(slot, exposureBoundSeconds) {
   const age = formatDuration(slot.age_s);
-  if (slot.overdue) return ["unavailable", "overdue", `${slot.state}, ${age}`];
-  if (slot.suspicion) return ["degraded", "suspect", slot.suspicion.replaceAll("_", " ")];
+  if (slot.failed_s != null) return [...describeFailure(slot), `failed for ${formatDuration(slot.failed_s)}`];
   if (slot.successor) {
     const { age_s, remaining_bytes } = slot.successor;
-    const detail = remaining_bytes > 0 ? `${Math.ceil(remaining_bytes / 2 ** 20)} MiB left` : `${slot.state}, ${age}`;
+    const detail = remaining_bytes > 0 ? formatRemaining(remaining_bytes) : `${slot.state}, ${age}`;
     return ["rebuilding", `successor ${formatDuration(Math.floor(age_s))}`, detail];
   }
   if (slot.rebuild && slot.remaining_bytes > 0) {
-    return ["rebuilding", `rebuilding ${age}`, `${Math.ceil(slot.remaining_bytes / 2 ** 20)} MiB left`];
+    return ["rebuilding", `rebuilding ${age}`, formatRemaining(slot.remaining_bytes)];
   }
   if (slot.rebuild) return ["rebuilding", "rebuilding", `${slot.rebuild}, ${age}`];
-  if (slot.state !== "member") return ["degraded", slot.state, age];
   if (slot.missing_batch) return ["degraded", "missing batch", age];
-  if (slot.progress !== "active") return ["degraded", slot.progress, age];
   if (exposureBoundSeconds && slot.age_s > exposureBoundSeconds) return ["degraded", "past bound", age];
   return slot.ordered ? ["", "rebuild ordered", age] : null;
 }
 
 function createSlotCell(slot, exposureBoundSeconds) {
-  const title = `${slot.state}, incarnation ${slot.incarnation}, ${slot.rebuilds} rebuilds, age ${formatDuration(slot.age_s)}`;
-  const box = createElement("div", { className: "slot", title });
+  const box = createElement("div", { className: "slot" });
   const description = describeSlot(slot, exposureBoundSeconds);
   if (description) {
-    const [health, heading, detail] = description;
+    const [health, heading, ...details] = description;
     box.className += ` ${health}`;
-    box.append(createElement("strong", {}, heading), createElement("span", {}, detail));
+    box.append(createElement("strong", {}, heading), ...details.map((detail) => createElement("span", {}, detail)));
   } else {
     box.append(createElement("span", {}, formatDuration(slot.age_s)));
     if (exposureBoundSeconds) {
@@ -117,7 +108,7 @@ function renderGroups({ groups, exposure_bound_s: exposureBoundSeconds }) {
     .join(" · ");
   const focusedId = document.activeElement?.id;
   getElement("tiles").replaceChildren(...groups.map(({ group, health }) =>
-    createElement("a", { id: `tile-${group}`, className: `tile ${health}`, href: `#group-${group}`, title: health }, group)));
+    createElement("a", { id: `tile-${group}`, className: `tile ${health}`, href: `#group-${group}`, ariaLabel: `group ${group}, ${health}` }, `${HEALTH_SYMBOLS[health]}${group}`)));
   if (focusedId) getElement(focusedId)?.focus({ preventScroll: true });
   getElement("groups").replaceChildren(...groups.map((group) => createGroupRow(group, exposureBoundSeconds)));
   markSelectedRow();
@@ -130,22 +121,10 @@ function renderHosts(hosts) {
   getElement("hosts").replaceChildren(
     ...hosts.filter((host) => !isHealthy(host)).map((host) => host.error == null
       ? createBadge("degraded", `${host.name}: ${host.state}`)
-      : createBadge("unavailable", `${host.name}: no answer`, host.error)),
+      : createElement("div", { className: "muted host-error" }, createBadge("unavailable", `${host.name}: no answer`), ` ${host.error}`)),
     ...healthyHosts.map((host) =>
       createBadge("healthy", host.coordinator ? `${host.name} (coordinator)` : host.name, `cell ${host.cell}, slot ${host.host}`)),
   );
-}
-
-function renderAlarms(alarms) {
-  getElement("alarm-section").hidden = alarms.length === 0;
-  const items = alarms.slice(0, MAX_ALARM_COUNT).map((alarm) => {
-    const subject = describeLocation(alarm, ["cell", "shard", "group", "slot"]);
-    return createElement("li", {}, createBadge("unavailable", alarm.type.replaceAll("_", " ")), `${subject}: ${alarm.message}`);
-  });
-  if (alarms.length > MAX_ALARM_COUNT) {
-    items.push(createElement("li", {}, `and ${alarms.length - MAX_ALARM_COUNT} more`));
-  }
-  getElement("alarms").replaceChildren(...items);
 }
 
 function formatSchedule(overview) {
@@ -161,7 +140,10 @@ function renderOverview(overview) {
   getElement("health").replaceChildren(createBadge(overview.health, overview.health));
   getElement("schedule").textContent = formatSchedule(overview);
   getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString()}`;
-  renderAlarms(overview.alarms);
+  renderAlarms(overview);
+  renderPlots(overview);
+  renderEvents(overview);
+  getElement("event-kind").onchange = () => renderEvents(overview);
   renderHosts(overview.wormholes);
   renderGroups(overview);
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,8 +53,13 @@ class GroupReportTest {
     for (int group = 0; group < 300; group++) {
       groups.add(createReport(group, faults.getOrDefault(group, "MMMMMMM"), true));
     }
+    Incident failure =
+        new Incident(
+            new Incident.Key(Incident.SLOT_FAILURE, 0, groups.get(150).getShard(), 0), "", 5000, 0);
     List<String> lines =
-        StatusTable.formatLines(new DeploymentStatus(List.of(), new TreeMap<>(), groups));
+        StatusTable.formatLines(
+            new DeploymentStatus(List.of(), new TreeMap<>(), groups),
+            new Timeline(Stream.of(failure), 100_000));
     assertThat(lines.get(0))
         .isEqualTo("unavailable; groups: 297 healthy, 1 rebuilding, 1 degraded, 1 unavailable");
     assertThat(
@@ -62,7 +68,7 @@ class GroupReportTest {
                 .map(line -> line.substring(0, 5).strip()))
         .hasSize(300)
         .startsWith("299", "150", "7", "0", "1");
-    assertThat(lines).anyMatch(line -> line.contains("1m05s(down,OVERDUE)"));
+    assertThat(lines).anyMatch(line -> line.contains("1m35s(down,OVERDUE)"));
   }
 
   @Test

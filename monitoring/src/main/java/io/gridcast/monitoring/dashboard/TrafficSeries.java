@@ -1,0 +1,151 @@
+package io.gridcast.monitoring.dashboard;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.gridcast.monitoring.source.StatusSource;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.ReplicaReport;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.ShardStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last hour's rate, latency and late requests of all groups. Each figure of a group is the
+ * (f+1)-th highest of its members' figures for one interval, so it lies between those of two
+ * correct members while f+1 correct ones report. Not thread-safe.
+ */
+final class TrafficSeries {
+  private static final long INTERVAL_MILLIS = 10_000;
+  private static final int MAX_POINT_COUNT = 360;
+
+  private final Deque<Point> points = new ArrayDeque<>();
+  private Map<Reporter, Counts> previousCounts = Map.of();
+  private long intervalStartMillis;
+  private long p50Micros;
+  private long p99Micros;
+
+  private record Point(
+      long timeMillis,
+      @Nullable Double ratePerSecond,
+      @Nullable Long lateCount,
+      long p50Micros,
+      long p99Micros) {}
+
+  private record Reporter(int group, int shard, int slot, long incarnation) {}
+
+  private record Counts(long millis, long appliedCount, long lateCount) {
+    Counts subtractCounts(Counts earlier) {
+      return new Counts(
+          millis - earlier.millis,
+          Math.max(0, appliedCount - earlier.appliedCount),
+          Math.max(0, lateCount - earlier.lateCount));
+    }
+  }
+
+  void recordStatus(DeploymentStatus status, StatusSource source, long nowMillis) {
+    for (GroupReport group : status.groups()) {
+      p50Micros = Math.max(p50Micros, getLatency(group, ReplicaCounter.LATENCY_P50_MICROS));
+      p99Micros = Math.max(p99Micros, getLatency(group, ReplicaCounter.LATENCY_P99_MICROS));
+    }
+    if (Math.abs(nowMillis - intervalStartMillis) < INTERVAL_MILLIS) {
+      return;
+    }
+    Map<Reporter, Counts> counts = collectCounts(status, source, nowMillis);
+    if (intervalStartMillis != 0) {
+      points.add(createPoint(counts, nowMillis));
+    }
+    if (points.size() > MAX_POINT_COUNT) {
+      points.remove();
+    }
+    previousCounts = counts;
+    intervalStartMillis = nowMillis;
+    p50Micros = 0;
+    p99Micros = 0;
+  }
+
+  void writePoints(ArrayNode array) {
+    for (Point point : points) {
+      array
+          .addObject()
+          .put("time_ms", point.timeMillis())
+          .put("rate", point.ratePerSecond())
+          .put("late", point.lateCount())
+          .put("p50_us", point.p50Micros())
+          .put("p99_us", point.p99Micros());
+    }
+  }
+
+  private Point createPoint(Map<Reporter, Counts> counts, long nowMillis) {
+    Map<Integer, List<Counts>> deltasByGroup = new HashMap<>();
+    counts.forEach(
+        (reporter, current) -> {
+          Counts previous = previousCounts.get(reporter);
+          if (previous != null && current.millis() > previous.millis()) {
+            deltasByGroup
+                .computeIfAbsent(reporter.group(), group -> new ArrayList<>())
+                .add(current.subtractCounts(previous));
+          }
+        });
+    double ratePerSecond = 0;
+    long lateCount = 0;
+    boolean isKnown = false;
+    for (List<Counts> deltas : deltasByGroup.values()) {
+      Long millihertz =
+          ReplicaReport.findCorroboratedValue(
+              deltas.stream().map(delta -> delta.appliedCount() * 1_000_000 / delta.millis()));
+      Long groupLateCount =
+          ReplicaReport.findCorroboratedValue(deltas.stream().map(Counts::lateCount));
+      if (millihertz != null && groupLateCount != null) {
+        ratePerSecond += millihertz / 1e3;
+        lateCount += groupLateCount;
+        isKnown = true;
+      }
+    }
+    return isKnown
+        ? new Point(nowMillis, ratePerSecond, lateCount, p50Micros, p99Micros)
+        : new Point(nowMillis, null, null, p50Micros, p99Micros);
+  }
+
+  private static Map<Reporter, Counts> collectCounts(
+      DeploymentStatus status, StatusSource source, long nowMillis) {
+    Map<List<Integer>, Long> ageMillisByHost = new HashMap<>();
+    status
+        .hosts()
+        .forEach(
+            host ->
+                ageMillisByHost.put(
+                    List.of(host.getCell(), host.bundle().getSlot()),
+                    source.getReportAgeMillis(host.bundle())));
+    Map<Reporter, Counts> counts = new HashMap<>();
+    for (GroupReport group : status.groups()) {
+      for (ReplicaReport replica : group.replicas()) {
+        ShardStatus.Slot slot = replica.committed();
+        ShardStatus.Local local = replica.local();
+        if (replica.isMember() && local != null && local.incarnation() == slot.incarnation()) {
+          counts.put(
+              new Reporter(group.getGroup(), group.getShard(), slot.slot(), slot.incarnation()),
+              new Counts(
+                  nowMillis - ageMillisByHost.getOrDefault(List.of(group.cell(), slot.slot()), 0L),
+                  clampCount(group.getCounter(replica, ReplicaCounter.APPLIED_MESSAGES)),
+                  clampCount(group.getCounter(replica, ReplicaCounter.LATE_REQUESTS))));
+        }
+      }
+    }
+    return counts;
+  }
+
+  private static long clampCount(long count) {
+    return Math.max(0, Math.min(count, LateRequestTotals.MAX_REPORTED_COUNT));
+  }
+
+  private static long getLatency(GroupReport group, ReplicaCounter counter) {
+    return Objects.requireNonNullElse(group.findLatency(counter), 0L);
+  }
+}

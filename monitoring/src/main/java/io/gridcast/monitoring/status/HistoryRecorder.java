@@ -1,0 +1,37 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.wormhole.admin.AuditEvent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Accumulates a bounded {@link HostHistory}. Not thread-safe. */
+public final class HistoryRecorder {
+  /** For each type, so that planned rebuilds cannot evict an exclusion. */
+  private static final int MAX_EVENT_COUNT = 50;
+
+  private final Map<AuditEvent.Type, Deque<AuditEvent>> eventsByType = new LinkedHashMap<>();
+  private final IncidentLog incidents = new IncidentLog();
+
+  public void recordEvent(AuditEvent event) {
+    if (event.type() == AuditEvent.Type.VIEW || event.type() == AuditEvent.Type.SUCCESSOR) {
+      return;
+    }
+    Deque<AuditEvent> events =
+        eventsByType.computeIfAbsent(event.type(), type -> new ArrayDeque<>());
+    events.add(event);
+    if (events.size() > MAX_EVENT_COUNT) {
+      events.remove();
+    }
+  }
+
+  public void recordStatus(DeploymentStatus status, long nowMillis) {
+    incidents.recordStatus(status, nowMillis);
+  }
+
+  public HostHistory getHistory() {
+    return new HostHistory(
+        eventsByType.values().stream().flatMap(Deque::stream).toList(), incidents.listIncidents());
+  }
+}

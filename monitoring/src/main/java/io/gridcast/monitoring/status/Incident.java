@@ -1,0 +1,32 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.monitoring.Labels;
+
+/** A period in which a condition held. Times are since the Unix epoch; 0 means no end yet. */
+public record Incident(Key key, String reason, long startMillis, long endMillis) {
+  public static final String OUTAGE = "outage";
+  public static final String SLOT_FAILURE = "slot_failure";
+
+  /** {@code type} is a constant above or an alarm's label. An index that does not apply is -1. */
+  public record Key(String type, int cell, int shard, int slot) {
+    static Key createForAlarm(DeploymentStatus.CellAlarm alarm) {
+      return new Key(
+          Labels.formatLabel(alarm.alarm().type()),
+          alarm.cell(),
+          alarm.alarm().shard(),
+          alarm.alarm().slot());
+    }
+
+    static Key createForSlot(GroupReport group, ReplicaReport replica) {
+      return new Key(SLOT_FAILURE, group.cell(), group.getShard(), replica.committed().slot());
+    }
+  }
+
+  public boolean isActive() {
+    return endMillis == 0;
+  }
+
+  Incident withEnd(long millis) {
+    return new Incident(key, reason, startMillis, millis);
+  }
+}

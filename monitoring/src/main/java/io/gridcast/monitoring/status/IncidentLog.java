@@ -1,0 +1,98 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.monitoring.Labels;
+import io.gridcast.wormhole.admin.ShardStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Derives incidents from successive statuses. Not thread-safe. */
+public final class IncidentLog {
+  /** For each type, so that a replica that fails repeatedly cannot evict an outage. */
+  private static final int MAX_ENDED_COUNT = 50;
+
+  private final Map<Incident.Key, Incident> active = new LinkedHashMap<>();
+  private final Map<String, Deque<Incident>> endedByType = new LinkedHashMap<>();
+
+  public void recordStatus(DeploymentStatus status, long nowMillis) {
+    Map<Incident.Key, String> reasons = collectReasons(status);
+    for (Incident incident : List.copyOf(active.values())) {
+      if (!reasons.containsKey(incident.key())) {
+        active.remove(incident.key());
+        Deque<Incident> ended =
+            endedByType.computeIfAbsent(incident.key().type(), type -> new ArrayDeque<>());
+        ended.add(incident.withEnd(nowMillis));
+        if (ended.size() > MAX_ENDED_COUNT) {
+          ended.remove();
+        }
+      }
+    }
+    reasons.forEach(
+        (key, reason) -> active.putIfAbsent(key, new Incident(key, reason, nowMillis, 0)));
+  }
+
+  public List<Incident> listIncidents() {
+    return Stream.concat(
+            endedByType.values().stream().flatMap(Deque::stream), active.values().stream())
+        .toList();
+  }
+
+  private static Map<Incident.Key, String> collectReasons(DeploymentStatus status) {
+    Map<Incident.Key, String> reasons = new LinkedHashMap<>();
+    status
+        .getAlarms()
+        .forEach(
+            alarm ->
+                reasons.put(
+                    Incident.Key.createForAlarm(alarm),
+                    AlarmAdvice.getAdvice(alarm.alarm().type()).problem()));
+    for (HostReport host : status.hosts()) {
+      if (!status.cells().containsKey(host.getCell())) {
+        reasons.put(
+            new Incident.Key(Incident.OUTAGE, host.getCell(), -1, -1),
+            "No host of the cell answers the dashboard.");
+      }
+    }
+    for (GroupReport shard : status.listShards()) {
+      if (shard.getHealth() == Health.UNAVAILABLE) {
+        reasons.put(
+            new Incident.Key(Incident.OUTAGE, shard.cell(), shard.getShard(), -1),
+            describeOutage(shard));
+      }
+      for (ReplicaReport replica : shard.replicas()) {
+        if (replica.isFailed() && shard.logState() != CellLogState.UNKNOWN) {
+          reasons.put(Incident.Key.createForSlot(shard, replica), describeFailure(replica));
+        }
+      }
+    }
+    return reasons;
+  }
+
+  private static String describeOutage(GroupReport shard) {
+    if (!shard.isCurrent()) {
+      return "The cell's log commits nothing.";
+    }
+    if (shard.committed().throttled()) {
+      return "Messages are held back until a checkpoint commits.";
+    }
+    return shard.committed().stalled()
+        ? "Too few members make progress."
+        : "Fewer than 4 replicas are members.";
+  }
+
+  private static String describeFailure(ReplicaReport replica) {
+    ShardStatus.Slot slot = replica.committed();
+    if (!slot.suspicion().isEmpty()) {
+      return "The replica is a suspect: " + slot.suspicion().toLowerCase(Locale.ROOT) + ".";
+    }
+    return slot.overdue()
+        ? "The slot's rebuild is overdue."
+        : "The replica is "
+            + Labels.formatLabel(replica.isMember() ? slot.progress() : slot.state())
+            + ".";
+  }
+}
