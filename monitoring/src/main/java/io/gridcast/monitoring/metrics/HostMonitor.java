@@ -6,6 +6,7 @@ import io.gridcast.monitoring.source.RemoteHosts;
 import io.gridcast.monitoring.status.AuditReader;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HistoryRecorder;
+import io.gridcast.monitoring.status.HostHistory;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
@@ -29,6 +30,9 @@ public final class HostMonitor implements AutoCloseable {
   private final HistoryRecorder history = new HistoryRecorder();
   private final HostMetrics metrics = new HostMetrics();
 
+  /** Read without the lock, so that a blocked file operation does not delay the status. */
+  private volatile HostHistory historySnapshot = HostHistory.EMPTY;
+
   /** Creates the endpoints of {@code host}, whose status {@code statusSource} returns. */
   public HostMonitor(HostBundle host, Supplier<DeploymentStatus> statusSource) throws IOException {
     this.statusSource = statusSource;
@@ -42,7 +46,8 @@ public final class HostMonitor implements AutoCloseable {
   public synchronized void recordHistory(long nowMillis) throws IOException {
     history.recordStatus(statusSource.get(), nowMillis);
     readAuditEvents();
-    history.getHistory().publishHistory(bundle);
+    historySnapshot = history.getHistory();
+    historySnapshot.publishHistory(bundle);
   }
 
   public Map<String, Resource> getResources() {
@@ -72,7 +77,7 @@ public final class HostMonitor implements AutoCloseable {
     }
   }
 
-  private synchronized byte[] encodeStatus() throws IOException {
+  private byte[] encodeStatus() throws IOException {
     HostReport host = statusSource.get().hosts().get(0);
     WormholeStatus status = host.status();
     if (status == null) {
@@ -81,7 +86,7 @@ public final class HostMonitor implements AutoCloseable {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     AdminCodec.writeMessage(
         new DataOutputStream(output),
-        new HostAnswer(status, host.shards(), host.counters(), history.getHistory()));
+        new HostAnswer(status, host.shards(), host.counters(), historySnapshot));
     return output.toByteArray();
   }
 }
