@@ -164,3 +164,20 @@ The round trips were 10 ms for sites 1-4 and 2-3, 15 ms for 1-2 and 3-4, and 20 
 - **Memory rose for the whole hour at `4439cb5`,** and had been level at `2361202`. Between them the wormhole moved from the serial collector to G1. The replicas' PSS stayed level. In a 200 s run on one machine, a wormhole's live heap was 18 and 21 MB at the start and the end, with the same object counts, and the resident size of one of the 7 rose by 61 MiB in one step. So G1 probably expands the heap, up to its limit of 1 GiB, without a leak. That run had 27 late messages of 527,082, with the state in memory.
 - **On 21 hosts, 7 correct members were excluded as `EQUIVOCATING`.** We suspect the rule for a lane that stays open for 2 s while others commit, which an overloaded proposer also meets.
 - **A 4 GB transfer from 4 sources** runs at half the rate of one from 6.
+
+## One cell before shards
+
+`cell.toml` has 1,039,790 messages. Its goals are none late, a p99 of 20 and 3 ms of CPU; **every run misses all three**. The release,
+`bbc4acf`, ran directly before or after on three of the five cells. Its benchmark is lighter: it sends no claims and follows no group stream.
+
+| cell | commit | late | p50 | p99 | max | CPU | the release: late | p99 | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `7521c66` | 5 | 41 | 97 | 207 | 5.4 | 80,240 | 348 | 7.6 |
+| 2 | `cdad5ab` | 598 | 41 | 101 | 380 | 5.5 | 55,241 | 286 | 7.6 |
+| 3 | `cdad5ab` | 1 | 37 | 88 | 205 | 5.4 | 43,909 | 315 | 7.5 |
+| 4 | `915553a` | 1,777 | 34 | 107 | 461 | 5.3 | | | |
+| 5 | `915553a` | 409 | 47 | 115 | 348 | 5.4 | | | |
+
+A host has about 5.5 busy cores, and a replica 95 MiB. On cells 4 and 5 the slowest messages waited for an election, after the hypervisor
+took cores from the coordinator. Cell 2's log stalled once without one. Much of the median is the [spacing of rounds](round-pacing.md) on a busy host.
+The 24 attackers that send garbage now stay down until their rebuild, where the release restarted them, so they attack for less of the run.

@@ -25,3 +25,14 @@ One run each at `b4a18e7a`, with `--round-trip-ms 3`:
 - In the second run the slowest messages all came from one generator, and had no slow commit.
 - **A successor never caught up.** Its shard committed about 3,700 batches a second beside 2 silent members. It exited after 48 s, when its peers had released the batch that it needed.
   It fetched at most 64 batches at a time, and its peers charged those as a flood. Both have been changed, and `JoinerFetchScenarioTest` covers it.
+
+## Failures
+
+These ran at `fb03a821` on other machines; [the manual](../docs/fleet-performance.md#one-cell) has the figures.
+
+- In `cell-host-failures.toml` the only second with a p99 over 200 ms came 5 s after a wormhole's restart, when its 5 replicas return together. The late messages had no slow commit.
+  The same second is the worst on one machine, so staggering those returns is the next thing to try.
+- The run without a fault was meant to have the power loss, which was ordered too late.
+- The site that was cut off had held the coordinator during the warm-up, but the role had moved. The loss of the coordinator's site is not measured with shards.
+
+Question 1 has no good answer yet: these machines' hypervisor cost more than the shared disk had. For question 2, 100 groups use under half of the cores, but not with none late.
