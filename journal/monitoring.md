@@ -32,10 +32,13 @@ The page showed only the present, so a rebuild of 0.6 s or an outage that had en
   So each launcher samples its status every 2 s, and the dashboard merges the overlapping periods of all hosts.
   A host that does not answer is left out, since its open periods would never end.
 - **Each type has its own bound.** With one queue, a replica that alternates between silent and active could evict an outage.
-- **Differences first, then the third-highest.** Counters begin at 0 with each incarnation, so correct totals differ widely.
+- **For a rate, differences first, then the third-highest.** Counters begin at 0 with each incarnation, so correct totals differ widely.
   Two liars could move the third-highest total from one correct value to another, and its difference would show a spike.
 - **A rate divides by the time between a host's own answers.** Remote hosts are polled every 2 s, which would
   otherwise add up to 20% of error to an interval of 10 s.
+- **That method failed for late messages.** After a stall the table showed 4 and the plot 0. Three reports of one request need not
+  fall into one interval. The plot now shows the growth of the table's total, which liars cannot raise above every correct count.
+- **One host cannot report that its cell is down.** At first, a paused wormhole made its launcher record an outage of the whole cell.
 - **The plots are plain SVG**, since the page has no build step and its policy forbids inline styles and HTML sinks.
 
 The screenshot is a real cell of 12 groups under load, with each host in its own network namespace. Four replicas were

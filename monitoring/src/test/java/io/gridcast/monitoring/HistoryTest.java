@@ -147,6 +147,30 @@ class HistoryTest {
         .contains("42s(silent)", "For 42s: A host's replica image is missing or altered. Copy");
   }
 
+  @Test
+  void plotsLateRequestsWhoseReportsFallIntoDifferentIntervals() throws IOException {
+    reportCounters(0, 0, 0, 0, 0, 0, 0);
+    dashboard.pollStatus();
+    nowMillis += 10_000;
+    reportCounters(0, 0, 0, 0, 0, 4, 4);
+    dashboard.pollStatus();
+    nowMillis += 10_000;
+    reportCounters(0, 0, 0, 0, 4, 4);
+
+    assertThat(getOverview().get("traffic").findValuesAsText("late")).containsExactly("0", "4");
+  }
+
+  @Test
+  void hostWithUnresponsiveWormholeRecordsNoOutageOfCell() throws IOException {
+    reports.add(new HostReport(createBundle(0), 1L, null, "timeout"));
+    try (HostMonitor monitor = createMonitor()) {
+      monitor.recordHistory(1000);
+    }
+    reportCounters(0, 0, 0, 0, 0, 0, 0);
+
+    assertThat(getOverview().get("events")).isEmpty();
+  }
+
   private static String formatEvent(long seconds, AuditEvent.Type type) {
     return new AuditEvent(
             seconds, seconds * 1_000_000, type, 0, 3, 1, seconds, RebuildKind.REACTIVE, "BAD_DATA")

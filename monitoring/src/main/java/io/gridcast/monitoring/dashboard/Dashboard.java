@@ -20,8 +20,8 @@ public final class Dashboard {
   private final StatusSource statusSource;
   private final LongSupplier wallClockMillis;
   private final IncidentLog incidents = new IncidentLog();
-  private final TrafficSeries traffic = new TrafficSeries();
   private final LateRequestTotals lateTotals = new LateRequestTotals();
+  private final TrafficSeries traffic = new TrafficSeries(lateTotals);
 
   public Dashboard(StatusSource statusSource) {
     this(statusSource, System::currentTimeMillis);

@@ -17,8 +17,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last hour's rate, latency and late requests of all groups. Each figure of a group is the
- * (f+1)-th highest of its members' figures for one interval, so it lies between those of two
+ * The last hour's rate, latency and late requests of all groups. A group's rate and latency are the
+ * (f+1)-th highest of its members' figures for one interval, so they lie between those of two
  * correct members while f+1 correct ones report. Not thread-safe.
  */
 final class TrafficSeries {
@@ -26,8 +26,11 @@ final class TrafficSeries {
   private static final int MAX_POINT_COUNT = 360;
 
   private final Deque<Point> points = new ArrayDeque<>();
+  private final LateRequestTotals lateTotals;
+  private final Map<Integer, Long> previousLateTotals = new HashMap<>();
   private Map<Reporter, Counts> previousCounts = Map.of();
   private long intervalStartMillis;
+  private long lateCount;
   private long p50Micros;
   private long p99Micros;
 
@@ -40,17 +43,26 @@ final class TrafficSeries {
 
   private record Reporter(int group, int shard, int slot, long incarnation) {}
 
-  private record Counts(long millis, long appliedCount, long lateCount) {
+  private record Counts(long millis, long appliedCount) {
     Counts subtractCounts(Counts earlier) {
-      return new Counts(
-          millis - earlier.millis,
-          Math.max(0, appliedCount - earlier.appliedCount),
-          Math.max(0, lateCount - earlier.lateCount));
+      return new Counts(millis - earlier.millis, Math.max(0, appliedCount - earlier.appliedCount));
     }
+  }
+
+  TrafficSeries(LateRequestTotals lateTotals) {
+    this.lateTotals = lateTotals;
   }
 
   void recordStatus(DeploymentStatus status, StatusSource source, long nowMillis) {
     for (GroupReport group : status.groups()) {
+      // From the total, since the reports of one late request can fall into different intervals.
+      Long total = lateTotals.findTotal(group.getGroup());
+      if (total != null) {
+        lateCount +=
+            total
+                - Objects.requireNonNullElse(
+                    previousLateTotals.put(group.getGroup(), total), total);
+      }
       p50Micros = Math.max(p50Micros, getLatency(group, ReplicaCounter.LATENCY_P50_MICROS));
       p99Micros = Math.max(p99Micros, getLatency(group, ReplicaCounter.LATENCY_P99_MICROS));
     }
@@ -66,6 +78,7 @@ final class TrafficSeries {
     }
     previousCounts = counts;
     intervalStartMillis = nowMillis;
+    lateCount = 0;
     p50Micros = 0;
     p99Micros = 0;
   }
@@ -94,23 +107,25 @@ final class TrafficSeries {
           }
         });
     double ratePerSecond = 0;
-    long lateCount = 0;
+
     boolean isKnown = false;
     for (List<Counts> deltas : deltasByGroup.values()) {
       Long millihertz =
           ReplicaReport.findCorroboratedValue(
               deltas.stream().map(delta -> delta.appliedCount() * 1_000_000 / delta.millis()));
-      Long groupLateCount =
-          ReplicaReport.findCorroboratedValue(deltas.stream().map(Counts::lateCount));
-      if (millihertz != null && groupLateCount != null) {
+
+      if (millihertz != null) {
         ratePerSecond += millihertz / 1e3;
-        lateCount += groupLateCount;
+
         isKnown = true;
       }
     }
-    return isKnown
-        ? new Point(nowMillis, ratePerSecond, lateCount, p50Micros, p99Micros)
-        : new Point(nowMillis, null, null, p50Micros, p99Micros);
+    return new Point(
+        nowMillis,
+        isKnown ? Double.valueOf(ratePerSecond) : null,
+        isKnown || lateCount > 0 ? Long.valueOf(lateCount) : null,
+        p50Micros,
+        p99Micros);
   }
 
   private static Map<Reporter, Counts> collectCounts(
@@ -133,8 +148,7 @@ final class TrafficSeries {
               new Reporter(group.getGroup(), group.getShard(), slot.slot(), slot.incarnation()),
               new Counts(
                   nowMillis - ageMillisByHost.getOrDefault(List.of(group.cell(), slot.slot()), 0L),
-                  clampCount(group.getCounter(replica, ReplicaCounter.APPLIED_MESSAGES)),
-                  clampCount(group.getCounter(replica, ReplicaCounter.LATE_REQUESTS))));
+                  clampCount(group.getCounter(replica, ReplicaCounter.APPLIED_MESSAGES))));
         }
       }
     }

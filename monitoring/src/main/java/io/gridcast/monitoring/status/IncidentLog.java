@@ -51,7 +51,8 @@ public final class IncidentLog {
                     Incident.Key.createForAlarm(alarm),
                     AlarmAdvice.getAdvice(alarm.alarm().type()).problem()));
     for (HostReport host : status.hosts()) {
-      if (!status.cells().containsKey(host.getCell())) {
+      // A single host whose own wormhole does not answer knows nothing about its cell.
+      if (status.hosts().size() > 1 && !status.cells().containsKey(host.getCell())) {
         reasons.put(
             new Incident.Key(Incident.OUTAGE, host.getCell(), -1, -1),
             "No host of the cell answers the dashboard.");
