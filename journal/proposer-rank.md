@@ -28,3 +28,9 @@ cost 7,000 syncs a second per group, and the disk gives 44,000 in all. A batch t
 that its lane had cause to propose is therefore voted for at 20 a second. A first idea, to accuse a
 lane that is held back for seconds, was dropped on paper: a hostile client can time its copies so that
 a correct member's hedges look needless.
+
+**The test of proposals out of turn counted compactions.** It took every committed batch that was
+neither direct nor a correct member's proposal for a hostile one, and allowed 9. Pacing the
+announcement of views shifted the simulated timing, and the count rose from 9 to 10. The first guess,
+that members now skipped lagging proposers, was wrong: all 10 were compaction records, and no hostile
+proposal committed. The test now subtracts those records and requires 0.

@@ -96,7 +96,7 @@ class AttackEffectTest {
     shard.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
     shard.measureLatencies(3 * Nanos.SECOND);
 
-    assertThat(countHostileBatches() - initialBatchCount).isLessThan(10);
+    assertThat(countHostileBatches() - initialBatchCount).isZero();
     assertThat(shard.countActions(AttackKind.FLOOD)).isGreaterThan(100);
   }
 
@@ -155,9 +155,10 @@ class AttackEffectTest {
     assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
   }
 
-  /** Counts the committed batches that are neither direct nor proposed by slots 0 to 4. */
+  /** Counts the committed batches except direct ones, compactions and proposals of slots 0 to 4. */
   private long countHostileBatches() {
     return shard.countBatches()
+        - scenario.shard.getCompactions().getCommitCount()
         - scenario.getReplica(0).getCounter(ReplicaCounter.DIRECT_VOTES)
         - IntStream.range(0, 5)
             .mapToLong(

@@ -21,6 +21,7 @@ public final class CompactionObserver {
   private final Map<Digest, BitSet> voterSlots = new HashMap<>();
 
   private long lastCommitIndex;
+  private long commitCount;
 
   CompactionObserver(Environment environment) {
     this.environment = environment;
@@ -33,6 +34,10 @@ public final class CompactionObserver {
   /** Returns the log index of the last committed record, or 0. */
   public long getLastCommitIndex() {
     return lastCommitIndex;
+  }
+
+  public long getCommitCount() {
+    return commitCount;
   }
 
   /** A member stores each record before it votes for it. */
@@ -52,6 +57,7 @@ public final class CompactionObserver {
         entry instanceof LogEntry.BatchCommitted commit ? voterSlots.get(commit.digest()) : null;
     if (slots != null) {
       lastCommitIndex = entry.index();
+      commitCount++;
       environment.addCoverage("COMPACTION_COMMITTED", 1);
       environment.addCoverage(
           "COMPACTION_NEEDED_HOSTILE_VOTE", slots.cardinality() < Thresholds.QUORUM ? 1 : 0);
