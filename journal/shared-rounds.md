@@ -132,3 +132,21 @@ That is 0.05 ms a message, for a second path in the trusted code, and part of it
 
 A thread that sampled the stack of every round over 6 ms found 131 of 192 samples in the release of old batches. At 2,000 messages/s all 7 members paused together for
 15 to 86 ms, twice in 10 s. The release now drops 256 batches in a round. In a profile it had been 1.5% of the thread, so a flat profile says nothing about the tail.
+
+## Figures before those changes
+
+`cell.toml` has 60 groups and 1,039,790 messages. Commit `468a3b4e`, with 5 shards, alternated with release 0.3.0 on machine B. Other guests took up to 1.3 cores from the first three runs.
+
+| version | p50 | p99 | max | late | CPU a message |
+| --- | --- | --- | --- | --- | --- |
+| `468a3b4e` | 22; 15; 15 | 95; 73; 168 | 224; 337; 903 | **22; 619; 9,056** | 2.14; 2.11; 2.14 |
+| 0.3.0 | 85; 83; 58 | 349; 268; 164 | 1,935; 1,335; 408 | 67,496; 44,087; 3,108 | 4.40; 4.36; 4.19 |
+
+One run each with 5 shards, on machine A, at commit `aeccaf18`.
+
+| workload | p50 | p99 | max | late | CPU a message | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `attack` | 14 | 64 | 188 | 0 of 327,817 | 3.6 | **fails** its p99 of 10 |
+| `cell-host-failures` | 22 | 147 | 500 | 5,997 of 1,647,102, with 213 commands | 1.4 | **fails** |
+
+In these runs a swap left its slot without a voter for at most 65 ms.
