@@ -2,9 +2,10 @@ package io.gridcast.replica.ordering;
 
 import io.gridcast.replica.ordering.PendingRequest.State;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Queues a group's requests that are due, and chooses those of this member's next batch. */
 final class BatchSelector {
@@ -50,7 +51,8 @@ final class BatchSelector {
 
   /** Queues the unanswered requests of closed batches, before all others. */
   void returnRequests(List<PendingRequest> proposed, long nowNanos) {
-    List<PendingRequest> requests = new ArrayList<>(proposed);
+    // A retried request can be in two batches. A second entry would outlast its removal.
+    Set<PendingRequest> requests = new LinkedHashSet<>(proposed);
     requests.removeIf(pending -> pending.state != State.PROPOSED);
     requests.addAll(dueRequests);
     dueRequests.clear();
