@@ -23,7 +23,7 @@ Only the last was built. One counter holds steps and allocation, so one limit bo
 - **Step counts are not equal at all members.** A library such as Jackson fills caches at its first call, and a
   successor's are empty. Charging exact counts to the replicated ledger would make checkpoints differ for an application
   whose results agree. Replicating whole units of 5,000,000 steps was not enough: see
-  [what replaced it](bug-step-count-loses-confirmed-writes.md).
+  [what replaced it](bugs/step-count-loses-confirmed-writes.md).
 - **The read predictor needs the full limit.** A low one would abort a library halfway through filling a cache, at some
   members only. Instead an expensive prediction suspends predictions for its sender.
 - **A probe inside an exception handler can loop**, since javac makes the handler of a `synchronized` block cover itself.

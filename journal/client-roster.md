@@ -53,4 +53,4 @@ A message pays a comparison of its sequence number. A command, query or event ad
 ## Before the roster commits
 
 Refusing all requests until a roster commits would not keep out a revoked key, since a hostile replica could propose an older roster first.
-Each member therefore [consults its host's roster](bug-revoked-key-before-roster.md).
+Each member therefore [consults its host's roster](bugs/revoked-key-before-roster.md).

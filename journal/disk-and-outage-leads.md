@@ -4,15 +4,15 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 
 | lead | result |
 | --- | --- |
-| A last write that is destroyed whole on enough hosts drops a commit. | Reproduced with 4 hosts, and fixed by the [stored position](bug-restore-recent-cell-log.md). |
+| A last write that is destroyed whole on enough hosts drops a commit. | Reproduced with 4 hosts, and fixed by the [stored position](bugs/restore-recent-cell-log.md). |
 | A stop by SIGKILL writes no watermark. | True, and harmless with the stored position. |
 | Hours of full disks throttle a group, and its rejoining takes minutes. | Reproduced: after 5.5 minutes of futile starts, a throttled group was not back within 6 s. Such a group's replica now waits for space. `OutageTest.throttledGroupRejoinsWithinSecondsAfterFullDisks`. |
-| An erasure needs a `mkdir`, which a full disk refuses. | Reproduced and [fixed](bug-returning-host-fills-disk.md). An erasure that fails for another reason is still repeated only at the next boot or wipe. |
+| An erasure needs a `mkdir`, which a full disk refuses. | Reproduced and [fixed](bugs/returning-host-fills-disk.md). An erasure that fails for another reason is still repeated only at the next boot or wipe. |
 | `data_missing` vanishes after a join timeout. | Reproduced. A joiner that timed out now counts as blocked for the first 15 s of its next attempt. `OutageTest.blockedJoinerStaysBlockedThroughItsTimeout`. |
 | A rebuild erases a misplaced `group-G` directory. | Not reproduced. The directories of 2 groups were exchanged on all hosts for 9 rebuild intervals. Both raised `data_missing` throughout, and had every value after the exchange was undone. A group without 4 members starts no rebuild. |
 | `image_refused` shows only on its own host. | True, and unchanged. The others raise `overdue` with `lastStop=IMAGE_REFUSED`. |
 | The control network's unit fails if its interface comes late. | From reading. It now waits for the interface. It was not run under systemd. |
-| `start` does not check the socket buffer limit. | The default limit [suffices now](bug-dead-hosts-fill-control-socket.md). |
+| `start` does not check the socket buffer limit. | The default limit [suffices now](bugs/dead-hosts-fill-control-socket.md). |
 | Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
 
 ## Seeds 16176 and 35379
@@ -23,12 +23,12 @@ yet, so the checker compared the old timestamp with the present. The coordinator
 behind its wall clock in the other.
 
 The checker now samples each coordinator's clock at its election, and uses that in this case. Its limits are unchanged.
-New faults have since changed what each seed does. On the old code with this change and the [first pin's fallback](bug-d3-first-pin-has-no-fallback.md)
+New faults have since changed what each seed does. On the old code with this change and the [first pin's fallback](bugs/d3-first-pin-has-no-fallback.md)
 alone, these two seeds pass, and so do 29340 and 59197.
 
 ## A log disk of its own
 
 Each sync of the cell log also waits for `replicas/watermark`. That is true by construction, and was not measured. It is the
-[recorded cost](bug-restore-recent-cell-log.md) of detecting a restored log, and stays: the position must be durable before the
+[recorded cost](bugs/restore-recent-cell-log.md) of detecting a restored log, and stays: the position must be durable before the
 acknowledgement, and outside the directory that is restored. A host whose replicas' disk hangs could not vote for a batch either, and 3 such
 hosts delay no commit. The manual now says so.

@@ -12,7 +12,7 @@ at once. Every successor applied the same entries with the same version, so the 
 | No 4 of the 7 slots can match | Misses 4 members with 4 roots, and a split of 3 and 3 beside a dead host. |
 | No 4 match, and 3 votes differ from the most frequent (chosen) | Whichever 2 are hostile, two correct members disagree. |
 
-A split of 3 and 2 among 5 members looks exactly like an attack, and raises [`divergence_undecided`](bug-five-member-divergence.md).
+A split of 3 and 2 among 5 members looks exactly like an attack, and raises [`divergence_undecided`](bugs/five-member-divergence.md).
 The coordinator compares each member's first vote after the committed checkpoint, and not the votes for one index:
 a checkpoint is also due after 12 MiB of writes, so diverged replicas may choose different indexes. The finding
 goes through the cell log, because `status` on a host asks only that host's wormhole.

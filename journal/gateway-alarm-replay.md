@@ -39,5 +39,5 @@ of the count, new events without time tags that equal the last ones are indistin
 replay. They are dropped, and the interrogation corrects the value. And a kill between an
 interrogation's alarm and the event that it overtook raises that alarm twice.
 
-Both were changed later: see [B2](bug-b2-new-alarm-taken-for-replay.md) and
-[B10](bug-b10-alarm-twice-after-restart.md).
+Both were changed later: see [B2](bugs/b2-new-alarm-taken-for-replay.md) and
+[B10](bugs/b10-alarm-twice-after-restart.md).

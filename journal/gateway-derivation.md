@@ -72,7 +72,7 @@ one. Every alarm, label, value and quality matched. These cases are outside the 
 
 ## The alarm of a killed gateway
 
-[b19](bug-b19-good-quality-after-kill.md) rejected a scan before every operation. Now each lease has one timer row, and one more row holds the
+[b19](bugs/b19-good-quality-after-kill.md) rejected a scan before every operation. Now each lease has one timer row, and one more row holds the
 earliest time. An update costs one more get; the table above puts that within the noise of a busy machine, at 1 to 220 ns. A renewal does not move the
 timer, so a live gateway's timer fires once in about 19 s.
 

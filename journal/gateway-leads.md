@@ -3,7 +3,7 @@
 An independent tester (a model) listed them from reading.
 
 **Claims after a restore.** `ClientGroupPort` has no logic of its own for them. Claims and results name their
-command's expiry. Acknowledgements [did need a change](bug-gateway-acknowledges-by-number.md).
+command's expiry. Acknowledgements [did need a change](bugs/gateway-acknowledges-by-number.md).
 The port's listener ends at a change of history, which discards the queued commands. This was checked by
 reading, not on a restored cell.
 

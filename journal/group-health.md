@@ -23,4 +23,4 @@ that never commit.
 Two cases stay undecidable in an idle group, until a message arrives: hostile members that would withhold their
 votes, and hostile members that report being blocked when the quorum needs them. Both take further faults beside
 the 2 hostile members, so the group is at least `degraded` by then, and has the alarm
-[`stall_undecided`](bug-idle-stall-of-hostile-members.md).
+[`stall_undecided`](bugs/idle-stall-of-hostile-members.md).

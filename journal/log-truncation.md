@@ -2,8 +2,8 @@
 
 ## Problem
 
-A group halts at a batch that nobody supplies, and within the fault bounds it must. A [forced start](bug-forced-start-missing-batch.md) and a
-[restore](bug-restore-hot-backup.md) both promised a way on, and had none.
+A group halts at a batch that nobody supplies, and within the fault bounds it must. A [forced start](bugs/forced-start-missing-batch.md) and a
+[restore](bugs/restore-hot-backup.md) both promised a way on, and had none.
 
 ## Decisions
 
@@ -25,7 +25,7 @@ The rejected options were rejected by argument, unless a test is named.
   tally above every new vote. The number of a void now adds the count of truncated entries.
 - A replica learns from a log entry which checkpoint its votes name. If that entry is discarded, it is committed again.
 - A restore frees all other nodes. A host that returns during the search may hold the last checkpoint, so any host's start ends the search.
-- A kept command may have lost its claim, so a truncation [begins an epoch](bug-truncation-grants-claim-twice.md).
+- A kept command may have lost its claim, so a truncation [begins an epoch](bugs/truncation-grants-claim-twice.md).
 - A replay changes the application at the last checkpoint without an entry, so the checkpoint before it cannot be replayed through that point. It counts as one without entries.
 
 ## Cost

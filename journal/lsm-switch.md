@@ -15,7 +15,7 @@
   those that were merged between them.
 - **A joiner moves at the first commit, and then at every second.** Moving at each leaves it one interval for 4 round trips and the changed files.
   Members keep a checkpoint for two. A joiner that needs longer than that never finishes while the load lasts. With 200 ms of extra delay and a
-  checkpoint each second, a simulated joiner was admitted in under 4 s. [That rule was later replaced](bug-slow-joiner-never-restores.md).
+  checkpoint each second, a simulated joiner was admitted in under 4 s. [That rule was later replaced](bugs/slow-joiner-never-restores.md).
 - **The simulator keeps the real backlog of 32 MiB** in scenarios and in seeds that check latency, since messages have their real sizes.
 
 ## Failures and wrong guesses
@@ -32,6 +32,6 @@
 
 - **`AttackLatencyTest.keepsTheMedianWhenProposersRaiseTheirDelaySlowly`, without direct votes.** Its limit is 5.7 to 5.8 ms. For seeds 1 to 5 of the same workload, the medians
   are 5.8, 5.2, 5.3, 5.2 and 5.9 ms, and with the old store 5.3, 6.0, 5.3, 5.2 and 5.9 ms. So the miss is older than the store. Its cause is unknown.
-- **`ThinLinkScenarioTest.receivesOneCopyOfLargeEventsAt64Kbit`** passes, but [exceeds its limit on bytes with half of the seeds](bug-large-event-overhead-on-thin-link.md).
+- **`ThinLinkScenarioTest.receivesOneCopyOfLargeEventsAt64Kbit`** passes, but [exceeds its limit on bytes with half of the seeds](bugs/large-event-overhead-on-thin-link.md).
 - **`StormScenarioTest.slowDisksProvokeNoHedgesOrFetches`** counted 3 fetches of compaction records. It now allows those, and no others. That change has had no independent review.
   The first guess was the vote room that records reserve, but releasing it changed nothing.

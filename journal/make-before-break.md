@@ -34,7 +34,7 @@ The wormhole never sees state, so sizes and progress are the replicas' own claim
 reported sizes is safe from 2 liars. Progress is not: a hostile joiner can claim it and hold a share of
 its host. So a joiner counts only for a time that its state's size explains, and a rebuild within T_D / 2 of its bound
 starts regardless. The first limit was 8 × T_D a start, which an exit renewed: six hostile joiners of any size blocked a
-host's orders and suspects until their own bounds. [Becoming members and exiting](bug-exiting-members-block-rebuilds.md) renewed it too.
+host's orders and suspects until their own bounds. [Becoming members and exiting](bugs/exiting-members-block-rebuilds.md) renewed it too.
 
 Restarts are counted but never held back: the wormhole cannot know how much of their state is on disk.
 

@@ -45,5 +45,5 @@ cannot store one state of `state_mib` within T_D. A running host prints a warnin
 ## Limits
 
 - A probe of 250 ms sees a disk's burst rate. An SSD's write cache or a cloud volume's burst credit makes it
-  too high. `link_mbit_s` caps it, and after an `overdue` rebuild [repeated probes lower it](bug-transfer-rate-never-falls.md).
+  too high. `link_mbit_s` caps it, and after an `overdue` rebuild [repeated probes lower it](bugs/transfer-rate-never-falls.md).
 - The rate is of the devices. A transfer that is short of CPU is slower.

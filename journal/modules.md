@@ -11,7 +11,7 @@ Three dependencies did not fit the planned modules:
 | The instrumenter used the provisioning's file utilities. | `Jars` moved to `worker`. | `base` is on the wormhole's class path, so it takes nothing that the wormhole does not need. |
 
 **Wrong guess.** Moving a class looked free of effects on data. But an application can serialize `UnseededRandom` into its rows, so that class keeps
-[its old package](bug-serialized-random-of-0.2.0-is-refused.md). Stored jars name the moved codecs too, and the upgrade rewrites them.
+[its old package](bugs/serialized-random-of-0.2.0-is-refused.md). Stored jars name the moved codecs too, and the upgrade rewrites them.
 
 ## Comparing the Java interfaces
 

@@ -1,6 +1,6 @@
 # Timers
 
-An application ran only when the log grew. A group whose only gateway was killed therefore [kept its points good](bug-b19-good-quality-after-kill.md)
+An application ran only when the log grew. A group whose only gateway was killed therefore [kept its points good](bugs/b19-good-quality-after-kill.md)
 in the stream, and raised no alarm. Unless a number is given, the options were compared on paper.
 
 ## What makes a timer fire
@@ -29,7 +29,7 @@ A reviewer (a model) found both by reading, and a scenario confirmed each.
 
 **Throttles** did not apply, since a timer must not be dropped. But each hanging timer costs its group 2 s, and one record can queue 256, also for a revoked owner.
 Behind 30 of them, only 4 had been decided after 8 s, and another client still waited. A throttled owner's timers now leave the queue and stay pending. Timers of views have
-no owner, and [share one throttle](bug-view-timers-are-not-throttled.md).
+no owner, and [share one throttle](bugs/view-timers-are-not-throttled.md).
 
 **Backpressure** held only requests back. While no checkpoint could commit, one repeating timer took a memtable to 36 MiB within 2.4 s, against a bound of 24 MiB.
 A member now votes for a record only when it would vote for an ordinary request, and the memtable stays below 20 MiB.

@@ -40,7 +40,7 @@ now 200, since a cold replica spends up to 2 ms on each and shares its cores wit
 The last row is a limit of the design. Before a handshake, only the address tells connections apart,
 so a newcomer that shares it with the flooder wins with a probability of that limit over the flood's rate, per
 attempt. Established links stay up. Closing that gap needs a cheap proof of authorization ahead of TLS,
-or, for replicas, [a firewall rule](bug-firewall-gaps.md).
+or, for replicas, [a firewall rule](bugs/firewall-gaps.md).
 
 ## Bugs
 

@@ -14,6 +14,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The NAME of the bug's {@code journal/bug-NAME.md}. */
+  /** The NAME of the bug's {@code journal/bugs/NAME.md}. */
   String value();
 }

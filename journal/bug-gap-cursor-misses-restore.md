@@ -1,14 +1,0 @@
-# A cursor that was saved at a gap skipped commands after a restore
-
-Found by an independent tester (a model) of [the fix for cursors with only a number](bug-number-only-cursor-misses-restore.md).
-
-**Symptom.** A standby had removed commands 2 to 4, and the worker saved its cursor in `onGap`. After a restore, new commands 2 and 3 were live and 4
-had expired. The cursor was accepted, and skipped them.
-
-**Cause.** It had the log entry of the event before the gap, and the event that could show the restore was dropped.
-
-**Fix.** At a gap it takes the latest log entry that the client has seen, which includes the read that locates the subscription's start.
-
-**Limit.** A gap of events that are newer than the client's last lease or reply still depends on the retained event. Those numbers were reported as missing.
-
-**Test.** `NumberCursorTest.restoreInvalidatesCursorAfterGapWhoseLastNumberIsDroppedAgain`.
