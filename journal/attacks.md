@@ -1,6 +1,6 @@
 # Attacks, and the defences that they changed
 
-**Problem.** The limits in `docs/protocol.md` had been chosen on paper. The hostile replicas were written
+**Problem.** The limits in `docs/concepts/protocol.md` had been chosen on paper. The hostile replicas were written
 against those numbers, to stay just inside each, and then run until they stopped hurting.
 
 **How it was measured.** "Simulated" is `AttackLatencyTest`: exact, but it charges for syncs and the

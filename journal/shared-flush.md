@@ -43,7 +43,7 @@ own syncs and 4.6 / 12.3 shared, in one run each, so **the shared flush does not
 ## When it is valid
 
 The kernel's `writeback_cache_control.rst` promises that a flush covers all completed writes. It is ext4's `fsync.c` that sends one for
-an unchanged file, and an old version of it sent none without a journal, hence the [probe](../docs/storage.md#the-shared-flush). XFS sends one too,
+an unchanged file, and an old version of it sent none without a journal, hence the [probe](../docs/concepts/storage.md#the-shared-flush). XFS sends one too,
 but a reflink copy, such as a backup, turns later overwrites into allocations. For a like reason a restarted replica zero-fills
 its files again: a sparse copy may have turned their zeros into holes.
 

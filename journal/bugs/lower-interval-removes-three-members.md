@@ -7,4 +7,4 @@ successors have joined, 2 silent members would stop the group.
 
 **Why it stays.** A member whose age reaches 7 × interval + T_D must be removed if 4 others remain. These members are past that age as soon as
 the new interval applies, so any grace period for them would break that promise, and `status` would report a bound that does not hold. No
-alternative was built. `docs/deployment.md` now states the effect beside the setting.
+alternative was built. `docs/tasks/deployment.md` now states the effect beside the setting.

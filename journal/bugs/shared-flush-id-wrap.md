@@ -12,4 +12,4 @@ an old id for a future one, and sends no flush.
 
 **Test.** `FlushFileTest` shows that the inode is replaced. No test shows the kernel's behaviour.
 
-The flush still relies on ext4, as docs/storage.md says. No real power loss has tested it.
+The flush still relies on ext4, as docs/concepts/storage.md says. No real power loss has tested it.

@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** One thread called `sendCommand(ON)` and then `submitUpdate(OFF)` without waiting. `off` committed first in 20 of 20 pairs, although `docs/grid.md` said
+**How it showed.** One thread called `sendCommand(ON)` and then `submitUpdate(OFF)` without waiting. `off` committed first in 20 of 20 pairs, although `docs/concepts/grid.md` said
 "The calls of one `GridClient` commit in their order."
 
 **Cause.** `sendCommand` submits only after its read of the agreed time, and only other `sendCommand` calls queue behind it. The sentence, added in b78f1670, meant those calls.

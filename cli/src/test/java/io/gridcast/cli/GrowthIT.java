@@ -43,7 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows docs/growth.md on hosts of `init` and `start`, while a client checks a group's stream.
+ * Follows docs/tasks/growth.md on hosts of `init` and `start`, while a client checks a stream.
  */
 class GrowthIT {
   private static final int GROUP_COUNT = 2;

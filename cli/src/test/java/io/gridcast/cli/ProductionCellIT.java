@@ -40,7 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/deployment.md and docs/runbooks.md on 7 hosts that share this machine. */
+/** Follows docs/tasks/deployment.md and docs/tasks/runbooks.md on 7 hosts on this machine. */
 class ProductionCellIT {
   private final String namespace = "gridcast-test-" + UUID.randomUUID();
   private final Map<Integer, Run> runs = new HashMap<>();

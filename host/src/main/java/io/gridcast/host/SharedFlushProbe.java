@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /**
  * Checks that an fdatasync of one file makes the direct overwrites of all other files durable.
- * POSIX does not promise that. docs/storage.md has the reasons for each condition.
+ * POSIX does not promise that. journal/shared-flush.md has the reasons for each condition.
  */
 final class SharedFlushProbe {
   private static final String FILE_NAME = "flush-probe";

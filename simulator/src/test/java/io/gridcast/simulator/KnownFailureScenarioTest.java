@@ -24,7 +24,7 @@ import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Failures that were reported against similar systems. docs/testing.md lists them by number. */
+/** Failures reported against similar systems. journal/simulator-design.md lists them by number. */
 class KnownFailureScenarioTest {
   private static final Digest PROBE = Digest.compute(new byte[] {1});
 

@@ -1,6 +1,6 @@
 package io.gridcast.audit.check;
 
-/** What the checker judges. docs/audit.md maps each to the requirements and the manual. */
+/** What the checker judges. journal/independent-audit.md maps each to a promise. */
 public enum Promise {
   /** Every acknowledged write is in the order, and every subscriber gets its messages. */
   NO_LOSS,

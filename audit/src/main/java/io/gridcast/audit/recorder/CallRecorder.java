@@ -202,7 +202,7 @@ final class CallRecorder {
         error);
   }
 
-  /** Classifies {@code failure} by the table of exceptions in docs/client.md. */
+  /** Classifies {@code failure} by the table of exceptions in docs/reference/client.md. */
   private static Completion createFailure(long id, Throwable failure) {
     if (failure instanceof RejectedException rejection) {
       MessagePosition position = rejection.getPosition();

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The content of report.json; docs/benchmark.md describes each key. */
+/** The content of report.json; docs/reference/workloads.md describes each key. */
 public record Report(
     int version,
     String workload,

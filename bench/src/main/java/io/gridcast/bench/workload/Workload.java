@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A deployment, its traffic and its faults, as described in docs/benchmark.md. Times are seconds
+ * A deployment, its traffic and its faults, as in docs/reference/workloads.md. Times are seconds
  * from the end of the warm-up.
  *
  * @param shardsPerCell 0 for the default placement

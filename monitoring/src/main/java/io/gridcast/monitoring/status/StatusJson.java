@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of a status, which docs/cli.md describes. Unknown values are null. */
+/** The JSON form of a status, which docs/reference/cli.md describes. Unknown values are null. */
 public final class StatusJson {
   private static final int VERSION = 1;
 

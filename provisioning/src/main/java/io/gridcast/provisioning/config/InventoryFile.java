@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
 
-/** The TOML form of an {@link Inventory}, which docs/deployment.md describes. */
+/** The TOML form of an {@link Inventory}, which docs/tasks/deployment.md describes. */
 public final class InventoryFile {
   private static final int VERSION = 1;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");

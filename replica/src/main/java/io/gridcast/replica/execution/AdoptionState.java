@@ -165,7 +165,7 @@ public final class AdoptionState {
       return ("the backup has timestampMicros=%s, ahead of the cell's %s by %s s: if the hosts'"
               + " clocks are behind, correct them and restart the whole cell; if they are right, the"
               + " backup's cell was ahead, so wait that long, or see 'Clocks' in"
-              + " docs/backup.md")
+              + " docs/tasks/backup.md")
           .formatted(
               snapshot.timestampMicros(),
               nowMicros,
