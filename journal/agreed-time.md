@@ -54,3 +54,32 @@ Seed 8621 cut off the coordinator 1.5 s after a cold start and a suspend. Its su
 began another epoch while the replicas ran. They learn an epoch from a view, and none followed, so they would have applied the old
 epoch's requests and expired the new one's. Such an epoch now commits a view in each group. Forbidding that host to campaign was
 rejected: with 4 voters there is no cold start either, and the cell would wait for the one host that knew the time.
+
+## Rules in detail
+
+The order never depends on a clock. Expiry and the rebuild schedule follow the agreed time, which never
+decreases and which no step of a wall clock moves. Each host derives it from a clock that also runs
+during a suspend, and takes the latest reading that it hears from the others. It approaches the median
+wall clock at 0.5 ms a second. A host whose wall clock is over 500 ms from it raises `CLOCK_SKEW`.
+
+The agreed time runs on through a restart of the whole cell, if one machine has not rebooted. If all
+have, nobody knows how long the outage was, and the cell begins an **epoch** at the median wall clock.
+Every request, event and lease that was given an expiry before then has expired. A cold start also begins an epoch if the agreed
+time is behind the wall clocks. The latest epoch wins, but none that a replaced coordinator began and never committed.
+A machine that missed an epoch counts as rebooted: a new coordinator keeps a clock only if its epoch is the log's latest, or later than every record.
+It then takes no reading of another epoch during its term.
+
+A loss of data begins an epoch too, since a command may have survived its claim: a forced start, a truncation (for that shard alone), and a restore
+or rollback of the hosts. Each host keeps the timestamp of the newest record that it has synced in `/dev/shm/gridcast-sync-*`, and a cold start from a log that ends
+before any of those begins an epoch. So does one after 4 or more hosts have rebooted or are absent, since they alone may have synced a record. A host counts as rebooted if it starts without that file, or if the ctime of its `clock-v1` differs from the mtime, as after
+`cp -a`, `tar`, `chmod` or `chown`. A restart reuses the file. Those of a discarded cell, such as one of `dev`, stay until the reboot.
+
+The evidence is in memory. A rollback therefore goes unnoticed if it also restores the machines' memory.
+
+The slots' ages leave out an outage that ends in a cold start, so their rebuilds stay spread. Without an epoch, the
+first `rebuild_interval_ms` / shards of it do count, since an idle cell appends no record for that long. A replica that ran through
+the outage ages by all of it.
+
+A hypervisor that freezes a machine may hide the pause from its kernel. One such host catches up from
+the others, and a [client](../docs/reference/client.md#sending) from the cell's timestamps. If all hosts are frozen together, the pause looks like a
+clock step, and does not count toward an expiry.

@@ -40,3 +40,16 @@ The first run has fewer entries because its loader gave up at an expired message
 console gets 20% of a thread, which accounts for 100 µs. For points more than 64 apart, a scan is priced at about twice a get.
 
 While 13 clients at a time loaded the list, with 200 messages in flight each, 3 of about 2,600 batches took over 3 s, and one 7.5 s. The cause was not examined.
+
+## The time to read a list
+
+| entries in one group | Java, connected | command line, with `--json` |
+| --- | --- | --- |
+| 2,600 alarms | 42 to 65 ms | 1.4 to 1.5 s |
+| 2,600 tags | 36 to 76 ms | 1.4 to 1.5 s |
+| 260,000 alarms | 3.9 to 4.3 s | 6.1 to 11.2 s |
+| 260,000 tags | 3.0 to 3.1 s | 5.8 to 12.4 s |
+
+These are three runs each on a `gridcast dev` cell, with named points in 13 and 65 substations, on a shared machine with 32 cores and a load
+of about 40. One run overlapped a rebuild. The command line's times include starting its JVM and connecting.
+A console's [share of the group's work](../docs/reference/limits.md#work) limits the rate of a long list.

@@ -161,3 +161,96 @@ evidence only while other lanes commit, and fewer requests now fall back to a la
 Found by reading. The key opened 65 sessions with ids near the largest, which raised the client's floor beyond any
 id that a new credential could choose. Sessions and floors now belong to a generation. Resetting the floor at a revocation
 would have allowed replays of the new generation's evicted sessions.
+
+## Rules in detail
+
+### The hostile kinds
+
+The module `hostile` runs the product's replica behind wrappers that alter what it sends and
+receives. The same code runs in real processes under `gridcast bench`, with the member's key and wormhole
+socket, and in the simulator. None of it is in the replica image. Accomplices collude through a shared
+seed. The limits that they aim at are in [protocol.md](../docs/concepts/protocol.md).
+
+| kind | what it does |
+| --- | --- |
+| `silent` | Suppresses every frame, vote and accusation. |
+| `slow` | Delays its votes by 190 ms. As proposer it raises the delay of its batches until a member hedges; while it is not among the first 4 proposers of an active client, it delays everything to just below the ping limit. |
+| `censor` | Neither proposes nor votes for a console's request. |
+| `equivocate` | Sends batches to a bare quorum, so that 3 members must fetch those that commit, and sends those 3 batches that never commit. It also votes for wrong digests. With a verified application it votes, in every group of its shard, for each round's timeout, for throttling its sender, and for a forged result. |
+| `lie` | Answers on arrival with a well-formed wrong result, and forges each stream's next event. |
+| `forge` | Replays requests, connects under clients' credentials, and proposes altered requests to 3 members. |
+| `false_ack` | Votes for requests and proposals and confirms rebuilds on arrival, sends its batches to a bare quorum, serves nothing, and withholds 2 of 3 replies. |
+| `false_accuse` | Accuses every correct member every 10 ms. |
+| `flood` | Sends the multiple of the group's rate to each member and to the wormhole: fetches, pings, stale proposals, and votes. It proposes replays and hostile clients' requests. At full speed it also opens links. |
+| `garbage` | Sends damaged frames to clients and 3 members, after 4 s to all members, and after 8 s to its wormhole. |
+| `corrupt_state` | Serves altered pieces of files and batches to joiners, or claims to lack them. |
+| `slow_state` | Sends each piece of a file just inside a joiner's hedge delay, or just inside its timeout, and batches 400 ms late. |
+| `evade_rebuild` | Votes normally, but delays its progress reports and checkpoint votes by 5.5 s. As a joiner it never reports that it has caught up. |
+| `stolen_keys` | After the rebuild, dials the ports of every endpoint with the old key. Any answer is a violation. |
+| `tamper_files` | Keeps writable mappings and descriptors of its state files. Once its host [seals](../docs/concepts/storage.md#reuse-of-a-predecessors-files) them, it changes, truncates and reopens them, and replaces them by links to a file of the host. |
+| `exhaust_host` | Spins 4 threads, holds 512 MiB of memory and 1,000 files, rewrites and syncs 512 MiB from 4 threads, and tries its neighbours' ports every 20 ms. It acts only in the real sandbox; its workload is `workloads/containment.toml`. |
+| `hostile_client` | Changes every 2 s between other requests for each replica, equivocation, requests for only 2, 3 or 4 members, invalid frames, the largest requests, new sessions, and repeats. |
+
+`workloads/attacks/` has one workload for each, with 2 attackers and rebuilds in progress. `none.toml` is
+their reference. `three-liars.toml` exceeds the guarantee and must fail with wrong answers.
+
+```sh
+for file in workloads/attacks/{none,silent,slow}.toml; do
+  ./gridcast bench "$file" --out "results/$(basename "$file" .toml)"
+done
+```
+
+In `report.json`, each entry of `faults` has the attack's `actions`, what correct members `rejected`, its
+`member_seconds` and its `exclusion_delay_ms`. An attack that [stops acting](../docs/tasks/benchmark.md#faults-must-last) fails the run.
+
+### Limits against hostile peers and clients
+
+Exceeding a rate delays the sender, so nothing is lost. Limits and duplicate checks come
+before signature checks. [Limits](../docs/reference/limits.md) has those on state and on the work of applying.
+
+| what | limit |
+| --- | --- |
+| all clients, at each replica | 6,144 links; beyond that a new one displaces the oldest of the identity with the most, but never an identity's last 3 |
+| one client identity, at each replica | 400 frames/s (burst 128) and as many resent requests, 64 MiB/s (a disk read for a subscription counts as 32 KiB), 80 links, about 1 MiB of pending requests and 16 for each link; a wrong signature or a malformed frame suspends it for about 0.5 s |
+| its revoked keys, at each replica | 4 frames/s, apart from those limits |
+| one client identity, in the whole group | 400 requests/s, 50,000 operations/s, 8 MiB/s for a substation and 64 MiB/s for others; a burst of 0.4 s |
+| the same, while other clients send small requests | 5,000 operations/s, or 15,000 commands/s; for 5 s after exceeding its limit, 100 requests/s and 2 MiB/s, then 4 s at the ordinary limit to clear its backlog; the 5 s double up to 40 s while it keeps exceeding; a primary charges 4 times the price for requests through other members |
+| one client in one batch | 20 ms of its limit, or one request; a batch with more is invalid |
+| one client in one member's proposals | the same limits again, charged by every member at the commit; the votes then wait |
+| open votes of a member | 4 for each client and each proposer, 16 for a client with commands while half are free, 1,024 in all, which [the groups share](../docs/reference/limits.md#what-a-shards-groups-share) |
+| one proposer | 250 batches/s, 512 KiB and 256 requests a batch |
+| a peer's duplicates, pings and other useless frames | 5 ms of processing a second, at 40 µs a frame; a twentieth once it is accused of flooding |
+| a proposal's requests that can no longer apply | above 16 KiB, each voter checks one of their signatures, chosen at random by length, and votes for 4 MiB/s of them from one proposer |
+| a proposer's batches above 16 KiB that members fetch from a voter | while 3 members each fetch over 4 MiB/s of them, that voter's votes for such batches wait |
+| batches served to a peer that lacks them | 32 MiB/s, and a joiner is read only at that rate; a member's fetches beyond 2 per committed batch are useless frames |
+| new connections from the address of a peer that floods, sends a wrong hello or is marked faulty | 2/s, from its first throttling until 2 s after its last, or until a faulty incarnation leaves the view |
+| a peer that has sent bad data | no link, until that incarnation leaves the view |
+| bytes queued for all clients that do not read | 128 MiB, checked after each 16 MiB; those with the most lose their links |
+| bytes queued for a peer that does not read | 2 MiB; it then misses proposals and fetches them later |
+
+### Accusations
+
+A member accuses another about once a second while one of these holds. Four accusers within 10 s
+make it a suspect, which is excluded as soon as the [rebuild budgets](../docs/concepts/recovery.md#the-schedule) allow. A member that hears fewer than 3 others accuses nobody of silence or slowness.
+
+| reason | evidence |
+| --- | --- |
+| silent | no answer to a ping for 4 s; for 30 s while the accuser's own rounds wait over 10 ms for a core |
+| slow | the same for up to 30 s, if the member is new or a recent answer was late: over 200 ms plus 4 hedge delays |
+| flooding | over its budget for useless frames 3 s in a row |
+| bad data | a malformed frame, a forged request, or data that does not match its digest |
+
+Latency does not depend on exclusion: hedging already routes around a bad member. So a member that
+answers late is not accused. An overloaded host looks the same, and a rebuild would add to its load.
+
+### Busy groups
+
+A [busy group's](../docs/concepts/protocol.md#proposals) updates travel in proposals, and a slow proposer keeps its rank. In `AttackLatencyTest`, `slow` then
+raises the simulated median of the clients that it proposes for by less than 4 ms. Commands keep their direct votes.
+
+### Wide-area networks
+
+`WideAreaAttackTest` simulates round trips of 10 to 20 ms. Direct votes keep the median within a quarter of
+its fault-free value under `slow` with `censor`. In a burst of 630
+messages/s under that attack, the simulated median is 59 to 60 ms, and the slowest message takes 127 to 159 ms (3 seeds).
+Measurements over 4 sites are in [Fleet performance](../docs/fleet-performance.md).

@@ -36,3 +36,51 @@ The figures are for 4.8 GB, with 7 hosts on one disk and a load average of 27 to
 
 The check before a repeated backup compared only history ids. A truncation or a rollback of the hosts keeps the history, so the next scheduled backup deleted the files
 that still held the lost entries. A reviewer (a model) found it by reading. A backup is now also refused after a new fork below the earlier backup's last index.
+
+## Rules in detail
+
+### How it works
+
+The administrator sends each group an ordered `TRANSFER` operation, and repeats it 4 times a second. Each member that applies it lets that key use
+its [transfer port](../docs/concepts/storage.md), for that group's files alone. The log thus decides who may read state, and a revocation ends the access.
+
+**Backup.** The members vote for an early checkpoint, retain the first committed one that covers the operation, and report the group's root in it.
+The administrator accepts a root from 3 members of its leased view. It fetches the files as a joiner does, and verifies each piece.
+
+**Restore.**
+
+```text
+administrator          each member                          wormholes
+  |-- CHECK ------------->|  refuses, or accepts                |
+  |-- STAGE, files ------>|  verifies and syncs them            |
+  |<-- progress ----------|                                     |
+  |-- ADOPT ------------->|-- vote for the ADOPT record ------->|
+  |                       |<----------------------- committed --|
+  |<-- adopted -----------|  replaces the rows, if still empty  |
+```
+
+A member votes only with all files synced, and its host keeps them while the vote can commit, also through a restart. So at least 2 correct hosts hold
+a committed record's files. A replica that lacks them fetches them from its peers, and only that group waits. The administrator gives slower
+members 2 s after a quorum is ready, or as long as the quorum took. A checkpoint follows the record at once.
+
+| limit, at each replica | value |
+| --- | --- |
+| rate at which administrators read | 96 MiB/s, over at most 4 links |
+| open transfers of a group | 2; a third replaces the least recently renewed |
+| a transfer that is not renewed | ends after 30 s, and frees its files |
+| a retained checkpoint | 10 minutes; a slower backup continues with a newer one |
+| no progress | the command fails after 120 s |
+
+### Times of the commands
+
+All 7 hosts, the command and unrelated builds shared 32 cores and one disk that writes 0.7 to 0.9 GB/s. The times include the command's start. Each group
+that had data got 83 multicasts/s. The restored group's neighbour in its shard got them during a restore.
+
+| command | runs | time | messages over 200 ms |
+| --- | --- | --- | --- |
+| backup of 0.2 MB | 3 | 2.1, 2.4 and 11.7 s | 0 |
+| backup of 4.8 GB | 4 | 10.3, 10.4, 15.6 and 24.7 s | 0, 0, 0 and 250 of 4,099 |
+| the same again, fetching 0.7 MB | 1 | 8.6 s | 0 |
+| restore of 4.8 GB | 2 | 66 and 80 s | 91 of 5,515, and 3 of 6,654 |
+
+That disk needs at least 36 s for the 7 copies of a restore. Hosts with their own disks were not measured.

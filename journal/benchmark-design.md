@@ -62,3 +62,74 @@ expects one.
   loosened the check, so that was undone: the audit log now names the incarnation that was accused.
 - An ordered rebuild that was still queued behind reactive ones when the load ended was reported as
   ineffective. The drain now waits for it.
+
+## Rules in detail
+
+### Evidence of faults
+
+| kind | effect | evidence that it took effect |
+| --- | --- | --- |
+| `kill` | SIGKILL | the process exited |
+| `pause` | SIGSTOP, and SIGCONT at the end | the process is stopped, at the start and at the end |
+| `empty_disk`, `stale_disk` | SIGKILL; the directory is emptied, or replaced by a copy from the last second of the warm-up | the files were replaced |
+| `partition` | the replica loses the ordinary network | frames were dropped |
+| `rebuild` | an operator's order | a rebuild of the slot followed |
+| `kill_host`, `pause_host`, `partition_host`, `empty_disk_host`, `stale_disk_host` | the same for all of a host, in every cell; a killed host starts again at the end | the same |
+| `kill_wormhole`, `pause_wormhole` | the same for the wormhole alone | the same; its replicas died with it |
+| `hostile_client` | `count` more substations per group flood, equivocate, and send invalid and partial multicasts | frames were sent |
+| `expensive_client` | `count` more substations per group, with 30 sessions each, write, delete and list empty records, write and read the largest ones, and raise the largest alarms; each group's run in a JVM of their own | their messages were applied |
+
+The hostile kinds run the module `hostile` inside a replica, with that replica's keys and wormhole
+socket. Only workloads that use them, or a partition, start replicas with that module. A new
+incarnation is clean; `reinfect = true` attacks it as soon as it is a member.
+
+### What is measured
+
+The load is an open loop. Latency runs from a message's scheduled time until its sender has 3 matching
+replies and, for a command or alarm, every receiver has 3 matching copies. A message that fails counts
+as slower than the deadline. Substations also claim each command and report its result, subscribers acknowledge their
+events, and the first console of each group follows its `GROUP` stream. That traffic costs CPU but is not counted as
+messages. After the measured
+time all faults end, and the run has 60 s to answer every message and to finish the rebuilds that
+are under way or ordered.
+
+### What is checked
+
+Any of these fails a run, whatever `[expect]` says.
+
+| violation | how it is found |
+| --- | --- |
+| `wrong_answer` | a model that shares no logic with the application computes every answer from the messages that were sent |
+| `lost_message`, `duplicated_message` | every answer carries the count of writes to its key; correct members must reach the last answered log index |
+| `reordered_message`, `real_time_order` | log indexes must follow each client's submission order, and real time across clients |
+| `unanswered_message` | no answer by the end of the drain |
+| `lost_event`, `duplicated_event`, `reordered_event`, `forged_event` | each subscriber's stream is compared with the calls that cause events; only an expired command may be missing, or an announced gap of a `GROUP` subscriber that is over 50,000 updates behind |
+| `read_back` | at the end, clients read every point and the preloaded records (a seeded sample of 49,152 per generator if there are more) |
+| `split_view` | the wormholes' audit logs and log hashes must agree, and the `GROUP` stream must have each of their views at its position |
+| `diverged_replica` | correct replicas' history digests, sampled throughout, must agree at equal indexes |
+| `stolen_key_accepted` | a correct party served an old incarnation's key |
+| `ineffective_fault` | a fault missed a target, or was [interrupted](../docs/tasks/benchmark.md#faults-must-last) |
+| `wormhole_exit` | a wormhole exited without a fault |
+
+SIGKILL keeps the page cache, so no workload shows that writes are synced. That takes the simulator,
+or a real power loss during a run on several machines.
+
+### Recovery
+
+`exposure_exceeded` always fails a run, and the others do unless `max_late_commands = -1`. They cover the warm-up and the drain too.
+
+| violation | how it is found |
+| --- | --- |
+| `correct_member_excluded` | an excluded incarnation was the victim of no fault |
+| `correct_member_restarted` | an incarnation left the view without a rebuild, although it was never hostile and no fault held it in the last 6 s |
+| `overdue_rebuild` | a slot missed its deadline, although no fault held its successor and 4 other slots were free of faults |
+| `exposure_exceeded` | an incarnation was in the view more than 7 intervals and one deadline after the first start on its directory |
+
+### Faults must last
+
+| kind | is interrupted if |
+| --- | --- |
+| any attack | a target is a member for 5 s before it is attacked; with `reinfect` that holds for each successor |
+| other attacks than `evade_rebuild` and those below, `partition`, additional clients | a target does nothing for 5 s; a replica also gets the mean time of 15 of its shard's messages, or of 15 commands for `censor` |
+| `corrupt_state`, `slow_state` | a shard's attackers do nothing in 3 of its rebuilds |
+| `stolen_keys` | a key is unused after the successor has been a member for 15 s |

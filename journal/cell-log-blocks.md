@@ -28,3 +28,26 @@ The noise exceeds the difference.
 | --- | --- | --- | --- |
 | 0.1.0 | 2.1, 2.3, 2.6 | 3.9, 4.1, 4.1 | 6.1, 5.9, 5.8 |
 | blocks | 3.5, 2.0, 3.5 | 4.5, 3.5, 4.5 | 5.4, 5.8, 5.3 |
+
+## Rules in detail
+
+Two segment files are overwritten in turn. A snapshot, written in the background, frees the older one.
+A host that is further behind gets a snapshot.
+
+| fault | what happens |
+| --- | --- |
+| a torn write | Nothing synced is lost, because each write has 4 KiB blocks of its own. |
+| a flipped bit in a segment | Nothing is lost, because each block holds its content twice. |
+| a failed write or sync | The wormhole exits, and a file that it was replacing keeps its content. A boot copies the newer segment before it confirms anything, since the page cache may show what the disk lacks. |
+| a bad block before a later write; an unreadable block where the log ends; a missing, truncated or damaged file that is still needed | The disk counts as lost until the host has caught up. |
+| an unreadable `replicas/watermark` or `audit.log` | The first is deleted, and the second renamed to `audit.log.unreadable`. |
+
+A last write that is destroyed whole looks torn, and a log that was restored looks intact. The file `replicas/watermark`
+shows that either is a rollback. It holds two positions:
+
+| position | written | a cold start waits, with `newerReplicaHosts`, if |
+| --- | --- | --- |
+| the last record that the host has synced | after each sync of the log, before its acknowledgement | a host had synced a record that the best log lacks, and fewer than 4 intact disks show that it never committed |
+| the last committed record | every 0.2 s, and when the wormhole stops | the best log lacks it |
+
+So each write to the log takes two syncs, one after the other. A log on a disk of its own therefore also waits for the replicas' disk.

@@ -70,3 +70,50 @@ Part of it was a chain of direct votes; see `direct-votes.md`. At 6 messages a s
 - A snapshot is copied on the event loop, and written in the background. Segment sizes differ by host,
   so that the copies do not coincide.
 - [cell-log-syncs.md](cell-log-syncs.md) has the costs of the log's syncs.
+
+## Rules in detail
+
+### The cell log
+
+The log is Raft with a quorum of 4, and a shorter [election](../docs/concepts/wormhole.md#failover). A record holds the commands of all shards that
+were ready together, a timestamp, and the hash of its predecessor.
+
+- **Rounds.** An idle log appends at once. A busy one collects commands for at most 500 rounds a
+  second, 250 that hold 4 commands or, in a cell of several shards, 167 that hold 12, and does not wait for the rounds in flight. Each host syncs all records that arrived during
+  its last sync together. Any 4 synced hosts commit a record; the coordinator need not be one.
+- **Slow disks.** When a sync takes over 5 ms, a second thread serves the sockets and timers, at the
+  latest 20 ms after the stall began. So 3 slow disks delay nothing, and no slow disk causes an
+  election. A coordinator steps down when its disk is 4,096 records behind.
+- **Votes are soft state.** Hosts send them again to the candidate that they vote for. Each batch
+  names the last view or checkpoint before it, so the next one voids it.
+- **Handover.** A coordinator passes its role to a host that reaches a quorum at least 25% and 3 ms sooner, or 4 times sooner if even that host needs 20 ms. Each
+  host measures its round trips and sync time 5 times a second, and each frame that had to be repeated counts as 10 ms. A further difference of 2 ms acts within 2 s, and
+  a smaller one later, so a cell over several sites moves the role to a central one. A successor that is no faster
+  keeps the role for about 40 s. The coordinator asks the others to vote for its successor, which takes one round trip and loses no entry or vote.
+  If the successor lacks the last record, an ordinary election follows.
+
+Each host writes its changes of role to `wormhole.log`, with the time and the reason.
+
+### Restart
+
+A restarted wormhole cannot know that its disk is current. It draws a random boot id, and counts in
+no quorum until 4 others have committed a record with that id and it has synced through that record.
+It never votes in the term that admitted it.
+
+### Cold start
+
+With fewer than 4 admitted hosts, as after a power failure, a term needs a promise from every
+participant. The participant with the most recent log coordinates, and its first record names their
+boot ids. Among equal logs, it is a host whose links to the others all work.
+
+| hosts | condition |
+| --- | --- |
+| all 7 | at most 2 disks are lost: blank, damaged, formatted again or foreign |
+| 6 with intact disks | after 30 s, also if the seventh has broken links or a disk that hangs |
+| any 4 or more | an operator forces it; committed entries may be lost |
+
+An order to force it lasts for 100 election timeouts. `gridcast cold-start` exits with 0 once the cell has a coordinator and each shard a quorum,
+and with 1 if a shard has none at its timeout. Without a coordinator it exits with 2 after the order has lapsed, and names the disks that prevent the start.
+
+A slow disk only delays the start. A blank disk counts as lost, so a new cell starts only after
+`gridcast format` on each host.

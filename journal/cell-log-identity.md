@@ -45,3 +45,23 @@ a host hears, and whether a rule lets it start. A host yields only to one that c
 
 A foreign host gives no promise, and counts as a lost disk. The model loses a commit unless the number of such
 hosts in one campaign is bounded, since a lost disk can recover and another be lost meanwhile.
+
+## Rules in detail
+
+A wrong disk never replaces the cell's data, and keeps its own. Its host halts: it runs no replica,
+changes no stored data, and raises `FORK`. The others name it in `HOST_UNREACHABLE`.
+
+| the disk | its host halts |
+| --- | --- |
+| has the log of another cell or host, or another cell's replicas | at once: they carry the cell id, and the log also the host's index |
+| is of another history, with records that the cell lacks | once 4 other hosts have a coordinator |
+| has committed other records in the same history, as when 6 hosts ran from backups | the same |
+
+A cell's first start and each forced start begin a history, whose id is in view certificates and
+cursors. Terms are compared only within one history. A log remembers where its last 32 cold starts were,
+so a host that missed a forced start rejoins if that start gave up none of its records. Otherwise it
+halts, even if they never committed, which it cannot know. While it runs, it counts as one of the 7 in a
+cold start.
+
+Each boot decides this anew, so the right disk ends the halt. Only a host that saw its coordinator
+contradict an applied record stays halted, by the file `fork-v1`.

@@ -41,3 +41,16 @@ A comparison of shared and separate links beside another group's bulk writes sho
 - The fuzz target found that a channel whose first frame was too large closed without having opened.
 
 Each group still has its own lease and its own estimate of the link.
+
+## Rules in detail
+
+If a bundle has several groups in one cell, their `GroupClient`s in one runtime share one I/O thread, and one connection to each replica.
+Each group has a channel on it, with its own flow control, so a replica that throttles one group goes on reading the others. Channels
+take turns in pieces of 16 KiB. A command therefore passes another group's backlog, and waits only for what TCP already holds.
+
+| case | connections |
+| --- | --- |
+| a bundle with one group in the cell | its own, without channels |
+| the first groups of a cell | one group dials, and the others wait up to 1 s for its placement |
+| a second `GroupClient` of the same group | other connections than the first one's |
+| a group gives up on a replica that does not answer it | it dials a new one, and the other groups keep theirs |

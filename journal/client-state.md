@@ -39,3 +39,22 @@ after 295 in the first. That was not profiled. It is close to what 7 writes and 
 sockets (about 250 µs), so the remedy at high rates is coalescing. In `BatchingTest`, 400 messages 7 ms
 apart at a 25 ms latency take about 400 requests with a fixed window of 4, and under 125 with the shrinking one.
 The shrinking window was later replaced by pacing; see [peak-load.md](peak-load.md).
+
+## Rules in detail
+
+### Sessions
+
+A request applies only at its session's next sequence number, and the first committed body wins. A
+session has at most 4 requests in flight, and the replies to its last 4 are replicated state, so a
+retry returns the first result, within the [limit on stored replies](../docs/reference/limits.md#state). A client has at most 64 sessions. Opening another evicts the least
+recently used and raises the client's floor, below which no session can be opened again. Each generation of
+a credential has its own sessions and floor. Members refuse a revoked key or an evicted session without ordering it.
+
+A request that commits before its predecessor is held until that applies, within 64 KiB a client and until the next
+checkpoint is taken. Otherwise it is proposed once its predecessor has applied.
+
+### Threads
+
+Each listener's call has a thread of its own, and may block. Futures complete on a separate pool of 4 or more threads,
+where they may wait for other futures. Pass your own executor to `ClientRuntime.start` if many of their callbacks block
+on something else; it then runs the listeners too. `Runnable::run` saves the hand-over, but then no callback may block.

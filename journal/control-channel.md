@@ -75,3 +75,20 @@ Without pre-touching, a 32 MiB young generation paused for up to 46 ms, probably
 
 From SIGKILL of the coordinator to the slowest commit that was waiting: 57 to 92 ms in all runs above, of
 which 50 are the election timeout.
+
+## Rules in detail
+
+Frames are UDP datagrams that fit an MTU of 1500. Each carries an HMAC-SHA-256 tag under the cell's
+key, and a session id and number. A receiver accepts a new session only in answer to its own random
+challenge, so a replay fails even after either side restarts. Frames are not encrypted: they hold
+digests and public keys. During a [rotation](../docs/tasks/runbooks.md#new-keys), a frame has a second tag under the previous key, and either suffices.
+
+A host's byte budget has three shares that cannot borrow from each other: 50% for votes and batches,
+25% for membership, checkpoints and certificates, and 25% for hosts that are catching up. Membership
+commands also go first in a record. Heartbeats and acknowledgements are small and are outside the budget.
+
+A host that has been silent for 1 s is sent at most 10 frames a second. Linux queues the datagrams for an address that it
+cannot resolve, and those for 3 dead hosts would otherwise fill the socket's buffer.
+
+At low rates a batch holds one message, so the channel carries one vote per member per message, and
+one record. Its load never depends on the size of a message.

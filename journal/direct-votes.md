@@ -141,3 +141,33 @@ nothing on 7 hosts. That is too weak for a sleep in the event loop.
 - **A class archive at a fixed address,** so that replicas share its pages, saved 9 MiB and about 5% of the
   CPU (6 machines, from 3% more to 11% less). We kept address randomization. More inlining and compact
   headers on top were within the noise.
+
+## Rules in detail
+
+### Direct votes
+
+1. The client signs a `Request` and sends it to every member, or [to one](../docs/reference/client.md#how-it-works) if it is large or the link is thin.
+2. Each member [syncs](../docs/concepts/storage.md#the-batch-log) it as a **direct batch**, and votes for its digest through its wormhole. No member can delay
+   it, and its signature needs no check: each correct voter has it from the client's own link.
+3. At 4 matching votes the wormholes commit a timestamped entry and pass it to their replicas.
+4. Each replica applies the batch, fetching it by digest if it lacks it, and replies. With your own application, it first [agrees on the effects](../docs/concepts/protocol.md#verified-execution).
+5. The client accepts the result on 3 equal replies, or digests of one, from members of its leased view.
+
+A view or a committed checkpoint **voids** all open votes, and the members vote again.
+
+### Proposals
+
+A proposal is a member's batch of signed requests. It names that member and its log index, and gets the same
+kind of vote. The member sends it until it commits or is voided. Sessions drop what commits twice. Requests are proposed:
+
+| when | first turn |
+| --- | --- |
+| the shard answers over 8,000 requests/s and the group over an equal share of that, measured on the log; urgent requests of consoles and administrators stay direct | at once |
+| a member has no room for more votes, or the client's other sessions use all of its votes, or the member is the only recipient | at once |
+| the direct batch has not committed | after 25 ms plus 2 mean commit times |
+
+The turns go round the responsive members from slot `(group + client index) % 7`, after 0, 1, 2, 4, ... hedge
+delays, less 3 ms from the third turn on. So on a local network 2 hostile proposers cost one delay. Under load that delay grows to twice the time of the member's own proposals.
+A member skips up to 2 peers whose last 3 pings each took a hedge delay longer than twice the median.
+A member with entries to apply does not hedge. A proposal gets no vote before its member's turn, and
+is dropped once none of its requests can apply. A wrong guess costs a duplicate batch, never a view change.

@@ -58,3 +58,48 @@ with one batch file a replica. An exhausted quota still counts as a crash, since
 Members kept every batch since a joiner's checkpoint, for up to 16 × T_D and without a limit on bytes. A joiner fetches
 batches while it restores, so it needs old ones only under a high rate. It now raises the limits on count and bytes
 4 times, and leaves the limit on age.
+
+## Rules in detail
+
+### Crashes and damage
+
+A file is written under a name that ends in `.new`, or in `.part` if it is fetched. It is then synced and renamed, and never changed.
+A power failure therefore leaves every retained checkpoint intact.
+
+At its start a replica hashes the files of the committed checkpoint, and fetches the pieces that are missing or wrong. Only then does it delete
+its other files. An interrupted restore resumes, also toward a newer checkpoint, and an old, damaged or hostile directory costs only time.
+
+A failed write or sync ends the replica. Linux then keeps the unwritten pages in its cache, and lets the next sync
+succeed. Recovery of the state and of the batch log therefore reads the device, not the cache. On a file system
+without direct I/O it writes back what it reads from a writable file.
+
+| damage is detected | by |
+| --- | --- |
+| when a block is read | its digest |
+| when a piece is served | a checksum kept in memory, so that a correct source never appears to lie |
+| in the background | a scrub every 10 s of 1/256 of the state, between 1 and 16 MiB: 43 minutes for 4 GiB |
+
+The replica then exits, and its next incarnation fetches the damaged pieces. Files that are [deleted or replaced](../docs/tasks/runbooks.md#lost-files)
+under a running replica are written again.
+
+### The batch log
+
+Batches are stored by digest in files `batches-N` of about 4 MiB. A record starts on a 512-byte
+boundary with the bytes `GCB`, the version 1, the length and the SHA-256 digest, so a damaged record
+hides no other. Files are zero-filled ahead and reused, which keeps the file system's journal out of a
+sync. A restart continues in a file that has room.
+
+Before its votes, a replica makes one direct write of whole 4 KiB blocks. A power failure can destroy all of a
+block that is being written, so no write touches the only durable copy of a record: new records join those of a partly
+filled block in another block, and the first is reused once that copy is flushed.
+
+A batch is kept while a vote for it is open, and back to the older of two committed checkpoints. Beyond that it is
+kept for 120 s, within 8,192 batches and 128 MiB, or 4 times that many while a joiner may need it. A joiner that
+falls further behind restarts from a newer checkpoint.
+
+A file is reused once none of its batches is kept. Proposals that never commit share files with batches that do, so after each
+committed checkpoint the files may take at most twice the size of the kept batches, plus 128 MiB. Beyond that the replica copies the kept
+batches out of the sparsest files, syncs, and reuses those files.
+
+When no peer has supplied a batch for 2 s, a successor searches the directory that it replaced for all batches that it lacks. It
+reads 4 MiB in each round of its event loop and keeps no index, so a hostile directory of any size cannot block it.

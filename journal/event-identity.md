@@ -38,3 +38,43 @@ The checks of the view and of the previous event stay, because a snapshot of run
 | The penalty of `Allowance.charge` never ends | Reproduced: [shared-identity-stays-late](bugs/shared-identity-stays-late.md). |
 | `ReplicaLinks.onFrame` throws after a standby link is dropped | Not reproduced. It needs a formerly used link whose queue is within 35 bytes of its 2.1 MiB. A guard now returns. |
 | Others | [Holes in `readHistory`](bugs/read-history-has-holes.md), [`sendCommand` and epochs](bugs/send-command-outlives-epoch.md), [`publish` on a thin link](bugs/publish-outruns-thin-link.md), [a frozen client](bugs/frozen-client-delivers-expired.md). |
+
+## Rules in detail
+
+### Streams
+
+A subscriber accepts an event on 3 equal copies, and a gap up to the third-highest position that
+members claim. A subscription's filter compares bytes at fixed offsets. Members send a range in place of the events that it excludes, which counts
+like a gap. They send every 256th event regardless, since a cursor needs an agreed log position.
+
+An acknowledgement has a range of sequence numbers, a latest timestamp, and optionally the CRC-32C of each event. It
+removes only the events that match all of these, and is refused if the event at the end of its range does not. A replay keeps
+numbers and timestamps, so the client always sends checksums. For a range it first gets them with the ordered read `READ_CHECKSUMS`.
+`READ_SEQUENCES` returns the numbers of the same events, from which `watch` tells the removals before its start from later ones.
+
+### When the cell begins another history
+
+`acknowledge(sequence)`, and the grid application's [claims and results](../docs/concepts/grid.md#commands-to-substations), are bound to
+the history whose events the outbox listener receives. `bindToOutbox(options)` does the same for your own messages.
+A thread that may lag behind the listener should name the event itself: use `acknowledge(events)`, and put the event's
+time in your own messages. `acknowledge(sequence)` fails with `HistoryChangedException` instead of removing events if the listener
+has not reached the number, or if it was also given that number before a change, it was not acknowledged then, and the caller is outside the listener's
+call. A later number removes those events too. Every
+acknowledgement is logged with the checksums of its events, so a replay removes no event that has changed.
+
+### Commands to substations
+
+Command numbers repeat after a format, a forced cold start, a restore and a replay. A claim or a result therefore carries
+its command's expiry and checksum, and the group refuses it if the command with that number has others. Pass both to `publish` as `watch` prints them,
+and in Java use `new CommandClaim(issued)` and `new CommandResult(issued, status, detail)`. The group refuses a number alone, also in a
+new cell, which it cannot tell from one that was formatted again. `GridClient` adds both if an outbox listener of the same
+`ClientRuntime` was given the command, and the group stream still has the message as the program wrote it:
+
+| the sender | the number means |
+| --- | --- |
+| is in the outbox listener's call for that command | that command |
+| is another thread | the command that the listener was given; it fails if an earlier history's command with that number has no result |
+
+The first result is final: a second is answered `duplicate`. The group stream has only granted
+claims and first results. A command whose substation stays away gets none. If the console's outbox
+is full, the result is still recorded, and `read --history` or `GridClient.readCommand` returns it.

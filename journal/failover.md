@@ -197,3 +197,34 @@ The second run had 2 late messages of 598,477. Its variants differ about as much
 of 133 ms for cores. The worst seconds began 3 s after a host was killed, when all shards commit a view together. We did not find what that costs.
 
 **The client's profile is flat.** Of its I/O threads' time, 43% is in `write`, `read` and `epoll_wait`, 19% in TLS and 6% in signing. We changed nothing there.
+
+## Rules in detail
+
+The hosts choose a successor while the timeout is still running, so the election itself takes one sync and one message.
+
+| silence of the coordinator | each other host |
+| --- | --- |
+| 30 ms | tells all hosts that it suspects the coordinator, and where its log ends. That commits the records which 4 hosts have synced. It changes no term, so a false suspicion costs 6 frames. |
+| 50 ms | selects the longest of those logs, syncs the next term, and sends that host its vote and its replicas' open votes. It needs suspicions from 4 hosts. With fewer than 6, it waits until the fourth is 20 ms old. |
+| half a round trip later | follows the host that has 4 votes. Its first records hold the batches that have waited. |
+
+A vote names the candidate's last record, and counts only while the candidate's log ends there.
+The scripts in `wormhole/src/test/resources/traces` show each rule as one host's inputs and effects.
+
+| case | what happens |
+| --- | --- |
+| The coordinator hears no quorum for 75 ms, or learns of a later term. | It steps down and says so. The others vote without waiting for the timeout. |
+| The coordinator returns during the vote, and extends the candidate's log. | The candidate says that it suspects, and the others vote again without waiting for the timeout. |
+| Two elections in a row fail, as over broken one-way links. | Each host asks for votes after a random delay. |
+| Round trips between most hosts exceed a third of the timeout. | The timeout is 3 round trips. |
+| A host's own timers were over 25 ms late. | It adds 10 times the excess to its own timeout, up to 600 ms, and halves that every 0.2 s once the round trips are usual. It still votes when asked, and a coordinator that steps down returns to the usual timeout. So an overload of all hosts causes no election, and a failover is slower only if 3 further hosts have just been paused. |
+
+These are the longest delays after a fault of the coordinator's host, in simulated time. `FailoverTest` times 1,000 commits a second through
+outages of 20 to 130 ms, and `HostFailurePatternTest` times clients' messages. Each figure is the worst of 6 seeds.
+
+| round trip | a commit | a message |
+| --- | --- | --- |
+| up to 2 ms | 77 ms; 83 ms if the coordinator can send but not receive | 68 ms; 107 ms on a flapping link |
+| 10 to 20 ms | 161 ms | 154 ms |
+
+A coordinator that runs for only 2 ms between pauses of 44 ms causes no election. It delays commits by up to 121 ms until its handover.

@@ -37,3 +37,26 @@ the real 4 MiB the medians were 23 to 29 ms, and the ratios 0.51 to 0.64.
 
 So the test measured the simulator's segments. The ratio is now checked with real ones, together with a new limit of 35 ms, and the deadline with both sizes. That change
 has had no independent review. Preparing segments in the background would remove those syncs from the product too, and was not built.
+
+## Rules in detail
+
+A busy group may use what the others leave, but never all of it.
+
+| resource, at each member | the shard has | one group gets | beyond that |
+| --- | --- | --- | --- |
+| open direct votes | about 950 | as many as are still free, and twice that for commands | its requests are [proposed](../docs/concepts/protocol.md#proposals) |
+| requests with direct votes | 8,000 a second | at least an equal share | its telemetry is proposed |
+| pending requests | 16 MiB | as much as is still free | each of its clients is read only up to 16 KiB |
+| room in a proposal | 256 requests and 512 KiB | an equal share, commands first, and then what remains | its requests wait for the next proposal |
+| direct votes that never commit | 750 a second | | the requests of the clients that caused them are proposed |
+
+The next limits hold while other clients send small requests. They keep several clients' bursts from adding up. Requests beyond them wait, and commands are exempt.
+
+| scope | limit |
+| --- | --- |
+| reserved for each client | 1,000 operations or 256 KiB a second, with a burst of 0.4 s and one more request |
+| shared by the clients beyond that, in turn | 32 times that rate, with a burst of 50 ms. It halves for each 100 ms in which rounds take over half of the thread's time, down to the reserved rate. |
+| unanswered requests of all of a client's sessions | 4, or more up to 64 operations; beyond that one every 50 ms. One at a time while its last requests were [expensive](../docs/reference/limits.md#work). |
+
+A proposal may mix groups. If one of them [gets no votes](../docs/concepts/protocol.md#compaction) for 50 ms plus 4 commit times, the members close the proposal, and
+the other groups' requests go into the next.

@@ -211,3 +211,62 @@ The slowest came while one generator lost over 1 core to the hypervisor. The run
 
 **Memory did not level off.** A host gained about 370 MiB, of which its replicas' PSS explains 100. The rest is probably the wormhole's heap, which is
 capped at 1 GiB, but was not measured separately. The disk's growth slows.
+
+## Attacks in the manual of 0.1.0
+
+**These results are of release 0.1.0**, whose ordering, rebuilds and state transfer differ from the present ones.
+
+They are from commit `4439cb5`, shortly before that release, with JDK 25, on shared virtual machines with 8 AMD EPYC cores. One machine runs all 7 hosts, the clients
+and the attackers, with the state on its virtual disk. Each row has 3 runs of about 2,000 messages, on 3 machines, each
+directly after a reference run of `none.toml` on the same machine. No run was left out. Figures, the ratio included, are medians of the 3 runs
+unless stated, and times are in milliseconds.
+
+**No run had a message over 200 ms or a wrong result, or excluded a correct member.** The target for p99 is twice the
+reference or 10 ms, whichever is larger. 41 of the 48 runs meet it. The median misses it for `flood-full-speed` and
+`hostile-client-and-flood`, and barely meets it for `hostile-client`.
+
+| workload | reference p99 | p99 | ratio, median / worst | runs on target | worst p99 / max | late | p99 in rebuilds | actions | attackers as members, s | to exclusion, median / max, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `silent` | 12.2 | 16.6 | 1.3 / 1.4 | 3 of 3 | 17 / 62 | 0 | 15.6 | 20,846 | 42 | 4.7 / 11.2 |
+| `slow` | 23.6 | 43.3 | 1.7 / 1.8 | 3 of 3 | 120 / 186 | 0 | 52.2 | 4,534 | 44 | none |
+| `censor` | 13.6 | 18.2 | 1.3 / 3.2 | 2 of 3 | 64 / 152 | 0 | 23.4 | 380 | 44 | none |
+| `equivocate` | 16.6 | 14.9 | 1.1 / 1.3 | 3 of 3 | 22 / 42 | 0 | 22.4 | 10,474 | 44 | 22.1 / 22.1 |
+| `lie` | 16.6 | 15.2 | 0.8 / 1.9 | 3 of 3 | 29 / 77 | 0 | 23.6 | 8,616 | 44 | none |
+| `forge` | 18.0 | 16.9 | 0.9 / 1.8 | 3 of 3 | 24 / 49 | 0 | 23.2 | 4,198 | 44 | 22.1 / 22.1 |
+| `false-ack` | 13.6 | 14.0 | 1.0 / 1.1 | 3 of 3 | 17 / 44 | 0 | 18.9 | 17,003 | 44 | none |
+| `false-accuse` | 15.0 | 16.7 | 1.0 / 1.1 | 3 of 3 | 24 / 38 | 0 | 27.9 | 19,495 | 44 | none |
+| `flood-10x` | 12.3 | 16.1 | 1.3 / 1.3 | 3 of 3 | 18 / 42 | 0 | 18.1 | 203,379 | 42 | 11.9 / 19.4 |
+| `flood-full-speed` | 13.6 | 27.5 | **2.02** / 2.3 | 1 of 3 | 30 / 55 | 0 | 33.7 | 428,561 | 40 | 8.4 / 12.6 |
+| `garbage` | 11.8 | 18.9 | 1.4 / 1.9 | 3 of 3 | 23 / 42 | 0 | 19.4 | 7,702 | 39 | 6.1 / 7.6 |
+| `corrupt-state` | 12.7 | 11.6 | 1.0 / 1.0 | 3 of 3 | 13 / 33 | 0 | 13.2 | 884 | 44 | none |
+| `slow-state` | 12.0 | 12.7 | 1.1 / 1.1 | 3 of 3 | 18 / 39 | 0 | 14.7 | 2,117 | 44 | none |
+| `stolen-keys` | 11.3 | 12.5 | 1.1 / 1.3 | 3 of 3 | 21 / 46 | 0 | 12.6 | 700 | 42 | none |
+| `hostile-client` | 16.6 | 32.6 | 1.96 / 2.6 | 2 of 3 | 44 / 141 | 0 | 32.6 | 74,478 |  |  |
+| `hostile-client-and-flood` | 12.2 | 29.0 | **2.4** / 2.6 | 0 of 3 | 55 / 96 | 0 | 37.4 | 202,432 | 41 | 12.3 / 22.2 |
+
+- The 48 references had a p99 of 4.8 to 95 ms. The worst runs of `slow` and `censor` were on a machine that lost 8 to 24%
+  of its CPU time to other guests. The files also expect a fixed p99 of 10 ms, which 5 references and 3 attack runs met.
+- Two attackers can be members for 44 s in all. An exclusion also waits for the group's other rebuilds, and for the budget
+  for reactive ones.
+- The attack ends after 22 s. `equivocate` leaves no evidence and `forge` shows its to only 3 members, so most of these attackers
+  stayed members until then.
+- In `hostile-client-and-flood` the last three columns are those of the flood. A full-speed flood's two attackers use
+  about 1.5 of the 8 cores themselves.
+
+The three costliest rows with the state on tmpfs (`--data-dir /dev/shm`), which takes the disk's stalls out:
+
+| workload | reference p99 | p99 | ratio, median / worst | runs on target | worst p99 / max | late |
+| --- | --- | --- | --- | --- | --- | --- |
+| `flood-full-speed` | 5.4 | 10.5 | 1.8 / 1.9 | 3 of 3 | 13 / 23 | 0 |
+| `hostile-client` | 9.6 | 9.9 | 1.6 / 1.8 | 3 of 3 | 17 / 48 | 0 |
+| `hostile-client-and-flood` | 7.3 | 16.6 | **5.1** / 7.5 | 1 of 3 | 54 / 119 | 0 |
+
+The other workloads, on disk:
+
+| workload | runs | result |
+| --- | --- | --- |
+| `three-liars` | 5 | Each fails with wrong answers, as it must. |
+| `alarm-storm` | 6 | Nothing late, max 94. Commands have a p99 of 14 to 33, below that of all messages (19 to 52) in every run. **5 runs miss the expected p99 of 20.** |
+| `overload` | 5 | No violation. The slowest message takes 1.6 to 2.9 s, and latency is normal 2 to 4 s after the burst. Commands have a p99 of 0.9 to 1.4 s. **57 to 69% of them are refused**, since the substation's outbox is full: its acknowledgements wait behind its own telemetry. |
+
+The two `rebuild-4gb` variants do not fit these machines; see [Performance](../docs/performance.md).

@@ -50,3 +50,18 @@ It now does that once for each replica. Each row is one run with 300 groups and 
 | --- | --- | --- | --- |
 | 5 | 127 MiB | 46 | all alarms arrived |
 | 25 | 128 MiB | 39 | not all arrived within the 30 s timeout; 175 replicas shared the 5 cores |
+
+## The speed of lists and snapshots
+
+| entries in one group | Java | HTTP | command line, with its start |
+| --- | --- | --- | --- |
+| a list of 2,600 points | 37 to 94 ms | 69 to 387 ms | 1.5 to 1.8 s |
+| a snapshot of them | 38 to 57 ms | 123 to 174 ms | 1.6 to 2.0 s |
+| a list of 260,000 points | 1.8 to 2.2 s | 2.2 to 2.5 s | 4.7 to 5.1 s |
+| a snapshot of them | 1.9 to 2.2 s | 1.9 to 2.7 s | 5.2 to 5.9 s |
+
+With 60 groups, `serve` kept up with 30,000 updates a second, and streamed a backlog at 126,000 to 135,000. It raised a read's 99th percentile by 0.6 to 1.8 ms.
+Each range is three runs of `experiments/fleet-view/run`, with the cell's data in memory, on a shared machine with 32 cores and a load of 25 to 60.
+The command line's lists were timed without their overlap of reading and printing.
+
+`watch` followed 69,000 alarms of 300 groups, in one cell of 5 shards, with a peak of 127 MiB of resident memory (one run).

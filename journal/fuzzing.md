@@ -84,3 +84,36 @@ stateful targets rebuild their cores for each input and got very few: they need 
 | `wormhole-core` | 8654 | 2009 |
 | `wormhole-keys` | 334265 | 80 |
 | `wormhole-notice` | 7956708 | 131 |
+
+## Rules in detail
+
+### Properties
+
+Every target throws only its declared exceptions, and allocates at most a fixed amount plus 256 bytes
+for each input byte. The fixed amount is 64 KiB for a binary frame, and larger for text parsers and
+stateful targets, where it catches only gross excess.
+
+| Targets | Further property |
+| --- | --- |
+| `wormhole-call`, `wormhole-notice`, `control-frame`, `log-record`, `log-commands`, `client-frame`, `replica-frame`, `group-origin`, `placement`, `peer-frame`, `request`, `batch`, `piece-request`, `manifest`, `shard-manifest`, `compaction-record`, `grid-update`, `grid-query`, `grid-event` | an accepted input encodes back to the same bytes |
+| `multiplexed-link` | no closed channel has an event, and the link closes with its last channel |
+| `admin-request`, `admin-status`, `audit-line`, `snapshot-state`, `inventory` | an accepted value survives a round trip |
+| `log-segment`, `snapshot-header`, `client-bundle`, `fleet-cursor`, `table` | none; the target computes the checksums, so that mutations reach the parser behind them |
+| `wormhole-config`, `wormhole-keys`, `replica-config`, `roster-file`, `counters-file`, `workload`, `tree-node`, `piece-response` | none |
+| `block-file`, `pack` | only the original bytes pass as a file of that digest |
+| `link-framing` | the frames do not depend on how the stream is cut into reads |
+| `batch-segment` | a predecessor's log yields the right batch or none |
+| `iec104`, `json-lines` | each update that is produced is one that the group can decode |
+| `grid-apply` | a sequence of messages gets only rejections or decodable results, within the API's size limits |
+| `replica-core` | under a hostile member and client, the replica never throws, votes in another view, sends a malformed frame or accuses another member |
+| `wormhole-core` | under any calls from two hostile replicas, 7 wormholes agree, commit no batch of theirs, exclude no correct member and keep committing |
+
+Jazzer's inputs are at most 16 KiB, and a stateful script has at most 64 steps of 255 bytes, so the
+behaviour at the size limits is left to the unit tests and the simulator. Not fuzzed: the client core's
+state machine, the records of a released `state.dat`, the control channel's authentication header, `host.toml`,
+and the cursor file of `watch`.
+
+### Adding a target
+
+Add a `FuzzTarget` to one of the lists that `FuzzTargets` joins. For a record type with `readFrom`,
+`FuzzTarget.createCodec` is enough: `Samples` builds a seed for each record of a sealed type.

@@ -115,3 +115,31 @@ kept its old value as good for the whole connection. `DataLossScenarioTest` fail
 | only a loss that can hide a change does | chosen. The lease holds the lowest valid loss count, so a read needs no further row |
 
 The cost falls on an outstation that keeps sending malformed reports: its points are `not_topical` from each one to the next interrogation. That backoff therefore ends at 30 s.
+
+## Rules in detail
+
+### Alarms
+
+| the alarm comes from | it has no label if |
+| --- | --- |
+| a report without a time tag | the connection is settled |
+| a report with a 56-bit tag | the tag is the point's highest so far, and at most an hour ahead. With `ambiguous_time`, the connection must also be settled |
+| a report with a 24-bit or invalid tag | the connection is settled |
+| a tagged report of a point that has had an untagged one on this connection, or on any before settling, as in the standard's double transmission | never |
+| a polled value | never |
+| a connection that had lost its lease by the commit | never. Such a late alarm can follow newer ones |
+
+A point keeps a value for each of its last 4 connections. A late polled value is compared with that of its own or an earlier connection, and
+raises an alarm if that is gone.
+
+### Frames at a limit
+
+No limit drops a gateway's frame:
+
+| limit reached | what happens to the frame |
+| --- | --- |
+| the share of `state_mib` | it is stored in the substation's reserve, new points included |
+| the number of points, or the reserve | a value that needs more room is not stored, and the gateway logs its point. It still reaches the group stream, and at an alarm address it always raises a possible repeat. Without a reserve, the history omits the alarms, and a new connection is refused |
+| its connection is no longer retained, or is from before a format or a restore | it is published in the same way, and not stored |
+| the [work limits](../docs/reference/limits.md#work) | the gateway sends it again |
+| a stream's size | it is added; the stream [drops old events](../docs/reference/limits.md#shared-streams) and reports the gap |

@@ -64,3 +64,90 @@ which points to the machine's load. 0.3.0 kept points good at any rate, also whe
 A review looked for a heartbeat rule that passes 40 frames a second with `k=12`, and found none. The outstation is known to have been free to send for 0.2 s only if it has sent
 fewer than `k` frames beyond the acknowledgement of 0.2 s ago. That bounds the rate by `k / (0.2 s + the commit's latency)`, which is 40 a second at 0.1 s. Acknowledging before the commit
 would lose alarms. A larger window works (`WindowScenarioTest`), and the manual says how to size it.
+
+## Rules in detail
+
+### From a frame to the group
+
+1. The gateway takes the substation's lease in the group, which numbers the new connection.
+2. It appends each frame to that connection's log, and submits the log in order. The group applies each record once.
+3. The [grid application](../docs/concepts/grid.md#points-and-alarms-from-a-gateway) derives the points and alarms.
+4. Only then does the gateway acknowledge the frame. An outstation with an event buffer sends unacknowledged events again on its next connection.
+
+When the connection ends, the consoles get [an alarm](../docs/concepts/grid.md#a-lost-outstation-or-gateway). The gateway writes the uncommitted records to its spool and
+commits them. It reconnects after 0.25 s, doubling to 8 s.
+
+Each second, the gateway sends a test frame. If the outstation confirms it while it is free to send, it has nothing queued, and the gateway
+commits a **heartbeat**. A connection is **settled** once a replay is no longer expected. That takes 5 heartbeats if the previous connection had
+settled and the outstation saw it close. Otherwise, as after a kill, it takes 40, since the outstation may replay only when the old connection times out.
+
+The gateway interrogates at the first heartbeat, or after 10 s without one, and again when the connection settles.
+
+### Quality
+
+A link is saturated while `w` frames keep waiting for their commit, or two thirds of the outstation's `k` if that is less. There is then no heartbeat, so all points are
+`not_topical`, while values and alarms still flow. A long interrogation has the same effect. The log says so after 30 s. The gateway learns `k` from
+the frames that arrive unacknowledged, and may withhold acknowledgements for 0.5 s to do so.
+Steady traffic can reach that limit well below the link's capacity. Set `w` to at least twice the frames that arrive during one commit, and the outstation's `k` to 1.5 times `w`:
+40 frames a second and a commit in 0.3 s work with `k` = 48 and `--w 32`, but not with the defaults.
+
+### Which confirmation counts
+
+A confirmation ends a command if it mirrors the command's type, addresses, value and qualifier, and its frame acknowledges the command's frame.
+Others, and those with an earlier command's time tag, are logged and ignored. It could still be the copy of an earlier one, so it gives a definite result
+only in these cases:
+
+| your outstation | options | a confirmation counts if |
+| --- | --- | --- |
+| mirrors the time tag of a command | `--time-tagged-commands` | it has the command's tag |
+| confirms each command at most once, and only on the command's connection | `--confirmations single` | no equal command on this connection is still unanswered |
+| is any other, or you do not know | `--confirmations may-repeat` | never. Use `--feedback` for definite results |
+
+A select whose positive confirmation does not count is `unknown`, but keeps its selection, and its `operate` is sent.
+
+Feedback needs a heartbeat after the write. Its point is a single or double point, or for a set point a measurement that equals the value sent.
+
+If a command is still unanswered after its timeout, the gateway reconnects at a heartbeat with no command or selection pending. Equal commands then
+have definite results again.
+
+### Late commands
+
+If the outstation has not received a command by its expiry, or while the lease is certain, the gateway resets the connection, so that TCP does not
+retransmit it. If the writing thread stalls, a timer shuts the socket down at that time.
+
+Only the outstation can refuse a frame that is late all the same. Set `--time-tag-window` to the greatest age that it accepts. A command's tag is the gateway's time,
+or the expiry less that window if that is earlier, so the outstation refuses it from the expiry on. The tag is then lowered by up to 255 ms, which makes it unique.
+Too large a value makes the outstation refuse timely commands. Keep the clocks of the cell, the gateway and the outstation synchronized.
+
+### Slow links
+
+The gateway keeps about one second of records in flight. The others wait in order, without
+expiring, and the outstation's window holds back the rest. Claims, results and lease renewals overtake them.
+The outstation's `k` frames must commit within its `t1`. The gateway reads at most 256 uncommitted frames.
+
+| an interrogation of 6,000 | on loopback | at 64 kbit/s and a round trip of 50 ms |
+| --- | --- | --- |
+| floats | 0.6 to 1.1 s | 9.6 to 10.5 s |
+| single points, all at alarm addresses | 0.5 to 0.7 s | 3.6 to 3.8 s |
+
+These are the times from STARTDT until a console reads the last point as good, in three runs. They used a `gridcast dev` cell on a busy, shared
+machine with 32 cores, a scripted outstation with `k` = 12, and a rate-limiting TCP proxy. Over that proxy an idle gateway takes about 7 kbit/s, both directions
+together and without TCP headers, and the link is saturated at 40 frames a second, but not at 30.
+
+### What the gateway assumes of an outstation
+
+Labels and quality rest on three behaviours. If one fails, no frame is lost, but an old value can read as good, and a repeated alarm can lack its label.
+The gateway logs `the outstation probably violates an assumption` where it can see that.
+
+| the outstation | a violation shows as |
+| --- | --- |
+| sends its queued frames whenever its window is open | a report whose time tag precedes a heartbeat by over 2 s |
+| finishes its replay before the connection settles | a later report with a tag from before the connection, or before the point's last report |
+| never sends an old interrogated value after a newer report | an interrogated status that contradicts a report, with no report after it. The gateway interrogates again |
+
+The first two need time tags to be seen, and a clock that is set back looks the same. The gateway also logs a second confirmation under `--confirmations single`.
+No other controlling station may share the gateway's redundancy group in the outstation, since its STARTDT stops the gateway's data.
+So can a replaced gateway's STARTDT that the network has held up, while test frames are still confirmed. On a connection that needs 40 heartbeats to settle, a
+heartbeat therefore keeps points good only once a data frame has followed it. Until settling, a quiet outstation gets a test command (type 107) each second,
+and may confirm or refuse it. If it ignores the command, its points are `not_topical` while it is quiet in that time. If it closes the connection instead, the next one sends none.
+If no frame follows the settling interrogation for 15 heartbeats, the gateway reconnects.

@@ -72,3 +72,39 @@ One injected defect was a wrong guess: passing interrogated values off as scans 
 
 It shares `Asdu` and the time tag's encoding with the gateway, and has its own link layer, so that an error in sequence numbers cannot cancel out. j60870 checks each side separately.
 It could not be the shipped outstation: it is under the GPL, and has its own threads and timers.
+
+## Rules in detail
+
+`SeededGatewayTest` runs the shipped gateway core, grid application and [outstation](../docs/reference/cli.md#outstation) in one thread, on simulated time.
+There are two gateways and one copy of the group's state, so replication is not part of it.
+
+    mvn -Dquick package -pl gateway -am -Dsurefire.failIfNoSpecifiedTests=false \
+      -Dtest=SeededGatewayTest -Dgateway.firstSeed=500 -Dgateway.seedCount=2000
+
+`mvn verify` runs seeds 0 to 499. A failure prints its seed and the path of a trace. Seeds 0 to 29,999 pass, at about 18 seeds per core-second.
+
+A seed selects the outstation's variant, the gateway's options for commands, and idle, bursty or saturating telemetry. For 180 s it then injects faults:
+
+| part | faults |
+| --- | --- |
+| a gateway's process | kill, power loss, stop, pause, and a stop during an outage |
+| its connection to the outstation | reset, silent cut, stall |
+| its link to the group | an outage of one link or of both; requests that are delayed, reordered or refused |
+| its spool | a full disk, I/O errors |
+| the outstation | refused, slow and unanswered commands; steps of its clock |
+
+Five oracles compare what consoles see with what really happened at the outstation:
+
+| oracle | it checks that |
+| --- | --- |
+| lost alarm | each report raises its alarm, in order, before its frame is acknowledged; no buffered event and no received pulse is missing at the end |
+| invented alarm | each reported alarm has a frame, and no change has two alarms without `possible_repeat` |
+| stale good value | a value that reads as good was true within the last 4 s |
+| false result | a command is written at most once, in order and before its expiry; its result is on time, and true unless it is `unknown` |
+| no progress | after the faults a select-before-operate executes, every command has a result, and the points become good and true |
+
+Without an event buffer, unacknowledged frames may be lost in a kill, or in a stop whose spool failure was logged.
+`OracleSensitivityTest` injects 14 defects, and expects the matching oracle to detect each.
+
+The `*ScenarioTest` classes beside it script single cases under the same oracles, such as a damaged spool file. `InteroperabilityTest` runs the gateway over TCP against
+j60870, an independent implementation, and `OutstationCommandTest` does the same for the outstation. j60870 is under the GPL, so only tests use it.

@@ -56,3 +56,17 @@ All 7 hosts of `dev` and the command shared 32 cores. The pause is the command's
 
 A move of 2.6 GB took 17 s in all. A large state on a disk, and 4 GB, were not measured. The last 10 small moves, 3 of them killed, followed the fix of the views
 and returned to no shard. The audit found no violation in their 39,981 calls.
+
+## Rules in detail
+
+```text
+source shard                 administrator                target shard
+  |-- files, while serving ------->|-- files ----------------->|   repeated until little is left
+  |<-- FREEZE ---------------------|                           |   the pause begins
+  |-- checkpoint, last files ----->|-- last files, ADOPT ----->|
+  |<-- placement ------------------|-- placement ------------->|   clients change shards
+  |<-- RELEASE --------------------|<-- checkpoint ------------|   the source deletes its copy
+```
+
+A freeze is final, and the target adopts only a committed checkpoint of the frozen group, on which 3 members agree. So two shards never both serve it.
+The files pass through `fleet/`, which needs room for the group's state.

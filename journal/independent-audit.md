@@ -219,3 +219,148 @@ check under the corrected rule. A run on 24 cores at a load average of 110 had 2
 The count of messages is within the noise, but the bytes are 19% lower. The guess that C1 limits the children was wrong:
 their network thread uses a tenth of a core. A child's main thread spends its first seconds, of the fault's 38, on starting,
 which may explain the difference.
+
+## The method and its results before release 0.4.0
+
+### The load and the checks
+
+Each group gets Poisson arrivals of telemetry, alarms, records, reads, commands and multicasts, skewed
+over 4 substations and 16 keys. Every write is unique, and a tenth of the calls expire after 300 ms. For
+0.75 s in every 4 s a group's rate is 7 times as high. A quarter of the calls are large enough to need a proposal. Two
+consoles follow the group and alarm streams, and each substation its outbox. At the end the recorder reads
+every key back, and reads each stream again from a new connection.
+
+| check | holds if |
+| --- | --- |
+| `NO_LOSS` | each acknowledged write is in the group stream, reaches each of its recipients, and is seen by later reads, the read-back and a replay within the [retention](../docs/reference/limits.md#shared-streams); a replay may lack events for want of space only if the stream is still full, and none of the newest 24 MiB |
+| `NO_DUPLICATE` | no call is applied or delivered twice |
+| `ONE_ORDER` | all subscribers get the same event or view at each sequence number, without holes, at the position that the sender was told |
+| `VIEW_SUCCESSION` | view numbers are consecutive, and a key that has left a shard's view never returns |
+| `SESSION_ORDER` | a client's messages apply in the order of its calls |
+| `REAL_TIME_ORDER` | a call is ordered after all that completed before it began |
+| `RIGHT_ANSWER` | each result equals that of a sequential replay; a call reported as not applied has no effect; only a command to an outbox of 256 unexpired commands is rejected |
+| `NO_FORGERY` | each event comes from a call of its sender, and reaches only its recipients |
+| `EXPIRY` | nothing is applied, or delivered as live, over 100 ms after its expiry; the margin is for clock offsets |
+| `DEADLINE` | each result and event takes at most 200 ms, in the phases that promise it |
+| `AVAILABILITY` | each call completes, and before its group has served later calls in 5 consecutive seconds; no subscription fails, and every key can be read after the faults |
+
+`CheckerTest` corrupts a correct history in each of these ways, and expects the matching violation.
+
+### The runs
+
+**Scenario.** One machine, 2 groups, 100 calls a second each between bursts, and a planned rebuild every 20 s. The attacker
+owns each group's first 2 proposers, and takes them again after each rebuild. An attack that performs no
+action fails the run, as does a recovery that takes over 60 s, a crash loop, a halted host, or an ordering path with under a tenth of the
+calls. Each phase prints the CPU time that a hypervisor stole. The last phase has one fault more than the
+[threat model](../docs/concepts/threat-model.md#what-is-trusted) allows, so a group can halt in it without a bug.
+
+| phases | deadline |
+| --- | --- |
+| the coordinator's host is killed, paused for 4 s, and cut off both networks for 4 s; its wormhole is slowed by pauses of 20 ms | checked |
+| during a swap, the successor, the predecessor, their host or the coordinator's host is killed | checked |
+| 2 replicas leak their keys, serve corrupt state, censor, delay, lie, acknowledge and accuse falsely, equivocate, forge, flood tenfold, send garbage, and fall silent | checked |
+| 2 replicas lie beside records of 64 KiB, a rollout, and a revocation, which must still hold after the last phase | checked |
+| 4 replicas are paused, and `status` must report `unavailable`; all data files are deleted, an alarm must follow, and all hosts are killed; a bit is flipped in every cell log segment | not promised |
+| 2 replicas lie while a disk is rolled back, the coordinator's is erased, all are killed during a swap, 3 hosts are cut off, all are paused, and all are killed and return with one old and one empty disk | not promised |
+
+The other two runs use 7 virtual machines and an eighth for the clients, installed from the archive by
+[the manual](../docs/tasks/deployment.md), with the sandbox, both firewalls and a VXLAN control network. A power failure
+there discards every write that was not synced.
+
+**Coordinator.** `record --duration 35 --deadline`: the coordinator's host loses power and returns 6 s later.
+
+**Blackouts.** `record --duration 300`, in this order: a host is paused for 5 s; the cell is split 3 to 4 for 7 s;
+all hosts lose power; one machine is destroyed and [replaced by a new one](../docs/tasks/runbooks.md#a-dead-host); all lose power
+again; all lose power a third time, and only 6 return at first.
+
+**Commands.** A console sends 100 commands a second to 3 substations, while the cell is restarted, restored, forced to start from
+3 old disks, formatted, and replayed with a version that rejects every fifth command. One substation names its events, one uses
+only numbers from a lagging thread, and one restarts from its cursor. Each holds back a third of its reports until their numbers are reused.
+After each outage the audit reads every command:
+
+| violation | meaning |
+| --- | --- |
+| `UNDELIVERED` | an unexpired command never reached its substation under its present number, so an acknowledgement or a cursor has skipped it |
+| `WRONG_CLAIM`, `WRONG_RESULT` | a command has a claim or a result that was sent for another |
+| `SILENT_WITHDRAWAL` | a confirmed command is gone, and its console saw no change of history |
+| `FALSE_INVALIDATION` | the plain restart changed a client's history, or invalidated a cursor |
+
+The run also fails if the restart withdraws a command, or another outage withdraws none.
+
+### Results
+
+All runs are on virtual machines with JDK 25. "Late" counts results and events in the phases that promise the deadline.
+Other runs are in the journal.
+
+| run | cores | calls | late | slowest promised call | failed checks |
+| --- | --- | --- | --- | --- | --- |
+| scenario, seed 2 | 24, shared | 76,241 | 0 | 159 ms | none |
+| scenario, seed 1 | 8 | 109,116 | 332 | 242 ms | **`DEADLINE`** |
+| negative control | 24, shared | | | | 8, as it must |
+| coordinator | 4 on each of 8 machines | 19,054 | 0 | 122 ms | none |
+| blackouts | the same | 131,175 | | not promised | none |
+
+"All" means both seeds, the coordinator and the blackouts. "Commands" are single CLI commands on the 7 hosts of the last two. **Those two and
+the commands ran at commit `65cf3f9`**, before the present ordering, swaps and state transfer.
+
+| promise | test | result |
+| --- | --- | --- |
+| A committed message is never lost or reordered afterward | all: `NO_LOSS`, `ONE_ORDER` | held |
+| All members deliver one order and agree on every view, whoever lies, stalls or equivocates | scenario: `ONE_ORDER`, `VIEW_SUCCESSION` | held, as clients see it |
+| A client accepts only 3 matching answers | scenario: 2 replicas tell the same lie first; the negative control | held; 3 liars break 8 checks |
+| With at most 2 bad replicas, no answer is wrong | scenario: `RIGHT_ANSWER`, `NO_FORGERY` | held |
+| With at most 2 bad replicas, commands take at most 200 ms | scenario: `DEADLINE` | held on 24 cores; **[missed](../docs/tasks/audit.md#the-deadline) on 8** |
+| A rebuilt member rejoins without letting the attacker back in | scenario: rebuilds beside sources of corrupt state; a stolen key after its rebuild; `VIEW_SUCCESSION` | held; none of 588 attempts with a stolen key got an answer |
+| A [client's](../docs/reference/client.md) messages apply at most once, in the order of its calls, by [direct votes](../docs/concepts/protocol.md#direct-votes) or proposals; an urgent command overtakes none of them | all: `NO_DUPLICATE`, `SESSION_ORDER` | held |
+| An exception that says "not applied" is true | all: `RIGHT_ANSWER` | held |
+| A [read](../docs/concepts/grid.md) sees every write that completed before it | all: `REAL_TIME_ORDER`, `NO_LOSS` | held |
+| A subscriber gets each sequence number once, in order; alarms and commands reach their recipients | all: `ONE_ORDER`, `NO_LOSS`, `NO_FORGERY` | held |
+| Nothing is applied or given as live after its expiry | all: `EXPIRY` | held |
+| A killed, paused or cut-off host, or one with an old or empty disk, costs no right answer and recovers | scenario, blackouts: all checks | held |
+| The cell serves while one host is down | coordinator: `DEADLINE` | held |
+| After a [power failure](../docs/tasks/runbooks.md#power-failure) nothing acknowledged is lost, and the cell resumes by itself | blackouts: all checks | held; serving about 4 s after the last `start` on 7 hosts, twice, and 32 s after it on 6 |
+| A dead host can be replaced while the cell serves | blackouts | held; `ready` 10 s after `start` |
+| The [gateway](../docs/concepts/gateway.md) carries out a console's command, and none that has expired | commands: a read, and a select and operate, against j60870, behind 170 expired commands | held; the outstation got only those two commands |
+| The [example](../docs/tasks/applications.md) runs on separate hosts | commands: two consoles contend for a permit | worked |
+| A revoked client is refused, and its new key is accepted | scenario: the refusal; commands: `client add`, `client revoke` and `client add`, with reads under both bundles | held |
+
+### The deadline
+
+**This is open.** On 8 cores one machine carries 7 hosts, the attackers and the recorder. Most late calls come in the
+first 45 s, when JIT compilers take up to a third of the cores, and the others beside the 64 KiB records.
+
+In the run above, 161 calls timed out after all hosts had restarted beside 2 liars. That run precedes a
+fix of the client's timeouts. In one run on 8 cores with the fix, none did.
+
+### Wrong disks
+
+These ran with 2 groups on 7 `gridcast start` hosts on loopback.
+
+| fault | outcome |
+| --- | --- |
+| another deployment's `state` on one host, or its `state/replicas` on all | those hosts halt with `fork` |
+| 4 restored hosts are forced to start, and the other 3 return | the 3 halt; the new writes stay |
+| a flipped bit, or zeroed blocks, in 3 of the 4 logs that hold a commit | no loss; with zeroed blocks the cell waits for `cold-start` |
+| 6 hosts are formatted again | they start an empty cell; the seventh halts with its files unchanged |
+| `init` without `deployment.toml`; another host's key; `format` beside replica data | refused |
+| deleted data files; a zeroed image cache | written again |
+| full disks | `disk_low` before and during; `healthy` within 8 s of freeing space |
+| old, exchanged or foreign `shard-S` directories on all hosts | [`data_missing`](../docs/tasks/runbooks.md#missing-data), and no answer |
+| an old `state/wormhole` on all hosts | the cell waits; `cold-start` returns to the old values, but a group that was rebuilt since stops with `data_missing` |
+
+### Not tested
+
+- The full deployment: these runs have 2 groups and a few MiB of state. 300 groups, 4 GB rebuilds and the
+  99th percentile are measured by the [benchmark](../docs/performance.md) alone.
+- Hostile replicas on separate machines, or during a real power failure. Only the attacks of `hostile` were
+  used, without slow state transfer or hostile clients. They are the one part that the audit shares with it.
+- The deadline while a host fails and 2 other replicas are hostile, and in the first 8 s of a run.
+- Each member's own log. Clients see only what 3 members agree on, so one correct member that diverged
+  would be masked. The simulator checks that.
+- The exposure bound, the rebuild deadline, the sandbox's guards, disk quotas, slow disks and the halt on a fork.
+- The lease under which a cut-off member serves state, and the priority of commands under overload. The simulator
+  checks both.
+- Selections, claims and results of commands under load, session eviction, the limits and quotas, clock steps,
+  full disks and `cold-start` under load, and the gateway under faults.
+- The systemd units and cgroup v2. These hosts ran `gridcast start` directly, under cgroup v1.
+- A physically separate control network, and disks that tear a block or acknowledge a sync falsely.

@@ -109,3 +109,35 @@ The second row was on main briefly. With a heartbeat interval of 20 ms, its paus
 one long pause came when it grew the heap by 20 MiB, to lower its share of the time, and touched the new pages.
 ZGC had a worse p99 than the serial collector in 3 of 4 short runs.
 At one group, G1 and the serial collector had the same latency and CPU in 3 alternating runs.
+
+## Rules in detail
+
+A replica runs with the G1 collector, and uses transparent huge pages if the kernel's mode is `madvise` or `always`. Its heap may grow to
+768 MiB, plus 128 MiB for each further group, plus a sixteenth of each group's `state_mib` for the state's indexes.
+
+| substations in the host's largest shard | compiler | young generation | block cache |
+| --- | --- | --- | --- |
+| under 64 | C1, which starts cheaply | up to 32 MiB | the store's default |
+| 64 or more | C2, with little inlining | 48 MiB | 64 MiB |
+
+The small young generation keeps each collection short. C2 also compiles the branches that have not run yet, so an attack or a new view does not send
+the members back to the interpreter.
+
+With 64 substations or more, a new process **warms up** beside its transfer. A thread orders 512 synthetic requests in a throwaway shard, which has its own
+keys and no socket or file. That compiles the code for voting, proposing and replying, which a joiner does not run. A [swap](../docs/concepts/recovery.md#restart-and-rebuild)
+waits for it at most T_D / 4 and 3 s, and a vacant slot does not wait. Another thread touches the first 272 MiB of the heap, so that collections do not wait for page faults.
+
+`GRIDCAST_REPLICA_JAVA_OPTIONS`, in a host's environment, appends options to its replicas' JVMs. For example,
+`-Xlog:gc` writes each collection to the replica's log.
+
+Each host builds a start-up cache per image and JDK, from a short training run. The run executes the
+application, so it has the replica sandbox, a loopback network of its own and no writable file of the host.
+The cache holds the native library and an archive of loaded classes. Replicas can only read
+it, and the image's pinned digest does not cover it. If the training run fails or takes over 150 s, the image cannot be
+[pinned](../docs/tasks/rollouts.md#the-pin); a host that already runs it logs a warning, and its replicas start more slowly.
+
+A host compares each cache with its checksums when it starts and every 5 s, and builds it again if it is
+damaged or the JDK was upgraded. After a failed training run it tries again every hour.
+
+On any failure, a replica logs one line that starts with `replica:` and exits with status 1. Its
+wormhole then starts a new incarnation.

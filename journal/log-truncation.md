@@ -41,3 +41,22 @@ version skipped those incarnations, allowed the gap for ever, and had raised the
 The fault is not among the
 random run's kinds: together with those it can destroy every copy, and the run could then require nothing. It has its own seeded test,
 `faultsDuringTheRecoveryLoseNothingElse`. Seeds 1 to 120 passed.
+
+## Rules in detail
+
+The cell log's quorum and a batch's voters are different hosts, so beyond the fault bounds a log can name data that no disk has.
+A shard waits for it. Only an [operator's order](../docs/tasks/runbooks.md#missing-data) changes that, one step at a time.
+
+A replica reports an entry as missing after it has verified all earlier ones by digest, has searched both directories of its slot,
+and has asked its peers for about 4 s, while 3 of them answer. A step needs the same report from every slot that runs, and from at least 4.
+It therefore discards nothing that one correct running replica can apply, whatever hostile replicas or the ordinary network do. A hostile replica
+can withhold its report, which delays the step until the operator stops its host.
+
+| missing | one record of the cell log |
+| --- | --- |
+| a checkpoint | restarts all slots on the previous one of the 32 that the cell remembers. The log is unchanged. The start of any host returns the shard to its last checkpoint, which that host may hold. |
+| an entry | restarts all slots, discards that entry and all later ones, adds a fork, and begins an [epoch](../docs/concepts/wormhole.md#time). The discarded views are committed again, so their numbers stay consecutive. |
+
+The entries after an older checkpoint than the last two are not retained, so a replica that has restored one reports the next entry as missing.
+The same holds for any older checkpoint after a replay from the last one.
+The pinned image must have that checkpoint's application version.

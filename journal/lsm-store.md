@@ -172,3 +172,92 @@ did not yet know its write budget. It has not run in a real cell. These scenario
 | `membersNeitherAnswerNorServeStateToOldKeys` | it sends the tree's request frame |
 | `heapAndDiskStopGrowingUnderSteadyLoad` | its state grows, one step for each checkpoint does not keep up with tiny tables, and their indexes are on the heap |
 | `largeEventsCostTheirSizePlusFivePercentAt128Kbit` (0.2% over), `receivesOneCopyOfLargeEventsAt64Kbit` | not found |
+
+## Rules in detail
+
+### Structure
+
+| layer | where | content |
+| --- | --- | --- |
+| memtable | heap | the writes since the last checkpoint |
+| frozen memtables, at most 2 | heap | the writes of checkpoints that are not yet synced |
+| table | a file `state-GROUP-DIGEST` of up to about 16 MiB | rows in key order, with an index and a Bloom filter |
+| run | one or more tables | the output of one checkpoint or merge; its rows hide those of older runs |
+| manifest | a file `state-GROUP-DIGEST` | the list of runs, and the merges in progress; its digest is the group's root |
+| shard manifest | a file `state-shard-DIGEST` | each group's root, and the shard's own data, such as the hash of its log; its digest is the checkpoint's root |
+
+A checkpoint freezes the memtable, and a worker writes it as a new run, with a new manifest. It reads nothing, so its cost follows
+the writes and not the size of the state. An unchanged group writes nothing. A member votes for a checkpoint once all its files are synced.
+A file is deleted once no retained checkpoint and no merge needs it. The space of large files is freed 100 ms apart, since a burst of discards delays votes.
+
+### Compaction
+
+Merging runs frees overwritten rows and keeps reads short. Eight runs of similar size are merged into one. All runs are merged once
+the newer ones reach a quarter of the oldest. Values above 1 KiB stay in their file, unless it is small or a third of it is garbage.
+
+A merge advances in steps of about one table:
+
+1. The manifest determines the next step. Each member computes it in the background, and syncs its output.
+2. The member votes for a record that names that output, as it would for a batch.
+3. When the record commits, every replica changes its manifest at that position of the log.
+4. A replica that lacks the output fetches it. If no peer supplies it within 2 s, the replica computes it.
+
+Applying never waits for a step. Writes that outrun compaction by 32 MiB are delayed until the next step commits, and commands only at 64 MiB.
+
+### Compaction records
+
+Each checkpoint adds files to [the state](../docs/concepts/storage.md), and compaction merges them in small steps. The root names those files, so the log
+must say where each step takes effect.
+
+1. Every replica computes the open step in the background, and syncs its output.
+2. A member votes for a `COMPACTION` [record](../docs/concepts/protocol.md#verified-execution), which names the step and the digests of its output. It repeats the vote
+   each second, so an idle group finishes its merges too. Groups with a direct application have these records as well.
+3. Every replica applies the committed record at its index, and ignores it unless it names the open step. A replica that lacks the output
+   reads the step's inputs meanwhile. It fetches the output, and computes it if its peers lack it or no file arrives for 2 s.
+
+Each 12 merged bytes pay for one written byte. The unpaid bytes are the backlog, and members delay votes to bound it:
+
+| backlog | what is ordered |
+| --- | --- |
+| under 32 MiB | every request |
+| 32 to 64 MiB | roster updates, and the requests of a client with a pending command, also in a proposal |
+| more | no request, until further steps commit |
+
+### Reads
+
+A point read checks each run's filter in memory, and then usually reads and hashes one block of 4 KiB. Verified blocks are cached.
+A scan reads every run that has a row in its range, so it costs more. In the oldest run it reads up to 8 blocks ahead. The journal has the measurements.
+
+While reads go to the device, as on a rebuilt member, workers load the keys that queued operations will read. Applying waits for them,
+for at most 10 ms plus 0.5 ms a key, while the ordering thread goes on voting. A key that depends on a stored value is still read synchronously.
+
+The group does not wait for its three slowest members. One whose disk cannot keep up with a burst of
+reads falls behind, and catches up afterwards.
+
+### Formats
+
+A file is its content, in blocks of 4 KiB, followed by the SHA-256 digest of each block. The digest of that list names the file.
+So each block can be verified alone, once the list is known. Sizes and formats determine the root, and cannot differ within a shard.
+
+| item | defined in |
+| --- | --- |
+| file | `storage/blockfile/package-info.java` |
+| table and row | `storage/table/package-info.java` |
+| pack | `storage/blockfile/PackIndex.java` |
+| manifests and compaction record | the package `storage/lsm/package-info.java` |
+| transfer frames | `storage/transfer/PieceRequest.java`, `storage/transfer/PieceResponse.java` |
+
+### Limits and costs
+
+| item | value |
+| --- | --- |
+| key, value | 320 bytes, 544 KiB; an application has 256 bytes and 128 KiB |
+| disk | up to 1.3 times the state, or 1.8 times with values of several KiB; up to one more copy while a checkpoint retains a merge's inputs; up to 512 MiB of deleted files for 3 s |
+| files | about 350 for 4 GB, or 800 with large values; each takes 2 descriptors |
+| disk writes | about 10 bytes for each byte of a scattered row, and 2 for a large value; the batch log adds up to 4 KiB a round |
+| heap | 3 memtables and the caches; for digests, indexes and filters, 2% of a state with rows of 200 bytes, and 4% at 50 bytes |
+| packs | up to 4 MiB each; one stays for each checkpoint whose run is not yet merged, usually fewer than 8 |
+| sealing | about 4 s, or 10 s for 12 groups; a quarter of the [file limit](../docs/concepts/threat-model.md#memory-and-disk), and 1.2 × `state_mib` + 512 MiB |
+| threads | 1 when idle; up to 16 workers on demand |
+
+A deleted or overwritten row takes space until a merge reaches it.

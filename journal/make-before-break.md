@@ -76,3 +76,60 @@ Restarts are counted but never held back: the wormhole cannot know how much of t
 One hostile replica on a newly pinned image can halt the rollout by exiting. Requiring failures in 3 slots would
 cost 3 members on a faulty image, at their bounds. A fallback for the failed slot alone would let an attacker keep
 the old image and block the activation. An operator can pin with failures ignored.
+
+## Rules in detail
+
+### Joining
+
+Every start of a replica is a new incarnation with a fresh key, which its wormhole generates.
+
+1. The wormhole starts the process, which sends `Hello`.
+2. A view names it: as the slot's successor while its predecessor runs, and otherwise as `JOINING`. The wormhole
+   sends `Welcome`, and then every entry after the last committed checkpoint.
+3. The joiner restores that checkpoint, replays the batches, and sends `Synced`.
+4. If it is a successor, a view puts it in its predecessor's position, as `JOINING`. It syncs through that view,
+   which covers every batch that the predecessor's vote helped to commit, and sends `Synced` again.
+5. The wormhole commits a view in which it is a `MEMBER`. Only then does it vote or answer.
+
+If a checkpoint commits during the restore, the joiner restores that one instead, keeps the files that both share, and skips the entries
+before it. It moves again whenever the members release its checkpoint. So members keep nothing for a joiner, and a long transfer leaves no
+long replay. The restore ends once the joiner fetches the changed files within 2 intervals between checkpoints.
+
+Peers serve a successor, and take only fetches from it. Each client dials it at a random time within 0.5 s, and
+uses that link from the swap on. The dials of a vacant slot's joiner are spread likewise. Members spread the announcement
+of a view over 0.25 s, and only a new member tells all clients at once. A client with fewer than 4 members' links dials both endpoints of every slot.
+
+### Restart and rebuild
+
+A planned rebuild is a **swap**:
+
+1. The host checks the image's digest, and starts a **successor** beside the running **predecessor**.
+   A view names it. It neither votes nor answers.
+2. It fetches and verifies the state, and follows the log. Peers and clients connect to it.
+3. Once it has caught up and [warmed up](../docs/concepts/transport.md#the-replicas-jvm), and at least 1 s after step 1, a view removes the predecessor, which its host kills.
+4. The successor syncs through that view, and the next view makes it a member. Only between these two
+   views does the slot have no voter.
+5. The host erases the predecessor's directory. Once the predecessor has left the view, every successor may read it, for committed
+   data that no peer supplies. One [above the disk limit](../docs/concepts/threat-model.md#memory-and-disk) goes earlier, once a checkpoint has made it obsolete.
+
+A directory is erased at up to 64 MiB/s, in 1/64 of the disk's time, so that other syncs do not stall. Each
+further directory that waits doubles both, up to half of the disk's time. So does each GiB by which free space
+is below 7 GiB. After 4,096 steps the rest of a directory is unlinked without pauses.
+
+### What a joiner costs and keeps
+
+A successor [reuses its predecessor's files](../docs/concepts/storage.md#reuse-of-a-predecessors-files), and [fetches](../docs/concepts/storage.md#transfer) the others from all peers at once.
+Verifying takes about 1.6 s of CPU time for each GB, and fetching 3.6 s. A restarted joiner verifies its directory, and fetches only the
+pieces that are missing.
+
+Members keep nothing for a joiner. Until its state is complete, it turns to each newly committed checkpoint, which shares most files with the last.
+
+A correct replica on a working host restarts only in these cases:
+
+| it lacks | because |
+| --- | --- |
+| log entries | it read none for two checkpoints and its socket is full, or its wormhole had to install a snapshot |
+| a batch | no peer supplied it for 7 s, while 3 answered promptly, and two checkpoints have passed it |
+| its checkpoint | the same, for 15 s without progress |
+| progress as a joiner | it has stalled past T_D |
+| memory | 262,144 entries are unapplied, or its wormhole has left 65,536 calls unread |

@@ -47,3 +47,37 @@ cannot store one state of `state_mib` within T_D. A running host prints a warnin
 - A probe of 250 ms sees a disk's burst rate. An SSD's write cache or a cloud volume's burst credit makes it
   too high. `link_mbit_s` caps it, and after an `overdue` rebuild [repeated probes lower it](bugs/transfer-rate-never-falls.md).
 - The rate is of the devices. A transfer that is short of CPU is slower.
+
+## Rules in detail
+
+### Admission
+
+A rebuild that is due waits until its host has room. The oldest slot goes first.
+
+| limit of one host | value |
+| --- | --- |
+| joiners | 8 (`transfers_per_host`) |
+| their states together | what the host's measured rate transfers in T_D / 3, or one state of any size |
+| disk space | 1.25 states and 32 MiB must be free for each of its rebuilds, or there is only one |
+
+- Every joiner counts, restarts and overdue ones too. One stops counting after 2.5 s of silence, 5 s without
+  progress, or T_D plus 8 times what its state takes at that rate, at most 9 × T_D. Its own exit does not renew that
+  time. A member that exits while a rebuild is waiting does not count at all.
+- A state below a sixteenth of the byte limit waits for no large one.
+- A state's size is the third largest that the slots report, so 2 hostile members cannot choose it. A slot whose member has left keeps the shard's size.
+- A rebuild within T_D / 2 of its bound, or on an unreachable host, starts regardless, and the member leaves at its bound.
+  The host still starts the new replica only within its disk space and, once the slot has no member, within the other two limits.
+- A rebuild that exits on a full disk loses its partial copy, unless [its wipe must wait](../docs/concepts/recovery.md#a-rebuild-that-a-host-finds-at-its-start), and waits for admission again.
+- `TRANSFER_TOO_SLOW` names a host whose rate cannot transfer the largest state in T_D, or all states in 7 intervals.
+
+### Measured rates
+
+At its start a host writes to its disk for 0.25 s, and once its cell runs it receives from the other hosts for 0.3 s.
+Its wormhole admits transfers by 80% of the lowest of those rates and `link_mbit_s`; `status --json` shows that as
+`transfer_bytes_per_s`. Faster traffic later raises a rate. After one of its rebuilds has been overdue, the host measures again, at most
+every 10 minutes, and a rate falls to the best of the last 3 measurements and the traffic since. For a disk whose burst rate exceeds
+its sustained rate, set `link_mbit_s` to the sustained one, so that no rebuild has to be late first.
+
+`format` refuses a disk that cannot store a full shard within the rebuild deadline. A running host prints a warning
+for each check of [`plan`](../docs/reference/cli.md#plan) that its rates fail, and then measures again every 10 minutes. The alarm
+`transfer_too_slow` means that a shard's real state is too large for them.

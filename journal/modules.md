@@ -18,3 +18,58 @@ Three dependencies did not fit the planned modules:
 No release is in a Maven repository, so japicmp's plugin has nothing to resolve. Building the release's commit needs the git history, which an unpacked source tree lacks.
 The documented types are therefore saved in one jar, and a test calls japicmp's library. Its first run flagged about 45 types, nearly all for the moved `Encoder` and `Decoder`, so
 members that name those are left out. Between 0.2.0 and 0.3.0 it found two removed constructors that the changelog lacked: `MessagePosition`'s and `GatewayLeaseState`'s.
+
+## Rules in detail
+
+### The wormhole's packages
+
+| package | job |
+| --- | --- |
+| `api` | the interface to replicas, in the module `wormhole-api` |
+| `log` | the cell log: elections, replication, snapshots, cold start. `Consensus` holds the term, the role and the commit index, and does no I/O |
+| `core` | shard state, tallies, the rebuild schedule, the local replicas; no I/O |
+| `process` | sockets, files, signing and process supervision |
+| `admin`, `config` | status, audit events, and the reading of configuration and keys |
+
+Code that a running wormhole never needs is in `wormhole-admin`. That includes the formatting of a data directory, for a new
+cell or an upgrade. Those classes share the wormhole's packages, so that they use its encoders.
+
+### Modules and their dependencies
+
+Dependencies point inward, and `ArchitectureTest` checks that.
+
+| module | contents | depends on |
+| --- | --- | --- |
+| `api` | the `StateMachine` interface | nothing |
+| `base` | codecs, digests and clocks | the JDK |
+| `wormhole-api` | the wormhole's interface: calls, entries, views | `base` |
+| `wormhole` | the trusted component | `wormhole-api` |
+| `wormhole-admin` | the wormhole's admin client, its alarms, the parsing of its audit log, and the writing of its configuration and first cell log | `wormhole` |
+| `protocol` | frames, cryptography, TLS transport | `api`, `wormhole-api` |
+| `storage` | the state store, checkpoints, state transfer | `protocol` |
+| `worker` | instruments, loads and runs applications | `api`, `base` |
+| `replica` | ordering, sessions, streams, and the rounds of [verified execution](../docs/concepts/protocol.md#verified-execution) | `storage`, `worker` |
+| `client` | reply voting, leases, subscriptions | `protocol` |
+| `grid` | the bundled application and its client | `client` |
+| `testkit` | runs an application or extension in a [unit test](../docs/tasks/applications.md#calling-and-testing) | `grid`, `replica` |
+| `gateway` | the IEC 104 [gateway](../docs/concepts/gateway.md) | `grid` |
+| `json` | the JSON and text forms of the grid's messages | `grid` |
+| `http` | the [HTTP interface](../docs/reference/http.md), on Jetty | `json` |
+| `provisioning` | inventories, bundles, images and the list of clients | `wormhole-admin`, `replica`, `grid` |
+| `monitoring` | status, metrics and the dashboard | `provisioning` |
+| `host` | starts, isolates and limits a host's processes | `monitoring` |
+| `upgrade` | the offline [conversion](../docs/tasks/upgrade.md) of an earlier release's data | `host` |
+| `cli` | the `gridcast` command | `gateway`, `http`, `upgrade` |
+| `hostile` | hostile replicas and clients | `host` |
+| `simulator`, `bench` | the `simulate`, `bench` and `demo` commands; on no other command's class path | `hostile` |
+| `audit` | an [independent](../docs/tasks/audit.md) recorder and checker | `grid`, `hostile` |
+| `fuzz` | the [fuzz targets](../docs/tasks/fuzzing.md) | `cli` |
+| `test-support` | `@ExpectedFailure`, for the [tests of open bugs](../docs/tasks/testing.md) | JUnit |
+| `examples` | a sample [application](../docs/tasks/applications.md) with its client, and an [extension](../docs/tasks/extensions.md) | `grid` |
+
+### Cores and processes
+
+`WormholeCore`, `ReplicaCore`, `LsmService` and `ClientCore` hold the protocol. They have no socket,
+file, thread, clock or random source of their own, so the simulator runs the same code as the
+processes. In a process, one thread owns each core. A replica's ordering thread works in [rounds](../docs/concepts/transport.md#rounds).
+The batch log's writes, checkpoints and state transfer run on other threads, and the wormhole flushes the device for all replicas.

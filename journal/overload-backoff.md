@@ -35,3 +35,16 @@ The next things to try are one verdict for all shards of a host, and a slower de
 A review found that the first version counted all slow commands alike. A console can delay its own, by exceeding its rate or by sending them out of order, and so can a group's slow application. On a thread that was
 over 40% busy, either one would have held the telemetry of the whole shard for 500 ms. A member now omits the sender or the group with the most slow commands.
 The results above predate that rule. Two hostile consoles in two groups can still start a backoff on such a thread.
+
+## Rules in detail
+
+When a shard lacks CPU, its members ask their clients to send fewer requests. Ordinary messages then wait at their senders and share a request, so they can be late. Urgent messages, such as commands and claims, never wait for this.
+
+| a member | when |
+| --- | --- |
+| asks for 100 ms between requests | for about 4 s, over 5% of commands take it over 100 ms, and its thread runs or waits for a core over 40% of the time |
+| raises the interval by half each second, up to 500 ms | over 0.5% of commands still take that long |
+| lowers it by a fifth each second, and ends it below 100 ms | at most 5% of commands take over 50 ms, or the thread is mostly idle |
+
+A member ignores the slow commands of the one console or the one group that has the most, so neither can delay the others. A shard's only group is not ignored.
+A client follows the longest interval that 4 members have asked for in the last 3 s. In `shard-overload.toml` some commands are still late.

@@ -55,3 +55,47 @@ not recorded then and it did not recur, so its cause is unknown. `status --json`
 ## Left open
 
 Memory and disk are in `resource-limits.md`, and CPU shares in `background-cpu.md`. A network namespace per replica is missing.
+
+## Rules in detail
+
+### Each claim and its tests
+
+| it can | it cannot | shown by |
+| --- | --- | --- |
+| read the messages and state of its shard's groups; there is no confidentiality against a member | read the files of any replica but its predecessor, or the wormhole's or the authority's key | `IsolationTest` |
+| lie to clients, and replay or alter requests | get a wrong answer accepted, or a request applied twice or without its client | `AttackLatencyTest`, `AttackEffectTest` |
+| propose different batches to different members | get two committed at one position | `VotingTest`, `AttackEffectTest` |
+| ignore, delay or censor requests, and flood members and its wormhole | make a correct client's message late | `AttackLatencyTest`, `WithheldBatchScenarioTest` |
+| vote and accuse falsely | vote twice, or exclude a correct member | `VotingTest`, `AttackLatencyTest` |
+| serve wrong or slow state to a joiner | get it installed, or keep the joiner from other sources | `StateTransferTest` |
+| change, truncate, relink or keep a writable mapping of its files | change a file that its successor [reuses](../docs/concepts/storage.md#reuse-of-a-predecessors-files), or a file of the host | `FileTamperingTest`, `SealTest` |
+| keep its key after a rebuild | keep a process alive, have a client accept that key once the lease has ended, or choose the key that a view names | `IsolationTest`, `LeaseTest`, `JoinerKeyTest` |
+| bind its own ports and unused ones | bind another replica's port or its successor's, even while that one is down | `ContainmentTest` |
+| cooperate with a hostile replica of another shard on its host | pass it a socket or directory, share a file, process or port with it, or make root change a file through a link | `CooperatingReplicasTest`, `SandboxEscapeTest`, `TreeEraserTest` |
+| use memory, disk and descriptors up to its [limits](../docs/concepts/threat-model.md#memory-and-disk) | stay alive while its processes and files exceed them | `ContainmentTest` |
+| report false figures to `status`, or have it show the pid of a child process | | |
+
+### Guards
+
+`gridcast start` refuses to run without these. `IsolationTest` exercises them on a real cell, and shows
+that its probes of files, sockets, signals and control frames succeed without isolation.
+
+| guard | mechanism | prevents |
+| --- | --- | --- |
+| own user | one ID per replica, no groups, no capabilities, `no_new_privs` | signalling or tracing others; gaining privileges |
+| own file system | a mount namespace and a `chroot` that show the system's programs, the JDK, the image and the public configuration read-only, and only its own directory and socket writable; above its root is an empty file system | reading keys and other replicas' files; using another slot's socket or the admin socket; altering the image; creating user namespaces |
+| own processes | PID, IPC and UTS namespaces, whose first process belongs to root and dies with the wormhole | any process surviving a rebuild or the wormhole |
+| own descriptors | a seccomp filter refuses `sendmsg`, `sendmmsg`, `io_uring`, 32-bit calls, and the opens that would pass a [seal](../docs/concepts/storage.md#reuse-of-a-predecessors-files); it also refuses new Unix sockets, so the replica inherits the connection to its wormhole | a socket or directory surviving a rebuild in another replica; connecting to an abstract Unix socket |
+| control namespace | the wormhole and the control interface are in a network namespace that no replica is in | putting a frame on the control channel |
+| limits | 256 threads and 96 for each further group of the shard, no System V objects, a 64 MiB `/tmp`, no real-time priority, 2 MiB of retained output, first choice of the out-of-memory killer | starving the wormhole of processes or memory |
+| own ports | the launcher keeps a socket of the replica's user bound to each of its ports | keeping a neighbour from restarting |
+| priority | the wormhole runs under `SCHED_RR` once it has started | starving it of CPU |
+
+Where the kernel lets the host use the `cpu` controller of its cgroup, each replica also gets a share of the CPU in proportion to its groups,
+however many processes it starts. Until their deadline, joiners and their sources also divide up to a third of the host.
+But while its shard has 6 members, a joiner gets a quarter of its share for its first 5 s, at most T_D / 8, so that its start does not delay the host's members.
+A suspect that 4 members accuse of flooding or bad data gets an eighth of the mean share until its rebuild.
+Without the controller the host prints a warning and runs.
+
+The [firewall rules](../packaging/nftables) also keep a replica from connecting to anything but its cell's
+replicas, from opening more than 20 connections a second to one of them, and from serving anything on the monitor's port.

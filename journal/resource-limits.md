@@ -66,3 +66,18 @@ Benchmark runs left thousands of empty CPU groups. `gridcast start` and `bench h
 was not retried while killed threads were exiting, and a killed launcher cannot remove any. A host now removes its
 own when it closes. Their names carry the launcher's process ID, so the next start removes those of dead launchers.
 Emptiness would be the wrong test, since a live host's group is empty during each rebuild.
+
+## Rules in detail
+
+A group's state can exceed `state_mib` by its clients' [replies, outboxes and reserves](../docs/reference/limits.md#state). A shard's size is the
+third largest that the slots report, so 2 hostile members cannot raise their limit.
+
+A directory above the limits is erased before the successor has joined, so that the successor has space. It may hold the last
+copy of a commit, so the host first waits until 4 other members have stored a [checkpoint](../docs/concepts/protocol.md#checkpoints) that includes the
+replica's removal. They take one at once. While they cannot, the directory stays, and supplies the successor.
+
+Disk bandwidth is limited only when another replica needs it. Each replica always gets G × 32 MiB/s and G × 2,000
+operations a second in each direction, plus a burst of 16 s of that. A joiner always gets `link_mbit_s` for writing,
+and its sources for reading. Beyond that, the `io` controller throttles a replica while a sync takes over 10 ms and a
+lighter replica uses the disk. Where throttling is unavailable or has no effect, the host kills a replica whose
+traffic keeps syncs above 100 ms for 20 measurements in a row.

@@ -42,3 +42,16 @@ With only `state/wormhole` restored on all 7 hosts, the cell started, and the re
 | Probes carry a watermark, which the starting log must cover | Chosen. It blocks only where a commit is really missing. |
 
 The wormhole writes the watermark beside the replicas' directories, off the commit path. That leaves the last 0.2 s before a crash uncovered.
+
+## Rules in detail
+
+After a restore, the directory that the log assigns to a rebuild may hold the shard's only copy. So if that directory
+exists and the shard has fewer than 4 running members, the host does not wipe it yet.
+
+| the slot's member | until the wipe |
+| --- | --- |
+| is still in the slot | It restarts first, and reads both directories. Its successor starts once it is a member, or the shard has 4. |
+| has left | A joiner runs on that directory. It reads both and supplies its peers, but never becomes a member. |
+
+Such a joiner is killed once the shard has 4 members, and the rebuild wipes its directory. If it has synced before that, the rebuild
+wipes the other directory instead, and reads this one. A [full disk](../docs/tasks/runbooks.md#a-full-disk) does not end the wait.

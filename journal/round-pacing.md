@@ -46,3 +46,12 @@ workers from running.
 
 Nearly all late messages of a full `cell.toml` come in one stall of the cell log. In two runs the hypervisor took 1 to 2 cores from the
 coordinator, and the election then needed two terms. The election timeout also grows with the round trips, which are long on a busy host.
+
+## Rules in detail
+
+A replica's ordering thread works in rounds. It reads every link that has input, applies what has committed, and then writes once to the batch log,
+to the wormhole and to each link. An idle shard runs a round as soon as something arrives. From 300 log entries a second, a replica that has voted waits for its next
+commit, at most 9 ms, so that several requests share those costs. A host's shards get their commits together, so they also share a flush. There is no wait while a [worker](../docs/tasks/applications.md#how-a-call-runs) makes calls.
+
+Another thread performs the batch log's writes and syncs, and then passes the round's votes to the wormhole. While the disk is slow, the replica goes on
+answering, and new batches gather for one larger write. The ordering thread still reads a batch itself if it is older than the log's last 16 MiB.

@@ -53,3 +53,58 @@ The CPU time is equal within its noise. This machine does not carry 58,000 messa
 
 One regression did reach the direct path. The predictor now records the key of a write, and so listed a key twice if the call had just read it.
 That used up prefetch credit, and shifted a simulated median from within its limit of 5.7 ms to 5.8 ms. It now lists each key once.
+
+## Rules in detail
+
+The release's own grid application is **direct**: each replica runs it as a request commits, and answers at once. Every other jar is
+**verified**: the members agree on a call's effects before anyone answers. Its effects enter the state only through the log, so
+an accepted result is never withdrawn, whatever the application does. The price is a second commit.
+
+```text
+client            each member                its worker             wormholes
+  |-- request -------->|-- vote for the request ----------------------->|
+  |                    |<------------------------------- committed -----|
+  |                    |-- a round of calls ---->|                      |
+  |                    |<-- reads, then effects -|                      |
+  |                    |-- vote for RESULT(round, effects) ------------>|
+  |<-- reply ----------|<------------------------------- committed -----|
+```
+
+1. A committed request uses its sequence number and enters the group's **queue**, which is replicated state. So does each view.
+   An operation that needs no call, such as a multicast, applies when it reaches the head.
+2. One **round** is open at a time. It covers the calls that were queued when it opened, up to the round limit, and is named by the
+   index of the entry that opened it.
+3. Each member's [worker](../docs/tasks/applications.md) makes the round's calls on a discardable overlay of the state.
+4. The member builds a **record**, syncs it like a batch, and votes for its digest. Nobody proposes a record, so at least 2 correct
+   members have built any that commits.
+5. The first committed record that names the open round decides it, and opens the next. Later ones are ignored. A member that
+   computed something else fetches the record and applies it.
+
+| record | a member votes for it when | effect |
+| --- | --- | --- |
+| `RESULT` | its worker has finished the round | applies those calls, and doubles the round limit, up to 1,024 |
+| `TIMEOUT` | the round is undecided after 200 ms, or 2 s if it has one call, plus 2 commit times; at once if one of its calls has ended the worker | sets the limit to half the round; rejects a lone call as `not applied`, with the alarm `application_failed` |
+| `THROTTLE` | a sender is [over its share](../docs/reference/limits.md#work) of the worker, and another sender waits | rejects that sender's queued calls but the first, and its new ones for [1 s or more](../docs/reference/limits.md#your-own-application), as `not applied` |
+
+A member may vote for all three. Its timer runs only while the view has 4 members and its worker is loaded, or has been loading for
+30 s. A lone call whose worker exits gets one more worker. Members keep their results while a round is halved, so finding a faulty call does not repeat the
+calls before it. Joiners and cold starts apply records, and never make a decided call again.
+
+Unless 4 correct members compute the same result in time, 2 hostile ones can force a rejection, or choose any result that 2 correct members computed.
+
+**Positions.** The application sees the index and time of the request's own entry. Replies, events and cursors carry those of the
+deciding entry, by which clients detect [forks](../docs/concepts/protocol.md#forks). If rounds split a request, its reply lists each part's position.
+
+**Changes while calls wait.**
+
+| change | what happens to queued calls |
+| --- | --- |
+| a request's expiry passes | It is answered as expired. A `RESULT` applies only up to its first expired call, and the later calls are made again. So that a backlog drains, the requests with under 16 ms left then expire too. That margin doubles with each such `RESULT` in succession. |
+| the cell starts after an outage | Requests with an expiry are answered as expired. The others run with the time of that start. |
+| a key is revoked | Its requests are refused once the revocation has applied. Requests from before the first decision may belong to a replay: they see only the roster changes that precede them in the log. |
+| a new version, new limits, or a roster from the hosts | The round is opened again, and earlier votes decide nothing. A direct version applies the whole queue at once. |
+
+**Format.** A record's header is a batch that starts with `0x83`, which no request or proposal does. It has the group, the kind,
+the round, the digests of the body's full 256 KiB chunks, and the rest of the body. Chunks are synced, kept and fetched like batches.
+A `RESULT` has each call's reply, its writes in key order, its events and its use of the quota, but never its reads, steps or time. It ends
+early after a call that takes it past 512 KiB or exceeds its budget, and before one that finds an outbox full which its owner has just acknowledged.

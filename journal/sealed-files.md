@@ -41,3 +41,20 @@ The five scenarios of full disks, long outages and a forced start passed.
 - The first process test found a file with a writable mapping in the successor's directory. The test was wrong: with 7 members an ordered rebuild
   kills the predecessor first, so nothing had a writer. It now removes another member first, and checks that the predecessor did truncate a file.
 - The first attacks put the group's number into file names and requests. A replica's store always uses 0.
+
+## Rules in detail
+
+A rebuild would otherwise write the whole state again. But the predecessor may be hostile and still running, and must not change a
+file after its successor has hashed it. So before the successor starts, its host **seals** each state file:
+
+1. It makes root the owner and the file read-only, so that the predecessor cannot open it for writing again.
+2. It takes a read lease. Linux refuses that while any descriptor or mapping can write the file.
+3. It syncs the file, and makes a hard link in the successor's directory.
+
+The successor hashes those files, and inherits nothing but their verified bytes. It copies or fetches each file that was not sealed.
+That is each member of a pack, and every file under a `replica_wrapper`, without the sandbox, or on a file system without leases or hard links.
+The rebuild deadline and [`plan`](../docs/reference/cli.md#plan) therefore assume no reuse.
+
+The host holds the leases while the successor runs. If any process still opens a sealed file for writing, even as root, Linux blocks it. Meanwhile the host
+replaces the successor's link by a copy, and the successor [writes the file again](../docs/tasks/runbooks.md#lost-files). If that takes over 10 s, the host kills the successor, whose next
+start hashes its files again. A hostile predecessor can be such a writer only with an `open` that began before step 1.

@@ -91,3 +91,25 @@ The plan now refuses 500 groups on 8 cores, and asks for 13. It gives the measur
 
 procfs showed 23 to 30 MB/s of writes for each wormhole at both rates, which looked like an omitted 2 TB a day. That guess was wrong, or at least the counter cannot show it. On a loop device,
 a synced overwrite of 4 KiB added 64 KiB to `write_bytes` and 4 KiB to the device's counter: this kernel charges a whole large folio. The plan counts a block for each sync.
+
+## Rules in detail
+
+`--inventory FILE` takes the values from an inventory. The shards are those that `init` would give a new first cell; for an existing one, give
+`--shards`. A rebuild is assumed to take 1.5 s plus the largest shard's state at 80% of the link rate, or of `--disk-mb` if that is lower.
+
+Cores and memory follow measured cells with the grid application, for an even load of
+`--update-rate` in each group. [Your own application](../docs/performance.md#your-own-application) needs more of both, and a large state needs further memory as file cache.
+
+Compare the disk writes with the disk's rated endurance. The first line counts the batch logs, the cell log, checkpoints and compaction, from `--update-rate`
+and `--update-bytes`. It assumes that updates are scattered over a large state, which overstates the writes of a small one. Rebuilds add little while successors
+[reuse files](../docs/concepts/storage.md#reuse-of-a-predecessors-files). The second line is the total if none can, as with a `replica_wrapper`.
+
+The exit code is 1 unless all of these hold:
+
+1. A rebuild meets the deadline. A host [admits](../docs/concepts/recovery.md#admission) only as many at once as still meet it.
+2. Planned rebuilds use at most half of a host's transfer rate, on average.
+3. They use at most half of `transfers_per_host`, on average. The other halves are kept for suspects.
+4. The updates use at most half of `--cores` (8), and the replicas and their successors fit `--memory-gib` (32).
+5. No shard gets more than 10,000 updates/s, an estimate for its one ordering thread.
+
+`init`, `start` and `dev` check only the first three, since an inventory has no message rate.

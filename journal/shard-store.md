@@ -89,3 +89,17 @@ One run each, with one group, on a machine at a load average of 60 to 110:
 | 83 scattered messages/s on 1 million rows | 6,434 bytes written for a message |
 | 7 rebuilds of 1.1 GB | 2.3 to 2.7 s |
 | 5 s of 8,300 scattered messages/s after those | No command was late, and the slowest took 92 ms. 3,085 of 41,602 other messages were late, and the slowest took 314 ms. None was late on hot rows. |
+
+## Rules in detail
+
+The groups of a shard share a directory, a block cache and the workers. Each freezes its memtable when it passes the checkpoint's index, and goes on.
+The memtables are written once all groups have passed. After 100 ms they are written anyway, so a lagging group holds up no other.
+
+Syncs delay votes, so the new files of up to 512 KiB are written as one **pack**, `state-pack-DIGEST`. A checkpoint then takes one sync of that file and one of the
+directory. A larger table has its own file and sync. No root depends on packs, and a joiner fetches their members like other files. A pack is deleted with its last member.
+
+| shared resource | rule |
+| --- | --- |
+| reads ahead of applying, 12 at once | Groups take turns by the key. Those that wait for a command get 3 of every 4 reads. |
+| compaction, 2 slices of 1 MiB at once | Groups take turns by the slice. Those with a backlog of over 8 MiB get 2 more workers, which do not pause until it is gone. |
+| restore and transfer | One for all groups. The shard is restored when every group is. |

@@ -97,3 +97,76 @@ joiner never reported the missing checkpoint, so the recovery waited. The transf
 
 Seeds 1 to 900 pass since later changes shifted their schedules, so the cause in seed 48 was not traced. `RolloutScenarioTest.backupOfADroppedVersionIsRecoveredOnceThePinnedImageKeepsIt` builds the suspected
 case: the refusal truncates nothing, and the recovery succeeds once an image with that version is pinned. The runbook now says so. The random seeds' operator does not pin such an image.
+
+## Rules in detail
+
+### Groups in a shard
+
+The groups of a shard share its replicas, views, votes and log. Each has its own state, sessions, streams, quotas, roster and worker.
+A request names its group in its credential, which the request's signature covers. A record names its group in its header.
+No member votes for a group that its shard lacks, and every replica would ignore such an entry.
+
+```text
+                                   ┌─► queue of group 0 ─► executor ─► state, replies, events
+committed entries ─► fetch batch ──┼─► queue of group 1 ─► executor ─► state, replies, events
+                                   └─► ...
+```
+
+A replica passes each entry to the groups that it concerns: a batch to those with a request in it, and a view or a new application
+version to all. So a group's log indexes increase, with gaps. Each group applies its queue in order and at its own pace. One that
+waits for a prefetch, a record's chunk, its worker or its own checkpoint is passed over. A missing batch delays all groups until it is
+fetched, because its digest does not show whose it is.
+
+One thread applies all groups, and shares its time by these rules:
+
+| rule | value |
+| --- | --- |
+| The group that has used the least time goes next. Idle time earns no credit. | |
+| A group with a queued command may run ahead of the others. | by 10 ms |
+| An entry yields between two operations; with a verified application, after a scan of an outbox. No result depends on where. | after 1 ms |
+| After a step of over 10 ms the group backs off, so that other groups' messages pass all their hops. | half the step, at most 25 ms |
+
+A read that no prefetch has covered blocks the thread, and counts as its group's time.
+
+Members stop voting for the requests of a group that falls behind. At the first bound they still order commands and roster updates,
+and at the second nothing. Records always get votes, so the group can drain.
+
+| what | first bound | second bound |
+| --- | --- | --- |
+| agreed time from the oldest to the newest queued entry | 1 s | 2 s |
+| queued entries | 1,024 | 2,048 |
+| queued requests and records | 8 MiB | 16 MiB |
+| state changed since the group's last checkpoint | 18 MiB | 24 MiB |
+
+### Checkpoints
+
+A checkpoint belongs to the whole shard. Its index depends on the log alone, so it is known before any group has applied that far.
+
+| a checkpoint follows | reason |
+| --- | --- |
+| 10 s of agreed time, 16,384 entries, or 32 MiB of batches and chunks | bounds a joiner's replay |
+| a new application version | a joiner then needs only that version |
+| a view with 4 members and a replica that is down | lets a host [erase an oversized directory](../docs/concepts/threat-model.md#memory-and-disk) |
+| a `CHECKPOINT` [record](../docs/concepts/protocol.md#verified-execution) that names the last checkpoint | bounds a group's memory when small requests write much |
+
+A member votes for that record when a group has changed 12 MiB of state, unless 2 checkpoints are uncommitted. So a group that writes
+fast waits at [its own bound](../docs/concepts/protocol.md#groups-in-a-shard), and leaves room for the shard's other checkpoints.
+
+Each group seals its state as it passes the index, and goes on. It writes only the rows that changed, in the background, and nothing if it has had no
+entry. It waits only while 2 of its own checkpoints are unwritten. A member votes for the checkpoint once all groups' files are synced, and keeps
+the last 2 committed ones. The whole shard waits only if a checkpoint is due while 4 are uncommitted.
+
+The root covers every group's root, the agreed limits and the digest of the whole log. So a replica whose history or state differs from the
+shard's ends, and its next incarnation repairs the state from peers. A committed batch that nobody can supply
+is never skipped: delivery halts with an alarm.
+
+### Inside a replica
+
+| once in a shard | once for each group |
+| --- | --- |
+| `ReplicaCore` routes events, and polls only the groups that have work | `GroupReplica` assembles the group's parts |
+| `Ordering`: votes and proposals | `GroupOrdering`: pending requests and clients' budgets |
+| `EntryDispatcher` passes entries to groups, and `ApplyScheduler` shares the thread between them | `GroupQueue`: committed entries and due checkpoints |
+| `ShardState`: the log's hash, the agreed limits and the checkpoint indexes | `Executor`: sessions, streams, quotas and the application; `RoundDriver`: its worker |
+| `Clients`: links and leases | `GroupClients`: requests, replies, subscriptions and the roster |
+| `ShardStore`: checkpoints and transfer | `StateStore`: rows and compaction |

@@ -66,3 +66,33 @@ One group with 600 MiB, random overwrites and a rebuild every 25 s, with all 7 h
 a p99 of 3.2 ms. Two took over 12 ms: 47 ms beside a discard of 4 MiB, and 41 ms with little traffic. The existing pacing was left as it is.
 Under `containment.toml` on separate hosts, a wormhole's longest sync was 19 and 27 ms. One of 236 ms occurred on a single machine whose cores
 were saturated for a time; its cause was not traced.
+
+## Rules in detail
+
+A vote needs its batch to be durable in the batch log. One flush of the device does that for
+all replicas of a host:
+
+1. The replica writes the batch with direct I/O, over blocks that it has already written and synced.
+2. It sends `FlushRequest` and its votes, and does not wait.
+3. The wormhole holds those votes until an `fdatasync` of `replicas/flush`, begun after it read the request, has returned.
+   If that fails, the wormhole exits and the votes are lost.
+4. With the next log entry it sends `Flushed`, which lets the replica reuse older blocks.
+
+A replica calls `fdatasync` itself when it has extended a file, about once in 500 small batches until it reuses its files,
+and before it reports `Synced`.
+
+Linux documents that a flush makes all completed writes of a device durable. That an `fdatasync` of another file sends one
+is the behaviour of ext4, and no promise of POSIX. So a host checks these conditions at its start:
+
+| condition | reason |
+| --- | --- |
+| `replicas/` is on ext4 | It overwrites in place. XFS does not after a reflink copy, and Btrfs and ZFS never do. |
+| a direct write leaves no page in the cache | With `data=journal` or encryption, ext4 can accept `O_DIRECT` and still buffer. |
+| syncs of an unchanged file raise the device's request counters, or the device is write-through | Otherwise no flush reaches it. Other traffic also raises them, so this check only supplements the first. |
+| there is no `replica_wrapper` | A VM may have a cache of its own. |
+
+ext4 sends no flush for a file whose last change is 2^31 journal commits old, so the wormhole creates `replicas/flush`
+again at its start and every hour.
+
+If one fails, the host prints `each replica syncs for itself` with the reason. So does, silently, a replica whose directory
+is on another device. That is equally safe, and costs more CPU.

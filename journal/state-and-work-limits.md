@@ -67,3 +67,49 @@ client with many readers. Keeping only the header of older replies affects only 
 
 Checkpoints were due by the size of the memtable's arena, padding included. The count is now defined on keys
 and values alone.
+
+## Rules in detail
+
+### Shared streams
+
+Half of a stream is divided equally among its senders. When the stream is seven eighths full, it drops
+the oldest events of the senders that exceed that share. The others' events stay, so a subscriber that is
+far behind can get several gaps with events between them. An event that was spared can outlast newer ones of its sender.
+The eviction starts again from the oldest event when new senders have made the shares smaller.
+
+### Work
+
+State access and reply bytes have fixed prices, in estimated time. The first 20 µs of each operation are free, which covers telemetry,
+alarms and commands. A message that is rejected as `not applied` had no effect, and can be sent again later.
+
+| scope | limit | beyond it |
+| --- | --- | --- |
+| one client | 20% of a thread; 5% for a substation while other clients send small requests | its requests wait |
+| one call | 50 ms of state access: about 45 MiB read, 140,000 rows scanned or 2,300 seeks; 8 MiB written | the call is rejected, whatever it catches |
+| one client's backlog of grid calls and built-in operations | 120 ms, repaid at a quarter of the agreed time | its grid calls are rejected as `not applied` |
+| one log entry's grid calls and built-in operations | 200 ms, and then 2 ms for each sender | the same |
+| reading and acknowledging the outbox, for a client beyond one of the two limits above | 10 ms in each log entry for each kind of operation, or 4 scans of a full outbox | these operations are rejected as `not applied` too |
+
+A seek costs 20 µs once the application's rows exceed 4 MiB. It is a read, write or scan at a key that differs before its last
+byte from the keys of the call's 8 latest seeks. A call's first 8 are free.
+
+The first limit also counts disk reads, deleted keys that a scan steps over, and the network traffic of large
+replies, also of those sent again, and broadcasts. Each replica applies this limit alone, since it only delays. The others are replicated,
+so they hold when a hostile replica proposes for the client.
+
+### Your own application
+
+Its calls run in a worker, where each member measures their CPU time. A call costs that time beyond 100 µs, or the price of its state
+access if that is more. A new worker's warm-up is left out. Up to 400 ms of a call count toward the first limit above, and
+the members [vote](../docs/concepts/protocol.md#verified-execution) on these:
+
+| scope | limit | beyond it |
+| --- | --- | --- |
+| one call | its [steps and depth](../docs/tasks/applications.md#the-call-budget) | the call is rejected |
+| one call's time | 2 s to get the same effects at 4 members | the call is rejected as `not applied` |
+| one client's calls that time out | one in 8 s | after the second, its calls are rejected as `not applied` until the 8 s have passed |
+| one client's backlog | 120 ms, repaid at a quarter of the time | while another client waits, its queued calls but the first are rejected as `not applied`, and so are its new ones for 1 s; after a slow first call, for 3 times its duration, up to 6 s |
+| the group's queue of undecided requests | 8 MiB | new requests wait |
+
+A worker caches 16 MiB of rows. Each other row costs a round trip to the replica. For a round of many calls the worker fetches their first keys
+together, and from a call's 16th miss it fetches adjacent keys together. A call that reads 2,000 scattered keys still makes 2,000 round trips.

@@ -317,3 +317,57 @@ to 256 datagrams between polls.
 A joiner that is restarted 4 times on newer checkpoints fetches less than 1.2 times its state. The 12 GB had another
 cause: the workload orders the same slot every 42 s, an order wipes a joiner too, and the report adds up all incarnations
 until one is admitted. The run above counted 8 GB in that way.
+
+## Rules in detail
+
+### Transfer
+
+Transfer uses the replica's port + 1, with mutual TLS 1.3 and its own threads.
+
+A joiner gets the committed root from its wormhole, and fetches that manifest. It then knows each file's digest before it asks.
+It verifies its own directory first, and fetches the rest in pieces of 512 KiB. Its sources are the other slots and, in a planned rebuild, its
+running predecessor. All are untrusted.
+
+A long restore moves to a newer checkpoint, at first with every second commit. It keeps the files that both share, and deletes the others that it has fetched.
+So little of the log is left to replay. A restore that is about to end does not move, and one that gains nothing moves ever more rarely.
+While the view has a joiner, members therefore keep up to 64 older checkpoints, within a quarter of the state and 256 MiB.
+
+The joiner then replays the log. It asks for admission once it is at most 16 entries behind, or its lag has stopped shrinking and is below 2 s.
+To replace a working member, the lag must be below 100 ms.
+
+Up to 32 requests of 512 KiB are open, each until its piece is verified and written. They alternate between 4 files, whose writes can overlap. A request goes to the
+source that is expected to answer it first, and an idle source is asked every 100 ms. Each source has a window of
+1 to 8 unanswered requests. It shrinks when a whole window of responses takes both 8 ms and 50% longer than usual,
+which keeps link queues short. Every 2 s all windows drop to one request for 160 ms, to measure the usual latency.
+
+A response is read, sent, verified and written in one reused buffer, so a transfer causes few collections.
+On a saturated host, joiners and their sources get [additional CPU shares](../docs/concepts/threat-model.md#guards).
+
+| a source that | the joiner |
+| --- | --- |
+| sends a malformed frame or a wrong piece | drops that incarnation, and reports it for an accusation |
+| is silent or trickles | asks another source after 25 ms plus twice that one's latency, once nothing else is left to ask for |
+| sends nothing for 10 s | reconnects |
+| lacks a piece | asks the others, then all of them again every 50 ms to 1 s |
+
+Meanwhile one worker copies files from the directory that the rebuild replaced, from the other end of the list. That directory may hold the last copy.
+A hostile one can block the worker, so nothing waits for it.
+
+A source serves the members and joiners of its current view, and closes a link when its key leaves the
+view. Requests wait while the source has no [lease](../docs/concepts/protocol.md#leases) on that view. It serves every piece that it has verified, also during its own restore. Each endpoint gets one link, which a newer one replaces at its first request,
+8 requests and 2 disk reads at a time, and 1 GiB/s as a joiner or 16 MiB/s as a member.
+
+### Hosts for 4 GB in 60 groups
+
+Each host then takes in a shard of 48 GB every 4 minutes, and planned rebuilds may use half of its transfer rate. From
+`gridcast plan --state-mib 4096 --groups-per-host 60 --disk-mb 1200 --link-mbit N`:
+
+| link | shards | one rebuild | carries 60 groups |
+| --- | --- | --- | --- |
+| 1 Gbit/s | 60 | 44 s | no |
+| 2.8 Gbit/s | 12 | 78 s | no |
+| 4.6 Gbit/s | 8 | 76 s | yes, narrowly |
+| 10 Gbit/s | 5 | 55 s | yes |
+
+The 8-core test machines measure 1.1 to 3.3 Gbit/s and 0.9 to 2.7 GB/s of disk writes, so their links are too slow for it.
+The transfers also take about one core of each host.

@@ -67,3 +67,16 @@ The grid application had kept its own table of deadlines, which each update read
 | **is moved once it is 10 s behind the expiry** | those rows every 10 s, and no record |
 
 The stream gets the flag at the lease's end, and not after the 4 s of a read. A saturated link also misses heartbeats, and each such pause would publish all points twice.
+
+## Rules in detail
+
+An application's [timers](../docs/tasks/applications.md#timers) are rows of its group's state. No entry is committed until one is due.
+
+1. Each member estimates the agreed time from its wormhole's entries and lease certificates.
+2. When the earliest timer is due by that estimate, the member votes for an empty `TIMER` [record](../docs/concepts/protocol.md#verified-execution). The record's subject is
+   replicated state, which each such record changes. So correct members vote for the same digest, and a repeated record is ignored.
+3. The wormholes' timestamp of the committed entry decides which timers are due. A record that comes early fires nothing, and the members vote again.
+4. The due timers' calls enter the queue, which a direct application applies at once. No further record is needed until they have left it.
+5. A call is skipped if an earlier one has cancelled or moved its timer, or if its owner is throttled. That owner's timers are due again when the throttle ends. Otherwise the timer is removed, whatever the call's outcome.
+
+Hostile members choose no timestamp, and the 4 correct members need none of their votes.

@@ -46,3 +46,34 @@ or, for replicas, [a firewall rule](bugs/firewall-gaps.md).
 
 - The first version treated a `wrap` that produces no bytes as a stuck engine. A server that issues no
   ticket ends its handshake with exactly such a call, so every accept failed while `SSLSocket` worked.
+
+## Rules in detail
+
+Every link on the ordinary network is TLS 1.3 with `TLS_AES_128_GCM_SHA256`, never resumed. Each end
+presents a self-signed Ed25519 certificate. The handshake proves only possession of a key; the replica
+or client then checks that key against a view or a credential. A frame follows its length as a
+big-endian int. Length -1 is a heartbeat.
+
+Handshakes run on their own thread, and a backlog of dials on up to 8. Each listening port has these limits:
+
+| limit | value | past it |
+| --- | --- | --- |
+| time to complete a handshake | 5 s | closed |
+| connections in a handshake | 512 | the address with the most loses one |
+| new handshakes | 200/s after a burst of 512 | addresses take turns |
+| links not yet authorized | 512, for 5 s each; a replica waits about 3 s for a hello | the oldest is closed |
+| frame size | 512 bytes until authorized, then 544 KiB | closed |
+| silence, with a heartbeat every 1 to 2 s | about 8 s | closed |
+| silence on a client's link, with a heartbeat every 10 s | about 26 s | closed |
+| bytes of a handshake | 4,096 | closed before they are parsed |
+| TLS records without data | 8/s, and 1 in all until authorized | closed |
+| key updates or tickets in one record | a few | closed before the rest is processed |
+| heartbeats, and records under 1 KiB that complete no frame | 4/s, after a burst of 64 to 2,048 | closed |
+
+All links of a replica together may hold 128 MiB of unfinished or waiting frames. Beyond that, the keys that hold the most lose links.
+A client's key may open 50 [channels](../docs/reference/client.md) a second after a burst of 1,000, and one whose hello is refused counts 50 more.
+
+Fairness before the handshake is by source address. A flood of handshakes leaves established links
+up, but can keep out new connections **from the flooder's own address**. That includes clients behind the same NAT.
+The [firewall rules](../packaging/nftables/ordinary.nft) limit each replica to 20 connections a second for each destination, so it takes 10
+hostile replicas on one host to keep out their neighbours.

@@ -21,3 +21,9 @@ The metrics omit the series, since 0 would read as a perfect latency and NaN wou
 The dashboard polls every second for that, also without a browser. On a real cell with 5 replicas paused for 5 s, the page and the metrics showed no latency, and the count survived rebuilds of all 7 slots.
 
 **What remains.** That pause added nothing to the count. Paused replicas see a request arrive only when they resume, and the two that waited look like two liars. The alarm `stalled` reported it.
+
+## Rules in detail
+
+A host is behind if it hears no coordinator, or if its cell log has been stalled for 3 s. The other six may still serve, so one host's
+bundle then gives `unknown`: run `status` on another host, or use `--inventory`. The log counts as stopped if 4 or more
+hosts were asked and all answers are behind, or if a host hears all others and no coordinator.

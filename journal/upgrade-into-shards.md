@@ -65,3 +65,61 @@ The first two then survived a rebuild, a kill of all hosts and a replaced host. 
 
 The old client row and the repair of 0.1.0's rosters moved into it. These stay outside, since no upgrade rewrites their data: cursor files with `HistoryId.UPGRADED`,
 audit lines with `group=` or `REBUILD_SKIPPED`, and the image store's test for an image of another release, by which it refuses one.
+
+## Rules in detail
+
+### How it works
+
+No single host is sure to hold the last commits, so each reads all the cell logs, and takes the one that a cold start would.
+A group's disks hold its last checkpoint and the messages since then, normally up to 10 s of them, but not their results.
+The upgrade replays these messages with the old image's own code, in the sandbox. It then writes the rows in key order as the
+[new store's files](../docs/concepts/storage.md), whose root depends on the rows alone, and leaves `state.dat` unchanged. A shard's first checkpoint lists its groups' roots.
+Last it builds an image, and starts a new cell log from those checkpoints, with that image pinned.
+
+It converts one group on each core, with 256 MiB of heap each. It replays all groups and checks the free space before it copies any state.
+One group of 4 GB takes about a minute (one run with 20 million rows, on a busy machine, without a replay). A host with 7 groups and 1.7 GiB in all took
+13 to 20 s with their replays (three runs on 32 cores that were shared with other load).
+
+The replay must compute what clients were told. So it runs on the JDK and with the options that the replicas had, which the old release
+recorded in `state/run` and in its image's cache. If a group has messages to replay, the upgrade refuses unless these checks pass:
+
+- A second replay, in another JVM, gives the same state. If this host still has the previous checkpoint, that replay starts there, and must
+  reproduce the last checkpoint on its way.
+- If this host's replica had written a later checkpoint that was not yet committed, the replay reproduces that too.
+- For your own application, the replicas' JVM is known. Where the records are gone, as in some backups, state it: set `GRIDCAST_JAVA_HOME`,
+  and set `GRIDCAST_REPLICA_JAVA_OPTIONS` as the service had it, or to `""`. Under `replica_wrapper` it is never known.
+
+After a refusal, or to rule out [what no check can detect](../docs/concepts/threat-model.md#what-is-trusted), leave no message to replay: stop the clients,
+undo the upgrade of any converted host, restart the cell under the old release, and stop it again once it is healthy. Each group takes a checkpoint at such a start.
+If an option keeps the replay from running, such as one that prints to standard output, also remove it from the service before that restart.
+
+| message | what to do |
+| --- | --- |
+| `placement is missing` | Do step 2. |
+| `has {group}`, `lacks {endpoint}` or `has a quota of` | See [changes to the hosts](../docs/tasks/upgrade.md#changes-to-the-hosts). |
+| `would hold groups with different applications` | Start the old release again, and finish the rollout, forward or back. |
+| `intactLogCount=…` | It needs 6 intact logs, or 5 among all 7 hosts. For a host that lost its disk, add an empty directory of its name. |
+| `no state directory holds node=…` | This host's replica was behind, or in a rebuild. Add that group's `state.dat` to one of the copies. |
+| `has freeBytes=…` or `No space left on device` | Free some space, and run it again. It has deleted its partial copy, and the old release can still start. Rows whose format changes, such as all events of 0.1.0, need their space once more until the host is converted. |
+| `committed batchCount=…` | Name a copy of every host. If no disk has the batch, the cell cannot be upgraded. |
+| `different cells` | One of the copies is from another cell or deployment, or has another host's name. |
+| `are the same cell log` | `state/wormhole` is a symbolic link on the hosts, and was copied as one. Delete the link in each copy, and copy that host's `state/wormhole/` in its place. |
+| `applied records that no cell log holds` | The copies were taken while hosts ran, or the cell logs were restored without the replicas. Copy again, or start the old release and follow its alarm. |
+| `holds no image of release …` | Copy that directory from another host's `images`. |
+| `host.toml names image=… of another release` | Restore the `host.toml` and the `images` that the host had under the old release. |
+| `group=… is in a rollout` | Start 0.1.0 again, and let the rollout finish. |
+| `may get other results than its clients were given` | One of the checks above has failed. |
+| `cannot encode option=…` | Run the upgrade in the service's locale, such as `LC_ALL=C.UTF-8`. |
+| a `state=` that differs | Do not start the hosts; one with another state halts with `fork`. If it was given other copies or another placement, use `--undo` there, and run the upgrade again. Otherwise leave no message to replay, as above. |
+
+### Applications
+
+An image does not say whether its application is the unmodified bundled one, so the upgrade compares the jar's entries with its release as
+javac 17, 21 and 25 compile it. If it takes an unmodified jar for a modified one, name the new `gridcast-grid.jar` with `--application`.
+Under 0.1.0, every jar that was named with `--application` counts as modified.
+
+A deployment's directory keeps your last jar as `application.jar`, for later builds. If that refers to classes of Gridcast that have moved,
+the upgrade converts it too, and leaves the original as `application-before-upgrade.jar`.
+
+Under 0.1.0 a group changed its application slot by slot. The upgrade takes the one that at least 5 slots ran. With fewer, either could
+have answered a client, so it refuses.

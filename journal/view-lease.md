@@ -30,3 +30,23 @@ wormholes' quorum, and no member.
 
 A stale member still answers an old key's pings, and sends it its own proposals. It has no new requests
 to propose once its clients' leases have ended.
+
+## Rules in detail
+
+A client trusts a view only under a `ViewCertificate` whose nonce root covers a nonce that the client
+created less than 10 s ago. A newer signed view inherits the lease. The certificate's timestamp also
+gives the client the cell's time, so expiry does not depend on the client's wall clock.
+
+A certificate names its shard, and a client accepts only those of its group's shard. It learns that from the signed `Placement`, which a replica sends
+if the client's hello names an older version. A replica that lacks the group sends nothing else. An old placement can cost time but no
+right answer, because the correct members of another shard do not answer for the group.
+
+A certificate names its history, and views are compared only within one. A client adopts a history only from
+a certificate that covers a nonce younger than the lease, and then discards its other nonces. A request's signature
+covers the history too, because another history lacks the sessions that would recognize a replay.
+
+A replica, member or joiner, holds a lease too. It adds a nonce of its own to each request for a
+certificate, and makes one at least every 5 s. Without a lease it opens no link to a peer, exchanges no proposal,
+and serves no state or batch. So a replica that is cut off from the log serves a removed key for at most 10 s after
+the removal. A new transfer link also waits for a lease that began after it opened, so a key that connects after
+its removal gets no state.
