@@ -110,17 +110,22 @@ public final class BlockFile implements AutoCloseable {
     return length;
   }
 
-  /** Verifies all that the device holds of this file. */
-  public void scrubFile() {
-    byte[] buffer = new byte[blockDigests.getPieceBytes(0)];
-    for (int position = 0; position < getContentBytes(); ) {
-      position += readSequentially(position, buffer, true);
+  /**
+   * Verifies what the device holds of the piece at {@code position}, and with the last piece the
+   * digest list. Returns the next position, which is {@link #getFileBytes} at the end.
+   */
+  public int scrubPiece(int position) {
+    int endPosition =
+        position + readSequentially(position, new byte[blockDigests.getPieceBytes(0)], true);
+    if (endPosition < getContentBytes()) {
+      return endPosition;
     }
     byte[] storedDigests = new byte[blockDigests.getBytes().length];
     getDiskFile().readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));
     if (!Arrays.equals(storedDigests, blockDigests.getBytes())) {
       throw createDamageException(getContentBytes());
     }
+    return getFileBytes();
   }
 
   /** Returns the length of a piece, or 0 if this file does not hold it. The index is untrusted. */

@@ -18,6 +18,9 @@ public final class Scrubber {
   private final FileCatalog catalog;
   private final Queue<Digest> remainingFiles = new ArrayDeque<>();
 
+  /** In the first of {@code remainingFiles}, since a table can be 16 times as large as a share. */
+  private int position;
+
   public Scrubber(FileCatalog catalog) {
     this.catalog = catalog;
   }
@@ -31,21 +34,27 @@ public final class Scrubber {
         Math.max(
             MIN_SHARE_BYTES, Math.min(MAX_SHARE_BYTES, catalog.getStoredBytes() / SHARE_COUNT));
     while (remainingBytes > 0 && !remainingFiles.isEmpty()) {
-      BlockFile file = catalog.findFile(remainingFiles.remove());
+      BlockFile file = catalog.findFile(remainingFiles.element());
       if (file != null) {
-        scrubUnlessDeleted(file);
-        remainingBytes -= file.getFileBytes();
+        int endPosition = scrubPieceUnlessDeleted(file);
+        remainingBytes -= endPosition - position;
+        position = endPosition;
+      }
+      if (file == null || position == file.getFileBytes()) {
+        remainingFiles.remove();
+        position = 0;
       }
     }
   }
 
-  private void scrubUnlessDeleted(BlockFile file) {
+  private int scrubPieceUnlessDeleted(BlockFile file) {
     try {
-      file.scrubFile();
+      return file.scrubPiece(position);
     } catch (UncheckedIOException e) {
       if (file.equals(catalog.findFile(file.getDigest()))) {
         throw e;
       }
+      return file.getFileBytes();
     }
   }
 }
