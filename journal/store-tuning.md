@@ -87,3 +87,30 @@ A scattered scan of 1,000 rows in 30 runs takes 520 µs, against the tree's 355.
 
 - A CRC would not detect a deliberate change to an inherited file. Using it only for a replica's own files would speed up the benchmark alone, since rebuilds inherit nearly all files.
 - A keyed universal hash would add a second pass to every restore, which already misses its CPU limit.
+
+## A complete run of `live-shard`
+
+One run of 58adcc4a, at a load average of 30 to 50. The history had no wrong answer, but the run **failed** its expectations:
+55 of 330,075 messages were late, 5 of them commands. The p50 was 12 ms, the p99 94 ms (32 outside rebuilds), and the maximum 249 ms.
+The report counts 2,898 bytes written for a message. The run is too short for the steady state of compaction.
+
+| rebuilds after the load | count | seconds | overdue |
+| --- | --- | --- | --- |
+| with no other rebuild | 7 | 7.7 to 9.8 | 0 |
+| started within 3 s of another host's | 4 | 13.8, 15.1, 18.1, 18.8 | 3 |
+
+**The overdue rebuilds waited for the one disk of all 7 hosts.** A successor verifies 6.4 GB with direct reads. The device read about 900 MB/s
+for one successor, and no more for two, so two need 14 s before any replay. Separate disks would not add up in that way; that was not measured.
+
+| option | result |
+| --- | --- |
+| 8 verifying tasks in place of 4 | Verifying 4,758 MiB took 4.4 and 12.8 s against 9.2 and 5.3, alternately on a busy disk. A nearby sync's p99 was 36 and 20 ms against 17 and 9. Not kept. |
+| verifying through the page cache | Not built. A successor would vote for blocks that the device no longer holds, and a rebuild would not repair them. |
+| admission before the verification ends | Not built. A hostile predecessor could leave a member that votes for checkpoints without holding them. |
+
+**Loading** took 310 s, or 15.5 MiB/s. In its second half the disk was always busy, and wrote 570 to 900 MB/s, other work included. That is at most
+about 8 bytes at each replica for a loaded byte. Rebuilds during the load took 13 to 48 s, and 6 of 7 were overdue.
+A host held 1.35 times the workload's 4,800 MiB afterwards, and up to 2.4 times during the load, while replaced directories awaited their erasure.
+
+**The scrub read 7 times its share.** Between rebuilds the device read a steady 110 MB/s, or 16 for each replica. A group's share was 2 MiB, but the scrub
+always finished the table that it had begun, of up to 16 MiB. It now resumes within a file, which by calculation leaves 2.4 MB/s. The run was not repeated with that change.
