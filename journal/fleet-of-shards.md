@@ -10,3 +10,27 @@ its 7 hosts share a disk, which bounds loading at 15 MiB/s, and it has no hyperv
 3. How much live state do the disks hold, how long does it take to load, and what does it cost in latency?
 
 The smallest set of machines is 7 hosts of 8 cores and 3 generators of 6.
+
+## Answers
+
+One run each at `58adcc4a`, with the data on each machine's root disk:
+
+| workload | late | p50 | p99 | max | CPU a message | a host's stolen cores | the longest late wake-up |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `cell.toml` | 58 of 1,039,790 | 26 | 90 | 249 | 2.08 | 0.6 to 2.1 | 95 ms |
+| `fleet/cell-100.toml` | 3,118 of 1,734,557 | 33 | 119 | 1,063 | 1.55 | 0.6 to 2.3 | 64 ms |
+
+- **Wrong guess: the hypervisor stops a machine for 200 ms.** It slows every hop. In each late second of the 100 groups, and in 2 of the 3 of the 60, some machine lost over 3 cores.
+- The slowest messages of the 100 groups came from one generator, which lost over 3 of its 6 cores. Its tunnel dropped 9,498 packets over both runs, and no other machine's dropped more than 2.
+- **The client seems to double a slow period.** While slot 6 was rebuilt beside 2 silent members, all 4 other hosts had to vote, and one of them lost over 4 cores.
+  The late messages then spent about 100 ms before a voter read them, and about 100 ms in the tally, though no probe's round trip exceeded 60 ms.
+  That fits `RequestPacer`, which takes a slow host for a queue and holds a message for about one latency; a full session window of 4 would do the same.
+  It is an inference. Three variants are worth comparing, and none has run: no pacer, requests spread evenly over the window, and a window of 16.
+  [Shorter intervals lost](storms.md) on saturated hosts, before shards and the members' backoff.
+- 100 groups of 48 MiB loaded in 78 s, or 61 MiB/s, and took 12 to 13 GB of a host's 24. That run's latencies were not collected.
+
+## The fleet's question
+
+Is any message of `muravia.toml` late, with cold and with live state, and what does the control channel carry? One machine has a tenth of the cores that this needs.
+A cell does not carry 100 groups on time, so the fleet takes 35 hosts of 8 cores. With 17 generators of 4 cores, each tunnel carries half of the load at which one dropped packets.
+At 2.6 bytes on disk for each byte of state, 112 MiB a group leaves a host 6 GB for its rebuilds.
