@@ -61,10 +61,26 @@ Release 0.3.0 ran 7 groups on 7 hosts from `init` and `start`, with last indexes
 
 The first two then survived a rebuild, a kill of all hosts and a replaced host. One run listed a rebuild of shard 1 among the old audit lines of group 1; the reader now keeps the field's name.
 
+## Real cells of 0.1.0 and 0.2.0
+
+Each release ran 4 cells of 7 hosts on loopback, once each: the grid application with 2 groups under 40 messages/s, and that release's
+permits jar, each stopped with SIGTERM and with SIGKILL. Each host's upgrade was killed 2 to 4 times, after delays that grew from 2 s,
+and the administrator's once or twice, until a run completed. All 8 cells started healthy, and the printed `state=` digests of a cell were equal.
+None of 2,111 confirmed writes was above its point's stored value. The old bundles worked, each saved cursor continued with exactly the remaining confirmed alarms,
+and a permit stayed with its holder. One host of 56 printed no digest in any attempt, probably because it was killed between its conversion and the output.
+
 ## Old formats outside `upgrade`
 
-The old client row and the repair of 0.1.0's rosters moved into it. These stay outside, since no upgrade rewrites their data: cursor files with `HistoryId.UPGRADED`,
-audit lines with `group=` or `REBUILD_SKIPPED`, and the image store's test for an image of another release, by which it refuses one.
+The old client row and the repair of 0.1.0's rosters moved into it. These branches stay outside:
+
+| branch | reason |
+| --- | --- |
+| old cursors in `StreamCursor`, `StreamFollower` and `CursorFile` | Users keep cursors in their own files and databases, which no upgrade sees. Only the running group knows the log entry that an old cursor lacks. |
+| `RowInputStream`, and the package of `UnseededRandom` | The serialized `Random` is inside an application's row, which may be compressed or signed. |
+| grid events without a topic in `GridEvent.decodeIfGrid` | A jar that was built with 0.1.0 still emits them after its conversion. |
+| a group without a roster in `Roster` | The state of 0.1.0 does not list the clients. Until the first roster commits, they would all be unknown. Importing the roster in the upgrade would remove the branch, but the digest would then depend on each host's copy. Not tried. |
+| audit lines with `group=` or `REBUILD_SKIPPED` | The present format has neither an event of one group nor a skipped rebuild, so a conversion would lose evidence. |
+| `ImageStore`: images of another release, and their replacements | The upgrade leaves `host.toml` and the old images for `--undo` and for old backups, so every start must map the one and skip the others. `recordUpgrade` and `HostBundle.listUpgradedImages` have callers only in `upgrade`, and could still move there. |
 
 ## Rules in detail
 
