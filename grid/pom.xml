@@ -34,6 +34,9 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+      </plugin>
       <!-- Other modules use this module's test fixtures. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -20,8 +20,16 @@
         <include>LICENSE*</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>examples/**</include>
+        <include>experiments/**</include>
+        <include>journal/**</include>
+        <include>model/**</include>
         <include>packaging/**</include>
+        <include>workloads/**</include>
       </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>../api/target</directory>
@@ -32,6 +40,20 @@
     </fileSet>
     <fileSet>
       <directory>../client/target</directory>
+      <outputDirectory>javadoc</outputDirectory>
+      <includes>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../grid/target</directory>
+      <outputDirectory>javadoc</outputDirectory>
+      <includes>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testkit/target</directory>
       <outputDirectory>javadoc</outputDirectory>
       <includes>
         <include>*-javadoc.jar</include>
