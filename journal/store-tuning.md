@@ -114,3 +114,27 @@ A host held 1.35 times the workload's 4,800 MiB afterwards, and up to 2.4 times 
 
 **The scrub read 7 times its share.** Between rebuilds the device read a steady 110 MB/s, or 16 for each replica. A group's share was 2 MiB, but the scrub
 always finished the table that it had begun, of up to 16 MiB. It now resumes within a file, which by calculation leaves 2.4 MB/s. The run was not repeated with that change.
+
+## Reads beside the tree
+
+20 million rows from the page cache, in µs, at a load average of 25 to 75. The LSM store had 19 runs. The tree ran in two processes, and the LSM store twice in one.
+
+| read | B+tree | LSM |
+| --- | --- | --- |
+| one scattered row; one hot row | 52, 53; 0.84, 0.97 | 12, 11; 0.44, 0.46 |
+| 10 scattered rows; 10 hot rows | 60, 58; 2.4, 2.3 | 40, 39; 0.8, 1.0 |
+| 1,000 hot rows | 121, 108 | 53, 57 |
+| 1,000 scattered rows | 530, 541 | **585, 664** |
+| the same in another pair of processes, 8 and 10 passes | 650 to 1,288, median 774 | **648 to 1,211, median 974** |
+
+In a profile of the last row, SHA-256 took 35%, the kernel 10%, and no Java method over 10%. Nothing was changed.
+
+## Three cells at once
+
+One run each of c7c0ae07, together on one disk, at a load average of 30 to 60:
+
+| case | result |
+| --- | --- |
+| 83 scattered messages/s on 1 million rows | 5,280 bytes written for a message. The other two cells were loading, and 206 of 2,606 messages and 4 of 120 commands were late. |
+| a rebuild of 1.1 GB at 2,500 scattered messages/s | 3.5 s, and none late |
+| 5 s of 8,300 scattered messages/s on rebuilt members | None was late, and the slowest command took 72 ms. In the next 25 s at 83 a second, a message cost 11,392 bytes. |
