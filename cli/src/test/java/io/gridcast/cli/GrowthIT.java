@@ -42,9 +42,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Follows docs/tasks/growth.md on hosts of `init` and `start`, while a client checks a stream.
- */
+/** Follows docs/tasks/growth.md on hosts of `init` and `start`, while a client checks a stream. */
 class GrowthIT {
   private static final int GROUP_COUNT = 2;
 
