@@ -24,6 +24,13 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most modules wait for these tests, which use one core each and no fixed port. -->
+          <forkCount>${integration.forks}</forkCount>
+        </configuration>
+      </plugin>
       <!-- The fuzz targets and wormhole-admin use this module's test fixtures. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
