@@ -135,8 +135,7 @@ final class ReplicaScript implements Network {
                 () -> nowNanos,
                 () -> 0,
                 new Random(1)::nextLong,
-                HostPort.NONE,
-                () -> false),
+                HostPort.NONE),
             (group, version) -> new GridStateMachine());
   }
 

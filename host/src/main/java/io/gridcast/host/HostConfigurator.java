@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -131,9 +130,6 @@ final class HostConfigurator {
         JavaCommands.createReplicaCommand(
             options, List.of("@" + replicaConfigs.resolve(SIZING_FILE_NAME)), replicaConfigs));
     command.addAll(listSharedFlushOptions(bundle, options));
-    Duration maxWarmUp =
-        JvmProfile.getMaxWarmUp(countShardSubstations(bundle), recovery.getRebuildDeadline());
-    command.addAll(List.of("--max-warm-up-ms", Long.toString(maxWarmUp.toMillis())));
     return command;
   }
 

@@ -62,8 +62,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.clock(),
                 ports.coreWait(),
                 ports.random(),
-                ports.host(),
-                ports.isWarmingUp()));
+                ports.host()));
     if (core instanceof ReplicaCore product) {
       for (int group : attacker.settings.listGroups()) {
         attacker.roundsByGroup.put(group, product.getExecutor(group).getRounds());

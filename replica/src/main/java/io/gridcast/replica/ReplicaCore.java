@@ -208,9 +208,7 @@ public final class ReplicaCore implements ReplicaHandler {
   }
 
   private boolean isReadyToJoin(long nowNanos) {
-    // A cold member is better than a vacant slot, so only a swap waits for the warm-up.
-    return !(context.isSuccessor() && ports.isWarmingUp().getAsBoolean())
-        && groups.values().stream().allMatch(group -> group.getRoundDriver().isReadyToJoin())
+    return groups.values().stream().allMatch(group -> group.getRoundDriver().isReadyToJoin())
         && (peers.areAllConnected() || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos));
   }
 

@@ -6,7 +6,6 @@ import io.gridcast.storage.ShardStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,7 +16,6 @@ import java.util.function.LongSupplier;
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
- * @param isWarmingUp whether the process is still compiling the code of a member
  */
 public record ReplicaPorts(
     VerificationKey key,
@@ -30,8 +28,7 @@ public record ReplicaPorts(
     LongSupplier clock,
     LongSupplier coreWait,
     LongSupplier random,
-    HostPort host,
-    BooleanSupplier isWarmingUp) {
+    HostPort host) {
 
   public ReplicaPorts withWormhole(WormholePort port) {
     return new ReplicaPorts(
@@ -45,7 +42,6 @@ public record ReplicaPorts(
         clock,
         coreWait,
         random,
-        host,
-        isWarmingUp);
+        host);
   }
 }

@@ -75,7 +75,6 @@ class DeliveryTest {
   private final List<Long> releasedIndexes = new ArrayList<>();
   private final List<byte[]> sentFrames = new ArrayList<>();
   private long extraRetainedBytes;
-  private boolean isWarmingUp;
 
   private final MemoryDisk stateDisk = new MemoryDisk();
   private final List<LogEntry> entries = new ArrayList<>();
@@ -161,46 +160,13 @@ class DeliveryTest {
                 () -> nowNanos,
                 () -> 0,
                 () -> 0,
-                HostPort.NONE,
-                () -> isWarmingUp),
+                HostPort.NONE),
             (group, version) -> new Application());
     view = viewFactory.apply(new Member(Member.State.JOINING, 1, key));
     core.onNotice(
         new WormholeNotice.Welcome(HistoryId.UPGRADED, view, viewIndex, checkpoint, Digest.ZERO),
         nowNanos);
     runUntilIdle();
-  }
-
-  @Test
-  void successorRequestsItsSwapOnlyAfterItsWarmUp() {
-    startWarmingSuccessor();
-
-    isWarmingUp = false;
-    runUntilIdle();
-    assertThat(calls).contains(new WormholeCall.Synced(1));
-  }
-
-  @Test
-  void warmUpDoesNotDelayTheAdmissionToAVacantSlot() {
-    startWarmingSuccessor();
-
-    view = view.replaceSuccessor(0, Member.NONE);
-    commitView(0, Member.State.JOINING);
-    assertThat(calls).contains(new WormholeCall.Synced(2));
-  }
-
-  private void startWarmingSuccessor() {
-    isWarmingUp = true;
-    Member predecessor =
-        new Member(Member.State.MEMBER, 0, new VerificationKey(new Digest(9, 0, 0, 0)), 1);
-    startJoiner(
-        Checkpoint.INITIAL,
-        1,
-        joiner -> View.INITIAL.replaceSlot(0, predecessor).replaceSuccessor(0, joiner));
-    commitEntry(new LogEntry.ViewCommitted(++lastIndex, 0, 0, view, 0));
-    runUntilIdle();
-    assertThat(core.getAppliedIndex()).isEqualTo(1);
-    assertThat(calls).noneMatch(WormholeCall.Synced.class::isInstance);
   }
 
   @Test

@@ -150,7 +150,6 @@ class HostRosterScenarioTest {
           public List<RosterUpdate> readRosterUpdates(int group) {
             return roster;
           }
-        },
-        ports.isWarmingUp());
+        });
   }
 }

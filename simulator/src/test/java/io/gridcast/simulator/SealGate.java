@@ -44,8 +44,7 @@ record SealGate(int group, BooleanSupplier isOpen) implements ReplicaWrapper {
             ports.clock(),
             ports.coreWait(),
             ports.random(),
-            ports.host(),
-            ports.isWarmingUp()));
+            ports.host()));
   }
 
   private static <T> T mapResult(

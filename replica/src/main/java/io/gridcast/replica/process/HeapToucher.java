@@ -7,6 +7,8 @@ import java.util.Arrays;
  * collection. AlwaysPreTouch would also touch each later expansion, inside a pause.
  */
 final class HeapToucher {
+  static final String ENABLED_PROPERTY = "gridcast.touchHeap";
+
   /** Each array takes one region of G1, which reclaims it without copying it. */
   private static final int ARRAY_BYTES = (2 << 20) - 1024;
 

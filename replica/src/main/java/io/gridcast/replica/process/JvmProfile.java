@@ -2,7 +2,6 @@ package io.gridcast.replica.process;
 
 import io.gridcast.storage.StoreOptions;
 import java.io.File;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -92,6 +91,7 @@ public final class JvmProfile {
           "-XX:ParallelGCThreads=4",
           "-D" + StoreOptions.CACHE_BYTES_PROPERTY + "=" + (64 << 20),
           "-Xms" + BUSY_INITIAL_HEAP_MIB + "m",
+          "-D" + HeapToucher.ENABLED_PROPERTY + "=true",
           // A pause copies what survives, and nearly all of that lives until the next checkpoint.
           "-XX:NewSize=48m",
           "-XX:MaxNewSize=48m",
@@ -107,8 +107,6 @@ public final class JvmProfile {
 
   /** This many substations send about 400 messages a second. */
   private static final int MIN_BUSY_SUBSTATION_COUNT = 64;
-
-  private static final Duration MAX_WARM_UP = Duration.ofSeconds(3);
 
   private JvmProfile() {}
 
@@ -132,13 +130,6 @@ public final class JvmProfile {
     return substationCount < MIN_BUSY_SUBSTATION_COUNT
         ? List.of()
         : Stream.concat(C2_FLAGS.stream(), LARGE_HEAP_FLAGS.stream()).toList();
-  }
-
-  /** A small shard gets no warm-up, since the interpreter keeps up with its requests. */
-  public static Duration getMaxWarmUp(int substationCount, Duration rebuildDeadline) {
-    return substationCount < MIN_BUSY_SUBSTATION_COUNT
-        ? Duration.ZERO
-        : Collections.min(List.of(MAX_WARM_UP, rebuildDeadline.dividedBy(4)));
   }
 
   /** No C2: a change of role would invalidate its code. See journal/coordinator-handover.md. */

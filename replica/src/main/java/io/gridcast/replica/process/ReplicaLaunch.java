@@ -6,7 +6,6 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint selects the ports on which the replica listens
  * @param socket the Unix socket of the wormhole
  * @param flushedDevice the number of the device on which the shared flush is valid
- * @param maxWarmUp how long the synthetic warm-up may take, and so delay a swap; zero for none
  * @param previousDirectory the read-only data directory that a rebuild replaced, if any
  */
 public record ReplicaLaunch(
@@ -31,7 +29,6 @@ public record ReplicaLaunch(
     Path directory,
     Path image,
     long flushedDevice,
-    Duration maxWarmUp,
     @Nullable Path previousDirectory) {
   /**
    * Parses pairs of an option and its value. An empty {@code --previous-directory} means none.
@@ -51,7 +48,6 @@ public record ReplicaLaunch(
     NamedValues options = new NamedValues(values);
     String previousDirectory = options.takeOptional("--previous-directory");
     String flushedDevice = options.takeOptional("--flushed-device");
-    String maxWarmUpMillis = options.takeOptional("--max-warm-up-ms");
     ReplicaLaunch launch =
         new ReplicaLaunch(
             options.take("--config", Path::of),
@@ -63,7 +59,6 @@ public record ReplicaLaunch(
             options.take("--directory", Path::of),
             options.take("--image", Path::of),
             flushedDevice == null ? FileSystemDisk.NO_DEVICE : Long.parseLong(flushedDevice),
-            Duration.ofMillis(maxWarmUpMillis == null ? 0 : Long.parseLong(maxWarmUpMillis)),
             previousDirectory == null ? null : Path.of(previousDirectory));
     options.rejectUnknown();
     return launch;

@@ -44,7 +44,7 @@ public final class ReplicaMain {
       String[] arguments, Function<ReplicaProcess, ReplicaAssembly> assemblyFactory) {
     try {
       ReplicaLaunch launch = ReplicaLaunch.parse(arguments);
-      if (!launch.maxWarmUp().isZero()) {
+      if (Boolean.getBoolean(HeapToucher.ENABLED_PROPERTY)) {
         DaemonThreads.startThread("warm-heap", HeapToucher::touchHeap);
       }
       CryptoProvider.install();

@@ -15,7 +15,6 @@ import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.batchlog.WriteQueue;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.replica.process.training.WarmUp;
 import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.replica.rounds.RoundDriver;
@@ -80,7 +79,6 @@ public final class ReplicaProcess {
 
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
-    WarmUp warmUp = WarmUp.start(launch.maxWarmUp(), orderingHandle::wake);
     WriteQueue writeQueue =
         new WriteQueue(loop -> DaemonThreads.startThread("batch-log", loop), orderingHandle::wake);
     WormholeSocket wormhole =
@@ -118,8 +116,7 @@ public final class ReplicaProcess {
             new HostFiles(
                 launch.config(),
                 launch.directory(),
-                placement -> updateAddresses(placement, network, state)),
-            warmUp::isRunning);
+                placement -> updateAddresses(placement, network, state)));
     ReplicaHandler core =
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);

@@ -377,8 +377,7 @@ public final class SimulatedReplica {
             orderingThread::getMonotonicNanos,
             orderingThread::getCoreWaitNanos,
             random::nextLong,
-            createHostPort(),
-            () -> false);
+            createHostPort());
     handler =
         wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
     environment

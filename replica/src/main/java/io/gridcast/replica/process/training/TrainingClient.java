@@ -1,43 +1,47 @@
 package io.gridcast.replica.process.training;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
-import io.gridcast.protocol.link.Network;
+import io.gridcast.protocol.transport.EventLoop;
+import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
-/** Sends synthetic requests, one at a time. It counts the replies, and does not check them. */
+/** Sends a {@link TrainingRun}'s requests. It waits for replies, and does not check them. */
 final class TrainingClient implements LinkListener {
+  private final EventLoop loop = EventLoop.start("gridcast-training-client");
+  private final Identity identity = Identity.generate();
   private final Credential credential;
-  private final Signer signer;
-  private final Network network;
-  private final Executor loop;
+  private final TlsNetwork network;
   private final List<Link> links = new ArrayList<>();
-  private final Set<Long> answeredIds = ConcurrentHashMap.newKeySet();
+  private final Semaphore answeredRequests = new Semaphore(0);
+  private final Set<Long> answeredIds = new HashSet<>();
   private long sequence;
 
-  /** {@code loop} runs tasks on the thread that owns {@code network}. */
-  TrainingClient(Credential credential, Signer signer, Network network, Executor loop) {
-    this.credential = credential;
-    this.signer = signer;
-    this.network = network;
-    this.loop = loop;
+  TrainingClient(ClientId client, Signer authority, GroupDescriptor descriptor) {
+    credential = Credential.issue(authority, descriptor.group(), client, 0, identity.getKey());
+    network = new TlsNetwork(loop.createHandle(), new TlsContext(identity), descriptor.addresses());
   }
 
   void connect(int slot) {
@@ -57,21 +61,35 @@ final class TrainingClient implements LinkListener {
         });
   }
 
-  void submitRequest(List<Operation> operations) {
+  /**
+   * Sends one request with a message of each kind, and waits for its first reply. Without {@code
+   * updates}, it does not call the application.
+   */
+  void submitRequest(List<byte[]> updates) throws InterruptedException {
+    List<Operation> operations = new ArrayList<>();
+    for (byte[] update : updates) {
+      operations.add(new Operation(Operation.Kind.UPDATE, update));
+    }
+
+    operations.add(
+        new Operation(Operation.Kind.MULTICAST, new byte[sequence % 2 == 0 ? 200 : 8192]));
+    if (!updates.isEmpty()) {
+      operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
+    }
+    operations.add(
+        new Operation(
+            Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));
+    operations.add(new Operation(Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(1).toBytes()));
     Request request = new Request(credential, 1, ++sequence, Long.MAX_VALUE, 0, false, operations);
 
     byte[] frame =
         ClientFrame.CompactSubmit.compress(
-                SignedRequest.sign(request, HistoryId.UPGRADED, signer), false)
+                SignedRequest.sign(request, HistoryId.UPGRADED, identity), false)
             .encode();
     // A request that reaches too few members for direct votes is proposed.
-    long recipientCount =
-        (sequence + credential.client().index()) % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
+    long recipientCount = sequence % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
     loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
-  }
-
-  boolean isAnswered() {
-    return answeredIds.size() == sequence;
+    answeredRequests.acquire();
   }
 
   @Override
@@ -79,8 +97,9 @@ final class TrainingClient implements LinkListener {
 
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
-    if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply reply) {
-      answeredIds.add(reply.requestId());
+    if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply reply
+        && answeredIds.add(reply.requestId())) {
+      answeredRequests.release();
     }
   }
 

@@ -1,19 +1,11 @@
 package io.gridcast.replica.process.training;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.base.BootClock;
 import io.gridcast.base.Digest;
-import io.gridcast.base.Encoder;
-import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Placement;
-import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.crypto.Identity;
-import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
@@ -26,7 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -65,7 +56,7 @@ public final class TrainingRun {
     this.imageDirectory = imageDirectory;
     this.updates = updates;
     Digest version = ImageManifest.read(Path.of(imageDirectory)).getTargetApplication();
-    wormhole = new TrainingWormhole(version, BootClock::getNanos);
+    wormhole = new TrainingWormhole(version);
     mode =
         ExecutionMode.readMode(ImageManifest.getApplicationJar(Path.of(imageDirectory), version));
   }
@@ -74,7 +65,6 @@ public final class TrainingRun {
     List<byte[]> updates = Arrays.stream(arguments).skip(2).map(HexFormat.of()::parseHex).toList();
     System.setProperty(WorkerPool.NO_SPARE_PROPERTY, "true");
     new TrainingRun(Path.of(arguments[0]), arguments[1], updates).runWorkload();
-    new WarmUp(Long.MAX_VALUE).runWorkload();
     loadProjectClasses();
   }
 
@@ -94,8 +84,8 @@ public final class TrainingRun {
         .write(directory.resolve(ReplicaConfig.getFileName(0)));
     List<TrainingClient> clients =
         List.of(
-            createClient(ClientId.ofSubstation(0), descriptor),
-            createClient(ClientId.ofConsole(0), descriptor));
+            new TrainingClient(ClientId.ofSubstation(0), authority, descriptor),
+            new TrainingClient(ClientId.ofConsole(0), authority, descriptor));
     for (int slot = 0; slot < JOINER_SLOT; slot++) {
       admitReplica(slot, clients);
     }
@@ -108,42 +98,11 @@ public final class TrainingRun {
 
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
     for (int index = 0; index < REQUESTS_PER_PHASE; index++) {
-      TrainingClient client = clients.get(index % clients.size());
-      client.submitRequest(createOperations(index / clients.size() % 2 == 0 ? 200 : 8192));
-      while (!client.isAnswered()) {
-        Thread.sleep(1);
-      }
+      clients.get(index % clients.size()).submitRequest(updates);
       if (mode != ExecutionMode.DIRECT) {
         updates = List.of(); // Each may fail in the user's code, and cost a new worker.
       }
     }
-  }
-
-  private TrainingClient createClient(ClientId client, GroupDescriptor descriptor) {
-    EventLoop loop = EventLoop.start("gridcast-training-client");
-    Identity identity = Identity.generate();
-    return new TrainingClient(
-        Credential.issue(authority, descriptor.group(), client, 0, identity.getKey()),
-        identity,
-        new TlsNetwork(loop.createHandle(), new TlsContext(identity), descriptor.addresses()),
-        loop);
-  }
-
-  /** Returns a message of each kind. Without {@code updates}, none calls the application. */
-  private List<Operation> createOperations(int multicastBytes) {
-    List<Operation> operations = new ArrayList<>();
-    for (byte[] update : updates) {
-      operations.add(new Operation(Operation.Kind.UPDATE, update));
-    }
-    operations.add(new Operation(Operation.Kind.MULTICAST, new byte[multicastBytes]));
-    if (!updates.isEmpty()) {
-      operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
-    }
-    operations.add(
-        new Operation(
-            Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));
-    operations.add(new Operation(Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(1).toBytes()));
-    return operations;
   }
 
   private void admitReplica(int slot, List<TrainingClient> clients)

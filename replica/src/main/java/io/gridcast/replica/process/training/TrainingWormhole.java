@@ -1,5 +1,6 @@
 package io.gridcast.replica.process.training;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
@@ -16,7 +17,6 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -28,33 +28,26 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
- * Plays the wormholes for the replicas of a {@link TrainingRun} or a {@link SyntheticShard}. It
- * trusts them and stores nothing, and only drives them through the notices that a real cell sends.
+ * Plays the wormholes for the replicas of a {@link TrainingRun}. It trusts them and stores nothing,
+ * and only drives them through the notices that a real cell sends.
  */
 final class TrainingWormhole {
   private final Identity identity = Identity.generate();
-  private final Map<Integer, Consumer<WormholeNotice>> receiversBySlot = new TreeMap<>();
-  private final List<Consumer<WormholeNotice>> welcomedReceivers = new ArrayList<>();
+  private final Map<Integer, SocketChannel> socketsBySlot = new TreeMap<>();
   private final Map<WormholeCall, Set<Integer>> votersByVote = new HashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
 
-  private final LongSupplier clock;
-  private final long startNanos;
+  private final long startNanos = BootClock.getNanos();
   private final Digest application;
   private View view = View.INITIAL;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
 
-  TrainingWormhole(Digest application, LongSupplier clock) {
-    this.clock = clock;
-    this.startNanos = clock.getAsLong();
+  TrainingWormhole(Digest application) {
     this.application = application;
   }
 
@@ -78,11 +71,10 @@ final class TrainingWormhole {
       try (server;
           SocketChannel socket = server.accept()) {
         socket.write(ByteBuffer.wrap(IncarnationKey.generateKey().encode()));
-        addReplica(slot, notice -> writeNotice(socket, notice));
         ByteBuffer frame = ByteBuffer.allocate(WormholeCall.FRAME_BYTES);
         while (socket.read(frame) >= 0) {
           if (!frame.hasRemaining()) {
-            handleCall(slot, WormholeCall.readFrom(new Decoder(frame.array())));
+            handleCall(slot, socket, WormholeCall.readFrom(new Decoder(frame.array())));
             frame.clear();
           }
         }
@@ -90,21 +82,18 @@ final class TrainingWormhole {
     };
   }
 
-  synchronized void addReplica(int slot, Consumer<WormholeNotice> receiver) {
-    receiversBySlot.put(slot, receiver);
-  }
-
-  synchronized void handleCall(int slot, WormholeCall call) {
-    Consumer<WormholeNotice> receiver = Objects.requireNonNull(receiversBySlot.get(slot));
+  private synchronized void handleCall(int slot, SocketChannel socket, WormholeCall call)
+      throws IOException {
     if (call instanceof WormholeCall.Hello hello) {
       commitView(slot, new Member(Member.State.JOINING, 1, hello.key()));
-      receiver.accept(
+      sendNotice(
+          socket,
           new WormholeNotice.Welcome(
               HistoryId.UPGRADED, view, log.size(), checkpoint, application));
       for (LogEntry entry : log.subList((int) checkpoint.index(), log.size())) {
-        receiver.accept(entry);
+        sendNotice(socket, entry);
       }
-      welcomedReceivers.add(receiver);
+      socketsBySlot.put(slot, socket);
     } else if (call instanceof WormholeCall.Synced && !view.isMember(slot)) {
       commitView(slot, new Member(Member.State.MEMBER, 1, view.slots().get(slot).key()));
     } else if (call instanceof WormholeCall.CertificateRequest request) {
@@ -120,7 +109,7 @@ final class TrainingWormhole {
               request.nonceRoot(),
               slot,
               new byte[0]);
-      receiver.accept(new WormholeNotice.Certificate(certificate.signWith(identity)));
+      sendNotice(socket, new WormholeNotice.Certificate(certificate.signWith(identity)));
     } else if (call instanceof WormholeCall.Vote vote) {
       if (vote.viewNumber() == view.number()
           && vote.checkpointIndex() == checkpoint.index()
@@ -145,26 +134,24 @@ final class TrainingWormhole {
     return voters.size() >= Thresholds.QUORUM;
   }
 
-  private void commitView(int slot, Member member) {
+  private void commitView(int slot, Member member) throws IOException {
     view = view.replaceSlot(slot, member);
 
     commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), 0, view, 0));
   }
 
-  private void commitEntry(LogEntry entry) {
+  private void commitEntry(LogEntry entry) throws IOException {
     log.add(entry);
-    welcomedReceivers.forEach(receiver -> receiver.accept(entry));
+    for (SocketChannel socket : socketsBySlot.values()) {
+      sendNotice(socket, entry);
+    }
   }
 
   private long getTimestampMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(clock.getAsLong() - startNanos);
+    return TimeUnit.NANOSECONDS.toMicros(BootClock.getNanos() - startNanos);
   }
 
-  private static void writeNotice(SocketChannel socket, WormholeNotice notice) {
-    try {
-      socket.write(ByteBuffer.wrap(new Encoder(128).putBytes(notice.encode()).toBytes()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static void sendNotice(SocketChannel socket, WormholeNotice notice) throws IOException {
+    socket.write(ByteBuffer.wrap(new Encoder(128).putBytes(notice.encode()).toBytes()));
   }
 }
