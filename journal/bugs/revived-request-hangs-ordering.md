@@ -8,4 +8,4 @@ Under backpressure the other entry gave the removed request a timer, which nothi
 
 **Fix.** `BatchSelector.returnRequests` queues each request once.
 
-**Test.** That command now ends, with no failed seed. There is no test in CI yet.
+**Test.** That command now ends, with no failed seed. `BatchSelectorTest.removesARequestThatWasReturnedFromTwoBatches` checks that no second entry remains.
