@@ -77,7 +77,7 @@ Seconds of CPU in a replica's first 80 s:
 `SyntheticShard` runs 4 real cores and 16 clients on one thread, in virtual time. The sandbox denies Unix sockets, so the cache's training run could not serve.
 It takes 0.2 to 0.7 s of CPU and 0.5 to 1.3 s, which is usually less than the replay. **Its gain was too small to measure.** In 4 rebuilds with it and 4 without, at 2,000 messages/s, the ordering
 thread took 113 and 110 ms of CPU in the first 0.25 s after the admission, and 376 and 384 ms in the first second. The AOT cache has already linked the classes, and a busy shard passes C1's
-threshold in 0.1 s. It stays because the design requires it, and JDK 17, which has no such cache, was not measured. Small shards skip it.
+threshold in 0.1 s. **So it was removed;** commit `58adcc4a` still has it. JDK 17, which has no such cache, was not measured.
 
 ## A starting replica's share
 

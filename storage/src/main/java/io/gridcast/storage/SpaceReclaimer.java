@@ -13,30 +13,39 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Unlinks files at once, but frees the blocks of large ones at intervals, by keeping them open
  * until their turn. A burst of discards delays every flush of the device; see
- * journal/store-tuning.md.
+ * journal/disk-stalls.md.
  */
 final class SpaceReclaimer {
   static final int MIN_DEFERRED_FILE_BYTES = 1 << 20;
 
-  /** Limits the space that is held to about 512 MiB. Further files are freed at once. */
-  private static final int MAX_DEFERRED_FILE_COUNT = 32;
+  /** Further files are freed at once. */
+  static final long MAX_DEFERRED_BYTES = 512 << 20;
 
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_DEFERRED_FILE_COUNT = 256;
+
+  /** About 0.5% of the time of a disk that discards 1.4 GB/s. */
+  private static final long PACED_BYTES_PER_SECOND = 6 << 20;
+
+  private static final long MIN_PACED_USABLE_BYTES = 4L << 30;
+
+  private static final long URGENT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Executor closer;
+  private final AtomicLong deferredBytes = new AtomicLong();
 
   SpaceReclaimer() {
     this(
         new ThreadPoolExecutor(
             0,
             1,
-            INTERVAL_NANOS,
+            URGENT_PAUSE_NANOS,
             TimeUnit.NANOSECONDS,
             new ArrayBlockingQueue<>(MAX_DEFERRED_FILE_COUNT),
             task -> {
@@ -53,24 +62,38 @@ final class SpaceReclaimer {
 
   void deleteFile(Path path) throws IOException {
     FileChannel channel = tryOpenLargeFile(path);
+    long fileBytes = channel == null ? 0 : path.toFile().length();
     try {
       Files.deleteIfExists(path);
     } finally {
       if (channel != null) {
-        scheduleClose(channel);
+        scheduleClose(channel, fileBytes, path.resolveSibling("."));
       }
     }
   }
 
-  private void scheduleClose(FileChannel channel) {
+  /** Returns the pause after a file is freed. A large backlog or a nearly full disk shortens it. */
+  static long computePauseNanos(long fileBytes, long backlogBytes, long usableBytes) {
+    long pauseNanos =
+        TimeUnit.SECONDS.toNanos(Math.min(fileBytes, PACED_BYTES_PER_SECOND)) / PACED_BYTES_PER_SECOND;
+    boolean isUrgent = backlogBytes > MAX_DEFERRED_BYTES / 2 || usableBytes < MIN_PACED_USABLE_BYTES;
+    return isUrgent ? Math.min(pauseNanos, URGENT_PAUSE_NANOS) : pauseNanos;
+  }
+
+  private void scheduleClose(FileChannel channel, long fileBytes, Path directory) {
+    if (deferredBytes.getAndAdd(fileBytes) >= MAX_DEFERRED_BYTES) {
+      freeFile(channel, fileBytes);
+      return;
+    }
     try {
       closer.execute(
           () -> {
-            closeChannel(channel);
-            LockSupport.parkNanos(INTERVAL_NANOS);
+            freeFile(channel, fileBytes);
+            LockSupport.parkNanos(
+                computePauseNanos(fileBytes, deferredBytes.get(), directory.toFile().getUsableSpace()));
           });
     } catch (RejectedExecutionException queueIsFull) {
-      closeChannel(channel);
+      freeFile(channel, fileBytes);
     }
   }
 
@@ -86,7 +109,8 @@ final class SpaceReclaimer {
     }
   }
 
-  private static void closeChannel(FileChannel channel) {
+  private void freeFile(FileChannel channel, long fileBytes) {
+    deferredBytes.addAndGet(-fileBytes);
     try {
       channel.close();
     } catch (IOException ignored) {

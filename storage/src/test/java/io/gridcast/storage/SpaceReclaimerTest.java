@@ -3,6 +3,7 @@ package io.gridcast.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,6 +46,33 @@ class SpaceReclaimerTest {
 
     assertThat(file).doesNotExist();
     assertThat(isDeletedFileOpen(file)).isFalse();
+  }
+
+  @Test
+  void freesAFileAtOnceWhileTheByteLimitIsReached() throws IOException {
+    Path sparseFile = directory.resolve("sparse");
+    try (RandomAccessFile output = new RandomAccessFile(sparseFile.toFile(), "rw")) {
+      output.setLength(SpaceReclaimer.MAX_DEFERRED_BYTES);
+    }
+    SpaceReclaimer reclaimer = new SpaceReclaimer(tasks::add);
+    reclaimer.deleteFile(sparseFile);
+    Path file = directory.resolve("table");
+
+    reclaimer.deleteFile(Files.write(file, LARGE_CONTENT));
+    assertThat(isDeletedFileOpen(file)).isFalse();
+
+    tasks.remove(0).run();
+    reclaimer.deleteFile(Files.write(file, LARGE_CONTENT));
+    assertThat(isDeletedFileOpen(file)).isTrue();
+    tasks.forEach(Runnable::run);
+  }
+
+  @Test
+  void pausesByFileSizeUnlessTheBacklogIsLargeOrTheDiskIsNearlyFull() {
+    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 200 << 20, 1L << 40)).isEqualTo(500_000_000);
+    assertThat(SpaceReclaimer.computePauseNanos(1L << 40, 0, 1L << 40)).isEqualTo(1_000_000_000);
+    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 300 << 20, 1L << 40)).isEqualTo(100_000_000);
+    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 0, 1L << 30)).isEqualTo(100_000_000);
   }
 
   @Test
