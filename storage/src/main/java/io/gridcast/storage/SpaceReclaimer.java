@@ -75,8 +75,10 @@ final class SpaceReclaimer {
   /** Returns the pause after a file is freed. A large backlog or a nearly full disk shortens it. */
   static long computePauseNanos(long fileBytes, long backlogBytes, long usableBytes) {
     long pauseNanos =
-        TimeUnit.SECONDS.toNanos(Math.min(fileBytes, PACED_BYTES_PER_SECOND)) / PACED_BYTES_PER_SECOND;
-    boolean isUrgent = backlogBytes > MAX_DEFERRED_BYTES / 2 || usableBytes < MIN_PACED_USABLE_BYTES;
+        TimeUnit.SECONDS.toNanos(Math.min(fileBytes, PACED_BYTES_PER_SECOND))
+            / PACED_BYTES_PER_SECOND;
+    boolean isUrgent =
+        backlogBytes > MAX_DEFERRED_BYTES / 2 || usableBytes < MIN_PACED_USABLE_BYTES;
     return isUrgent ? Math.min(pauseNanos, URGENT_PAUSE_NANOS) : pauseNanos;
   }
 
@@ -90,7 +92,8 @@ final class SpaceReclaimer {
           () -> {
             freeFile(channel, fileBytes);
             LockSupport.parkNanos(
-                computePauseNanos(fileBytes, deferredBytes.get(), directory.toFile().getUsableSpace()));
+                computePauseNanos(
+                    fileBytes, deferredBytes.get(), directory.toFile().getUsableSpace()));
           });
     } catch (RejectedExecutionException queueIsFull) {
       freeFile(channel, fileBytes);

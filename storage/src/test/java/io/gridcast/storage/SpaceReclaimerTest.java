@@ -69,9 +69,11 @@ class SpaceReclaimerTest {
 
   @Test
   void pausesByFileSizeUnlessTheBacklogIsLargeOrTheDiskIsNearlyFull() {
-    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 200 << 20, 1L << 40)).isEqualTo(500_000_000);
+    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 200 << 20, 1L << 40))
+        .isEqualTo(500_000_000);
     assertThat(SpaceReclaimer.computePauseNanos(1L << 40, 0, 1L << 40)).isEqualTo(1_000_000_000);
-    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 300 << 20, 1L << 40)).isEqualTo(100_000_000);
+    assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 300 << 20, 1L << 40))
+        .isEqualTo(100_000_000);
     assertThat(SpaceReclaimer.computePauseNanos(3 << 20, 0, 1L << 30)).isEqualTo(100_000_000);
   }
 

@@ -3,7 +3,6 @@ package io.gridcast.replica.process;
 import io.gridcast.storage.StoreOptions;
 import java.io.File;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -12,7 +12,10 @@ class BatchSelectorTest {
   private final RequestPool pool = new RequestPool(new RequestPool.Index());
   private final BatchSelector selector =
       new BatchSelector(
-          0, pool, new ClientBudgets(0, new Contention(), new BulkLimiter(() -> 1)), new UnusedStatus());
+          0,
+          pool,
+          new ClientBudgets(0, new Contention(), new BulkLimiter(() -> 1)),
+          new UnusedStatus());
 
   /** See journal/bugs/revived-request-hangs-ordering.md. */
   @Test
