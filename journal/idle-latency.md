@@ -3,7 +3,7 @@
 ## Problem
 
 The goal for `one-group.toml` was a p99 of 3 ms. **It is missed.** After the ordering was redesigned it was 8 to 12 ms on 8 cores,
-where the release had 4.9 to 8.3 on 32, so we suspected a regression. [docs/performance.md](../docs/performance.md#one-group) has the final figures.
+where the release had 4.9 to 8.3 on 32, so we suspected a regression. [docs/performance.md](figures-before-0.4.0.md#one-group) has the final figures.
 
 ## Variants
 

@@ -115,7 +115,7 @@ Single runs of 10 or 12 s on a quiet 32-core machine; rows 2 and 3 are from one 
 
 The ordering thread's CPU is now 25% writing to sockets, 28% applying, 22% reading, and 7% checking signatures, which no longer has a spare thread.
 
-**The last row did not repeat.** With the committed code, in which pacing is conditional, [all three runs had late messages](../docs/performance.md#one-group),
+**The last row did not repeat.** With the committed code, in which pacing is conditional, [all three runs had late messages](figures-before-0.4.0.md#one-group),
 and the follower received 30, 100 and 85% of the events. In the two quiet pairs the longest sync was 81 and 94 ms, against the release's 9 and 16. Not yet tested:
 whether the retained stream's larger checkpoints cause those, and whether pacing still engages. At 90,000 messages/s the ordering threads used 74% of a
 core; that run's latency was not recorded.

@@ -96,7 +96,7 @@ against 6.7 and 7.8. The pacer is gone, and no safety measure of 0.3.0 was remov
 
 ## Full workloads
 
-`attack.toml` and `cell-host-failures.toml` ran once each at `aeccaf18`; [the manual](../docs/performance.md#shards) has the figures. Before shards, `58876d3` had a median of 21 ms,
+`attack.toml` and `cell-host-failures.toml` ran once each at `aeccaf18`; [the manual](figures-before-0.4.0.md#shards) has the figures. Before shards, `58876d3` had a median of 21 ms,
 a p99 of 77 and 6.4 ms of CPU in `attack.toml`, with none late in one run and 394 in another.
 
 The late messages of `cell-host-failures.toml` spent a mean of 142 ms before the deciding voter read them, 50 in the wormholes and 72 on the way back, with 44 ms of waiting for cores.
