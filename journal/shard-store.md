@@ -103,3 +103,11 @@ directory. A larger table has its own file and sync. No root depends on packs, a
 | reads ahead of applying, 12 at once | Groups take turns by the key. Those that wait for a command get 3 of every 4 reads. |
 | compaction, 2 slices of 1 MiB at once | Groups take turns by the slice. Those with a backlog of over 8 MiB get 2 more workers, which do not pause until it is gone. |
 | restore and transfer | One for all groups. The shard is restored when every group is. |
+
+## Two faults of packs (fixed)
+
+- **Closing a store could delete a needed pack.** A pack counts as unused once no member is open, and a worker may still be deleting unused packs
+  when the catalogs close. It was found when a benchmark that closes its store right after the restore could not restore it a fifth time, for lack of one file.
+  A close now disables those deletions first. Test: `FileCatalogTest`.
+- **The scrub reported a pack's damaged index as an I/O error**, not as `DamagedStateException`. The replica ended as it should, but the simulator
+  found no injected fault to explain that error (seed 39569 at c7c0ae07). Test: `PackTest.scrubDetectsADamagedIndex`.

@@ -7,4 +7,8 @@ public final class DamagedStateException extends RuntimeException {
   public DamagedStateException(String message) {
     super(message);
   }
+
+  public DamagedStateException(RuntimeException cause) {
+    super(cause.getMessage(), cause);
+  }
 }

@@ -121,7 +121,11 @@ public final class BlockFile implements AutoCloseable {
       return endPosition;
     }
     byte[] storedDigests = new byte[blockDigests.getBytes().length];
-    getDiskFile().readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));
+    try {
+      getDiskFile().readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));
+    } catch (PackMember.DamagedIndexException e) {
+      throw new DamagedStateException(e);
+    }
     if (!Arrays.equals(storedDigests, blockDigests.getBytes())) {
       throw createDamageException(getContentBytes());
     }

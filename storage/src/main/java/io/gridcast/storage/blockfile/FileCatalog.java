@@ -162,6 +162,7 @@ public final class FileCatalog implements AutoCloseable {
 
   @Override
   public void close() {
+    packs.disableDeletion();
     files.values().forEach(BlockFile::close);
   }
 

@@ -31,6 +31,8 @@ public final class PackDirectory {
   /** For each member that an earlier process has written, the packs that list it. */
   private @Nullable Map<String, List<String>> recoveredPackNames;
 
+  private boolean isDeletionDisabled;
+
   private static final class OpenPack {
     final DiskFile file;
     final PackIndex index;
@@ -119,9 +121,14 @@ public final class PackDirectory {
 
   /** Deletes the pack unless one of its members is open. */
   synchronized void deleteIfUnused(String packName) {
-    if (!openPacks.containsKey(packName)) {
+    if (!isDeletionDisabled && !openPacks.containsKey(packName)) {
       disk.deleteFile(packName);
     }
+  }
+
+  /** Precedes the closing of a catalog, after which a pack with no open member may be needed. */
+  synchronized void disableDeletion() {
+    isDeletionDisabled = true;
   }
 
   private String writePack(Map<String, byte[]> members) {

@@ -16,6 +16,13 @@ final class PackMember implements DiskFile {
   private final Runnable onClose;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
+  /** To a restore the member is absent, as after any failed read. A scrub reports damage. */
+  static final class DamagedIndexException extends UncheckedIOException {
+    DamagedIndexException(String message) {
+      super(message, new IOException(message));
+    }
+  }
+
   PackMember(
       String packName, DiskFile pack, PackIndex index, PackIndex.Entry entry, Runnable onClose) {
     this.packName = packName;
@@ -54,8 +61,7 @@ final class PackMember implements DiskFile {
   @Override
   public void readForRecovery(long position, ByteBuffer target) {
     if (!index.isStoredIn(pack)) {
-      throw new UncheckedIOException(
-          new IOException("the index of file=" + packName + " is damaged"));
+      throw new DamagedIndexException("the index of file=" + packName + " is damaged");
     }
     pack.readForRecovery(locateRange(position, target.remaining()), target);
   }

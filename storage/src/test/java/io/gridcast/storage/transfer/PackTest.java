@@ -4,6 +4,7 @@ import static io.gridcast.storage.transfer.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
@@ -64,6 +65,7 @@ class PackTest {
     cluster.runFor(11 * SECOND);
 
     assertThatThrownBy(replica.shard::pollSyncedCheckpoint)
+        .isInstanceOf(DamagedStateException.class)
         .hasMessageContaining("the index of file=" + packName + " is damaged");
   }
 

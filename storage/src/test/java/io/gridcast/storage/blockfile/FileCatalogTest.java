@@ -1,0 +1,26 @@
+package io.gridcast.storage.blockfile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.MemoryDisk;
+import org.junit.jupiter.api.Test;
+
+class FileCatalogTest {
+  @Test
+  void deletionThatOverlapsTheCloseKeepsANeededPack() {
+    MemoryDisk disk = new MemoryDisk();
+    FileCatalog catalog = new FileCatalog(disk, 0, LsmOptions.DEFAULT);
+    Publication publication = new Publication(catalog.getPacks());
+    for (int trailerBytes = 1; trailerBytes <= 2; trailerBytes++) {
+      publication.addFile(
+          catalog, new BlockFileWriter(catalog, () -> false).finishFile(new byte[trailerBytes]));
+    }
+    publication.publishFiles();
+
+    catalog.close();
+    catalog.deleteUnknownFiles(true, true);
+
+    assertThat(disk.listFiles()).hasSize(1).allMatch(name -> name.startsWith("state-pack-"));
+  }
+}
