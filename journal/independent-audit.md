@@ -364,3 +364,26 @@ These ran with 2 groups on 7 `gridcast start` hosts on loopback.
   full disks and `cold-start` under load, and the gateway under faults.
 - The systemd units and cgroup v2. These hosts ran `gridcast start` directly, under cgroup v1.
 - A physically separate control network, and disks that tear a block or acknowledge a sync falsely.
+
+## Release 0.4.0
+
+A model that wrote none of the code used a second recorder and checker, outside this repository, with 35 checks of what clients can observe.
+A cell has 7 `gridcast start` hosts with their own network namespaces and file systems, and 3 groups in 2 shards. All replicas of 2 hosts are hostile, and
+change their attack every 6 to 12 s. Seeded host and network faults run beside moves, backups and a rebuild every 10 s. The last backup is then restored into a
+formatted cell, all hosts lose power, and every key must read as at one position after the backup's start. The model has tags. A run has three cells:
+the grid application, the same as a verified jar with faulty calls, and an extension. The deadline is not checked, since the machine was overloaded.
+
+**Simulator.** Seeds ran in chunks of 1,000. By the thousands digit of its first seed, a chunk had: 1 `--verified`, 2 `--timers`, 3 `--restore`, 4 `--extended`,
+6 `--timers --verified`, 8 `--timers --extended`, and otherwise no option. A seed costs 0.8 to 1.7 core-seconds. These failed, and have no test:
+
+| failure | seeds and commit |
+| --- | --- |
+| `CONVERGENCE`: with `--restore`, all of a shard's replicas stay joiners | 13926 at `c367ea28`; 33065 at `c7c0ae07`; 53021, 63553, 63686 at `9b33e90f` |
+| `CONVERGENCE`: only the 2 hostile members remain, and one host stays behind the cell log, as in [this bug](bugs/slow-log-disk-stays-behind.md) | 60917 at `9b33e90f` |
+| `NO_CRASH`: a damaged pack index throws `UncheckedIOException`, not `DamagedStateException` | 39569 at `c7c0ae07`; 57521, 61931, 67514 at `9b33e90f`; 71033 at `69c557df` |
+| `RIGHT_ANSWERS`: a permitted console gets `SubscriptionDeniedException`. From reading, the client reports any final rejection of its request for a position as a denial | 16660 at `c367ea28` |
+| `RIGHT_ANSWERS`: after a power failure an event has the right payload, and an expiry 120 ms before the reference's. Both had passed | 68055 at `9b33e90f` |
+| `JUSTIFIED_EXCLUSION`, not traced | 60652 at `9b33e90f` |
+
+**A verified call has two times.** The application sees an earlier time than the `Result` and the event, which have the decision's. The checker first demanded
+equal times, and now demands one between the call's start and its decision.
