@@ -38,6 +38,13 @@ so a third of those bytes were not paced at all.
 
 The queue is bounded by 512 MiB. A replica frees 6 MiB, or one larger file, a second. With a backlog of over 256 MiB, or under 4 GiB of free space, it pauses for at most 100 ms as before.
 
+One full run afterwards, at `99bede0f`, had 121 of 1,039,790 messages late, a p50 / p99 of 15 / 48 ms, and 1.99 ms of CPU a message. That commit also has a smaller scrub, and no synthetic warm-up.
+**Its latency is within the range of the earlier runs, so no gain is established.** All late messages were sent in second 133, during the ordered rebuild of all 5 shards.
+
+In the measured time the probe had 4 syncs of 40 to 81 ms, with hardly any discards. During the longest, a real-time worker of the generator's collector was runnable on the CPU that
+completes disk requests, and so was that CPU's kernel worker. So the first guess may explain rare stalls after all. A wormhole also had a sync of 345 ms, at an unknown time, which may precede the measurement.
+**The cause of such syncs is still not established.**
+
 Not built:
 
 - Direct writes for the cell log. Its 37,000 writes came with 24,000 of metadata, on this ext4 without a journal.

@@ -17,6 +17,7 @@ An application that is loaded again after each checkpoint also runs its first ca
 on a shared machine, 13% took over 200 ms, and up to 2 s. That is the price of [equal step counts](step-count-loses-confirmed-writes.md).
 
 **Tried and failed.** See [overload](../overload.md) and [storms](../storms.md). [Shards with shared rounds](../shared-rounds.md) halve the CPU, and still have late messages.
+On one machine, most of the tail of `cell.toml` comes from [the shared disk](../disk-stalls.md).
 
 **Test.** `DeadlineScenarioTest.tenfoldRateInEveryGroupMeetsTheDeadline` is expected to fail. Under the simulator's CPU model, 20 groups on one core
 a host take up to 475 ms at 10 times their rate, and about 12 ms at their usual rate. It shows the queueing alone, not the other causes.
