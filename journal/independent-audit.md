@@ -387,3 +387,23 @@ the grid application, the same as a verified jar with faulty calls, and an exten
 
 **A verified call has two times.** The application sees an earlier time than the `Result` and the event, which have the decision's. The checker first demanded
 equal times, and now demands one between the call's start and its decision.
+
+**Seeds in all.** 87,000 of the intended 100,000 ran, and 18 failed: 1 to 3000 at `58adcc4a`; 3001 to 4000 at `291218be`; 4001 to 8000 at `faf0c253`; 8001 to 29000 at
+`c367ea28`; 29001 to 45000 at `c7c0ae07`; 45001 to 70000 at `9b33e90f`; 70001 to 74000 at `69c557df`; 74001 to 78000 at `691ab51d`; 78001 to 82000 at `f4cebe98`; 82001
+to 83000 at `99bede0f`; 83001 to 85000 at `ac9d3008`; 85001 to 86000 at `c95ac3b6`; 87001 to 88000 at `c95ac3b6`.
+Failures beyond the table include 80623 (the pack index), 83069 (`CONVERGENCE`) and 73468, in which the agreed time leads the true time by 8 s; that is not traced.
+
+**Real cells.** Each commit had one run, with the same seed. The checker detected all 50 violations that were planted in a recorded history.
+
+| commit | grid | verified | extension |
+| --- | --- | --- | --- |
+| `691ab51d` | 40,872 calls, no violation | 82,882, none; the restore was rightly refused after a rollout | 73,553, none |
+| `ac9d3008` | 69,332, none | 65,427, none | **a shard stopped**, and the history is incomplete |
+
+In that cell all hosts were killed during a move, and the target shard did not serve in the remaining 250 s. No disk was lost. This is open, and has no test.
+The hostile replicas told few lies in these runs, none in the two that passed at `ac9d3008`, and a control with 3 liars performed no action. So the runs say little about lies.
+
+**Earlier reproductions.** Of 105 scripts, 86 hold and 12 give no valid verdict. Seven report a bug: [the repeated order](bugs/d12-repeated-order-wipes-successor.md)
+in 2 of 2 runs, and six of the gateway, which precede [its redesign](gateway-pipe.md) and were not traced.
+
+**Still unexplained.** No first start had silent hosts. Whether the stopped shard shares a cause with the earlier cell that lacked 7 active members is unknown.
