@@ -201,7 +201,7 @@ done
 ```
 
 In `report.json`, each entry of `faults` has the attack's `actions`, what correct members `rejected`, its
-`member_seconds` and its `exclusion_delay_ms`. An attack that [stops acting](../docs/tasks/benchmark.md#faults-must-last) fails the run.
+`member_seconds` and its `exclusion_delay_ms`. An attack that [stops acting](benchmark-design.md#faults-must-last) fails the run.
 
 ### Limits against hostile peers and clients
 
@@ -217,7 +217,7 @@ before signature checks. [Limits](../docs/reference/limits.md) has those on stat
 | the same, while other clients send small requests | 5,000 operations/s, or 15,000 commands/s; for 5 s after exceeding its limit, 100 requests/s and 2 MiB/s, then 4 s at the ordinary limit to clear its backlog; the 5 s double up to 40 s while it keeps exceeding; a primary charges 4 times the price for requests through other members |
 | one client in one batch | 20 ms of its limit, or one request; a batch with more is invalid |
 | one client in one member's proposals | the same limits again, charged by every member at the commit; the votes then wait |
-| open votes of a member | 4 for each client and each proposer, 16 for a client with commands while half are free, 1,024 in all, which [the groups share](../docs/reference/limits.md#what-a-shards-groups-share) |
+| open votes of a member | 4 for each client and each proposer, 16 for a client with commands while half are free, 1,024 in all, which [the groups share](fair-ordering.md#rules-in-detail) |
 | one proposer | 250 batches/s, 512 KiB and 256 requests a batch |
 | a peer's duplicates, pings and other useless frames | 5 ms of processing a second, at 40 µs a frame; a twentieth once it is accused of flooding |
 | a proposal's requests that can no longer apply | above 16 KiB, each voter checks one of their signatures, chosen at random by length, and votes for 4 MiB/s of them from one proposer |
@@ -245,7 +245,7 @@ answers late is not accused. An overloaded host looks the same, and a rebuild wo
 
 ### Busy groups
 
-A [busy group's](../docs/concepts/protocol.md#proposals) updates travel in proposals, and a slow proposer keeps its rank. In `AttackLatencyTest`, `slow` then
+A [busy group's](direct-votes.md#proposals) updates travel in proposals, and a slow proposer keeps its rank. In `AttackLatencyTest`, `slow` then
 raises the simulated median of the clients that it proposes for by less than 4 ms. Commands keep their direct votes.
 
 ### Wide-area networks

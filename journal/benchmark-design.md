@@ -108,7 +108,7 @@ Any of these fails a run, whatever `[expect]` says.
 | `split_view` | the wormholes' audit logs and log hashes must agree, and the `GROUP` stream must have each of their views at its position |
 | `diverged_replica` | correct replicas' history digests, sampled throughout, must agree at equal indexes |
 | `stolen_key_accepted` | a correct party served an old incarnation's key |
-| `ineffective_fault` | a fault missed a target, or was [interrupted](../docs/tasks/benchmark.md#faults-must-last) |
+| `ineffective_fault` | a fault missed a target, or was [interrupted](#faults-must-last) |
 | `wormhole_exit` | a wormhole exited without a fault |
 
 SIGKILL keeps the page cache, so no workload shows that writes are synced. That takes the simulator,
@@ -133,3 +133,25 @@ or a real power loss during a run on several machines.
 | other attacks than `evade_rebuild` and those below, `partition`, additional clients | a target does nothing for 5 s; a replica also gets the mean time of 15 of its shard's messages, or of 15 commands for `censor` |
 | `corrupt_state`, `slow_state` | a shard's attackers do nothing in 3 of its rebuilds |
 | `stolen_keys` | a key is unused after the successor has been a member for 15 s |
+
+### The keys of the report
+
+| key | meaning |
+| --- | --- |
+| `passed`, `violations`, `warnings` | the verdict; each broken promise with its count and first evidence; restarts that no fault explains |
+| `sent`, `completed`, `late`, `late_commands`, `expired`, `refused`, `throughput_per_s` | messages scheduled in the measured time |
+| `latency_ms`, `command_latency_ms`, `worst_group_latency_ms`, `rebuild_latency_ms` | `p50`, `p99`, `p999`, `p9999` and `max` of all messages, of commands, of the group with the highest p99, and of messages sent during their group's rebuilds |
+| `claim_latency_ms` | the same from a command's scheduled time to the grant of its claim; without a grant, its lifetime |
+| `outside_rebuild_latency_ms` | the same for the other messages of the groups that had a rebuild. A message is sent during a rebuild if its client's view names the successor or lacks the member. |
+| `rebuild_list` | each rebuild that overlaps the measured time: its duration and fetched bytes; `swapped`, if the predecessor stayed until its successor had caught up; `no_voter_ms`, from the predecessor's removal to the successor's admission in the cell log; the group's `latency_ms` during it, and `outside_latency_ms` |
+| `rebuilds` | their totals, and `max_swap_no_voter_ms`, without the successors that a fault held |
+| `exclusions` | `hostile` for attacked or failed replicas, `correct` for others |
+| `faults` | per fault: targets affected, actions, the longest idle time, the time to the last new view; per attack also what was rejected in its groups, the attackers' seconds as members, and the delay to their exclusion |
+| `cpu_ms_per_message` | user and system time of replicas and wormholes, sampled twice a second so that exited processes count |
+| `written_bytes_per_message` | the bytes that one host's replicas write to its disk for each message, with checkpoints, rebuilds and compaction, also that which the preload has left |
+| `allocated_bytes_per_message` | the heap bytes that a correct member's ordering thread allocates for each message that it applies |
+| `replica_pss_mib`, `checkpoint_pause_max_ms` | the median memory of a member; the longest pause of ordering in the whole run |
+| `control_bytes_per_s`, `control_channel`, `payload_bytes_per_s` | the control channel, also per shard and against its budget; the ordinary network, clients included |
+| `generators` | how late messages were submitted, and the cores that the load took |
+| `checked`, `digest_comparisons`, `view_comparisons` | how much evidence the checker judged |
+| `first_late_messages`, `latency_timeline`, `resource_timeline` | examples; latency per second; memory, threads, descriptors and disk every 5 s |

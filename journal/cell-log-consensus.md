@@ -75,7 +75,7 @@ Part of it was a chain of direct votes; see `direct-votes.md`. At 6 messages a s
 
 ### The cell log
 
-The log is Raft with a quorum of 4, and a shorter [election](../docs/concepts/wormhole.md#failover). A record holds the commands of all shards that
+The log is Raft with a quorum of 4, and a shorter [election](failover.md#rules-in-detail). A record holds the commands of all shards that
 were ready together, a timestamp, and the hash of its predecessor.
 
 - **Rounds.** An idle log appends at once. A busy one collects commands for at most 500 rounds a

@@ -81,7 +81,7 @@ which 50 are the election timeout.
 Frames are UDP datagrams that fit an MTU of 1500. Each carries an HMAC-SHA-256 tag under the cell's
 key, and a session id and number. A receiver accepts a new session only in answer to its own random
 challenge, so a replay fails even after either side restarts. Frames are not encrypted: they hold
-digests and public keys. During a [rotation](../docs/tasks/runbooks.md#new-keys), a frame has a second tag under the previous key, and either suffices.
+digests and public keys. During a [rotation](../docs/tasks/provisioning.md#new-keys), a frame has a second tag under the previous key, and either suffices.
 
 A host's byte budget has three shares that cannot borrow from each other: 50% for votes and batches,
 25% for membership, checkpoints and certificates, and 25% for hosts that are catching up. Membership

@@ -146,8 +146,8 @@ nothing on 7 hosts. That is too weak for a sleep in the event loop.
 
 ### Direct votes
 
-1. The client signs a `Request` and sends it to every member, or [to one](../docs/reference/client.md#how-it-works) if it is large or the link is thin.
-2. Each member [syncs](../docs/concepts/storage.md#the-batch-log) it as a **direct batch**, and votes for its digest through its wormhole. No member can delay
+1. The client signs a `Request` and sends it to every member, or [to one](thin-links.md#how-it-works) if it is large or the link is thin.
+2. Each member [syncs](disk-faults.md#the-batch-log) it as a **direct batch**, and votes for its digest through its wormhole. No member can delay
    it, and its signature needs no check: each correct voter has it from the client's own link.
 3. At 4 matching votes the wormholes commit a timestamped entry and pass it to their replicas.
 4. Each replica applies the batch, fetching it by digest if it lacks it, and replies. With your own application, it first [agrees on the effects](../docs/concepts/protocol.md#verified-execution).

@@ -44,7 +44,7 @@ A busy group may use what the others leave, but never all of it.
 
 | resource, at each member | the shard has | one group gets | beyond that |
 | --- | --- | --- | --- |
-| open direct votes | about 950 | as many as are still free, and twice that for commands | its requests are [proposed](../docs/concepts/protocol.md#proposals) |
+| open direct votes | about 950 | as many as are still free, and twice that for commands | its requests are [proposed](direct-votes.md#proposals) |
 | requests with direct votes | 8,000 a second | at least an equal share | its telemetry is proposed |
 | pending requests | 16 MiB | as much as is still free | each of its clients is read only up to 16 KiB |
 | room in a proposal | 256 requests and 512 KiB | an equal share, commands first, and then what remains | its requests wait for the next proposal |
@@ -58,5 +58,5 @@ The next limits hold while other clients send small requests. They keep several 
 | shared by the clients beyond that, in turn | 32 times that rate, with a burst of 50 ms. It halves for each 100 ms in which rounds take over half of the thread's time, down to the reserved rate. |
 | unanswered requests of all of a client's sessions | 4, or more up to 64 operations; beyond that one every 50 ms. One at a time while its last requests were [expensive](../docs/reference/limits.md#work). |
 
-A proposal may mix groups. If one of them [gets no votes](../docs/concepts/protocol.md#compaction) for 50 ms plus 4 commit times, the members close the proposal, and
+A proposal may mix groups. If one of them [gets no votes](lsm-store.md#compaction-records) for 50 ms plus 4 commit times, the members close the proposal, and
 the other groups' requests go into the next.

@@ -143,3 +143,14 @@ No limit drops a gateway's frame:
 | its connection is no longer retained, or is from before a format or a restore | it is published in the same way, and not stored |
 | the [work limits](../docs/reference/limits.md#work) | the gateway sends it again |
 | a stream's size | it is added; the stream [drops old events](../docs/reference/limits.md#shared-streams) and reports the gap |
+
+### Source times
+
+A 56-bit tag has the years 1970 to 2068.
+
+| the tag | its offset in `--time-zone` | `ambiguous_time` |
+| --- | --- | --- |
+| has the bit | summer time | no |
+| lacks it in winter, or standard time would be over 30 minutes ahead of the gateway's clock | by the zone's rules | only in the repeated hour of autumn |
+| lacks it in the first 3 days of summer time, or in the repeated hour | standard time | yes |
+| lacks it in the rest of summer | summer time | yes |

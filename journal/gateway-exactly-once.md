@@ -52,3 +52,17 @@ j60870 is under the GPL, which does not fit Apache-2.0, so it is only the outsta
 Apache PLC4X has an IEC 104 driver, which was not evaluated: the rules above need control of the
 acknowledgements, of the moment of the write and of the socket's close. The protocol code in
 `grid.iec104` depends on the JDK alone, so the replica image gains no library from it.
+
+## Rules in detail
+
+| what happened | result |
+| --- | --- |
+| a positive confirmation that counts | `succeeded`: the outstation accepted it |
+| with `--feedback`: any positive confirmation of an execute, and then the point reads good in that position | `succeeded`: the equipment is in position, whatever moved it |
+| a negative confirmation that counts, no gateway connected for 2 s, or a point or value that IEC 104 cannot represent | `failed` |
+| a tag or a cancellation preceded the claim | `failed` |
+| the spool has the command, but the group has lost its claim; also if it is tagged or cancelled | `unknown` |
+| it expired before it was written | `expired` |
+| a confirmation or termination that does not count | `unknown` |
+| no confirmation, awaited termination or feedback in time, or a refusal while one is awaited | `unknown` |
+| the connection ended after the write, or the gateway was killed after the claim | `unknown` |

@@ -75,7 +75,7 @@ It could not be the shipped outstation: it is under the GPL, and has its own thr
 
 ## Rules in detail
 
-`SeededGatewayTest` runs the shipped gateway core, grid application and [outstation](../docs/reference/cli.md#outstation) in one thread, on simulated time.
+`SeededGatewayTest` runs the shipped gateway core, grid application and [outstation](../docs/tasks/gateway.md#try-it-without-hardware) in one thread, on simulated time.
 There are two gateways and one copy of the group's state, so replication is not part of it.
 
     mvn -Dquick package -pl gateway -am -Dsurefire.failIfNoSpecifiedTests=false \

@@ -52,7 +52,7 @@ orders a rebuild or a replay, pins an image, forces a cold start, truncates a lo
 | `DIVERGED` | no 4 votes for the next checkpoint match, and 3 or more differ from the most frequent; clears at a checkpoint or a replay. Or 3 hosts report that their replicas, none rebuilt since, contradict one committed checkpoint; that clears at an activation or a replay |
 | `DIVERGENCE_UNDECIDED` | 1 or 2 votes for the next checkpoint differ from the most frequent, and the active members that have not voted cannot make 4 match; clears at a checkpoint, a replay or `DIVERGED` |
 | `REPLICA_DIVERGED`, `APPLICATION_FAILED` | this host's replica sent a `FailureReport` |
-| `TRANSFER_TOO_SLOW` | a host's measured rate is below what [rebuilds need](../docs/concepts/recovery.md#admission) |
+| `TRANSFER_TOO_SLOW` | a host's measured rate is below what [rebuilds need](measured-admission.md#admission) |
 | `EXPOSURE_EXCEEDED` | a slot is older than the exposure bound allows |
 | `CRASH_LOOP` | 3 crashes, each within a minute of the last; lasts until the exclusion, and for 5 minutes unless a replay ends it or this wormhole loads a snapshot |
 | `IMAGE_REFUSED` | the image is missing or altered |

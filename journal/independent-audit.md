@@ -309,9 +309,9 @@ the commands ran at commit `65cf3f9`**, before the present ordering, swaps and s
 | All members deliver one order and agree on every view, whoever lies, stalls or equivocates | scenario: `ONE_ORDER`, `VIEW_SUCCESSION` | held, as clients see it |
 | A client accepts only 3 matching answers | scenario: 2 replicas tell the same lie first; the negative control | held; 3 liars break 8 checks |
 | With at most 2 bad replicas, no answer is wrong | scenario: `RIGHT_ANSWER`, `NO_FORGERY` | held |
-| With at most 2 bad replicas, commands take at most 200 ms | scenario: `DEADLINE` | held on 24 cores; **[missed](../docs/tasks/audit.md#the-deadline) on 8** |
+| With at most 2 bad replicas, commands take at most 200 ms | scenario: `DEADLINE` | held on 24 cores; **[missed](#the-deadline) on 8** |
 | A rebuilt member rejoins without letting the attacker back in | scenario: rebuilds beside sources of corrupt state; a stolen key after its rebuild; `VIEW_SUCCESSION` | held; none of 588 attempts with a stolen key got an answer |
-| A [client's](../docs/reference/client.md) messages apply at most once, in the order of its calls, by [direct votes](../docs/concepts/protocol.md#direct-votes) or proposals; an urgent command overtakes none of them | all: `NO_DUPLICATE`, `SESSION_ORDER` | held |
+| A [client's](../docs/reference/client.md) messages apply at most once, in the order of its calls, by [direct votes](direct-votes.md#direct-votes) or proposals; an urgent command overtakes none of them | all: `NO_DUPLICATE`, `SESSION_ORDER` | held |
 | An exception that says "not applied" is true | all: `RIGHT_ANSWER` | held |
 | A [read](../docs/concepts/grid.md) sees every write that completed before it | all: `REAL_TIME_ORDER`, `NO_LOSS` | held |
 | A subscriber gets each sequence number once, in order; alarms and commands reach their recipients | all: `ONE_ORDER`, `NO_LOSS`, `NO_FORGERY` | held |

@@ -1,7 +1,7 @@
 # Running replicas on the LSM store
 
 [The store](lsm-store.md) needs three things from a replica: votes on compaction, a throttle, and joiners that follow the newest checkpoint.
-[The protocol](../docs/concepts/protocol.md#compaction) has the rules. No figure for speed was measured for these choices.
+[The protocol](lsm-store.md#compaction-records) has the rules. No figure for speed was measured for these choices.
 
 ## Choices
 

@@ -106,7 +106,7 @@ A planned rebuild is a **swap**:
 1. The host checks the image's digest, and starts a **successor** beside the running **predecessor**.
    A view names it. It neither votes nor answers.
 2. It fetches and verifies the state, and follows the log. Peers and clients connect to it.
-3. Once it has caught up and [warmed up](../docs/concepts/transport.md#the-replicas-jvm), and at least 1 s after step 1, a view removes the predecessor, which its host kills.
+3. Once it has caught up and [warmed up](jvm-profile.md#rules-in-detail), and at least 1 s after step 1, a view removes the predecessor, which its host kills.
 4. The successor syncs through that view, and the next view makes it a member. Only between these two
    views does the slot have no voter.
 5. The host erases the predecessor's directory. Once the predecessor has left the view, every successor may read it, for committed

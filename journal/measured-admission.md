@@ -67,7 +67,7 @@ A rebuild that is due waits until its host has room. The oldest slot goes first.
 - A state's size is the third largest that the slots report, so 2 hostile members cannot choose it. A slot whose member has left keeps the shard's size.
 - A rebuild within T_D / 2 of its bound, or on an unreachable host, starts regardless, and the member leaves at its bound.
   The host still starts the new replica only within its disk space and, once the slot has no member, within the other two limits.
-- A rebuild that exits on a full disk loses its partial copy, unless [its wipe must wait](../docs/concepts/recovery.md#a-rebuild-that-a-host-finds-at-its-start), and waits for admission again.
+- A rebuild that exits on a full disk loses its partial copy, unless [its wipe must wait](restores-and-deleted-state.md#rules-in-detail), and waits for admission again.
 - `TRANSFER_TOO_SLOW` names a host whose rate cannot transfer the largest state in T_D, or all states in 7 intervals.
 
 ### Measured rates

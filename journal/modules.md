@@ -62,8 +62,8 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 | `cli` | the `gridcast` command | `gateway`, `http`, `upgrade` |
 | `hostile` | hostile replicas and clients | `host` |
 | `simulator`, `bench` | the `simulate`, `bench` and `demo` commands; on no other command's class path | `hostile` |
-| `audit` | an [independent](../docs/tasks/audit.md) recorder and checker | `grid`, `hostile` |
-| `fuzz` | the [fuzz targets](../docs/tasks/fuzzing.md) | `cli` |
+| `audit` | an [independent](../docs/tasks/testing.md#the-audit) recorder and checker | `grid`, `hostile` |
+| `fuzz` | the [fuzz targets](fuzzing.md) | `cli` |
 | `test-support` | `@ExpectedFailure`, for the [tests of open bugs](../docs/tasks/testing.md) | JUnit |
 | `examples` | a sample [application](../docs/tasks/applications.md) with its client, and an [extension](../docs/tasks/extensions.md) | `grid` |
 
@@ -71,5 +71,5 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 
 `WormholeCore`, `ReplicaCore`, `LsmService` and `ClientCore` hold the protocol. They have no socket,
 file, thread, clock or random source of their own, so the simulator runs the same code as the
-processes. In a process, one thread owns each core. A replica's ordering thread works in [rounds](../docs/concepts/transport.md#rounds).
+processes. In a process, one thread owns each core. A replica's ordering thread works in [rounds](round-pacing.md#rules-in-detail).
 The batch log's writes, checkpoints and state transfer run on other threads, and the wormhole flushes the device for all replicas.

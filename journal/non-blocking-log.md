@@ -24,3 +24,13 @@ the event loop, one of them at a replica's malformed call; they now use it, at n
 **Not covered.** The JVM writes its own warnings directly to the descriptor.
 
 **Result.** With the full pipe, the outstation gets 4 of 4 commands. Tests: `NonBlockingLogTest`, and `StandardStreamsIT` for a host and an exit.
+
+## Rules in detail
+
+| condition | result |
+| --- | --- |
+| Standard error is more than 1 MiB behind, or cannot be written | The oldest lines are dropped. `log: droppedLineCount=N` marks the gap. |
+| Standard error is behind at exit | The command waits up to 2 s. After 1 s it skips to the last lines, which hold the error. |
+| Standard output is a file, and its disk is full | The partial line is removed, and the exit code is 2. `command` keeps its exit code, since its command was sent. |
+| The file ends in a partial line, as after a power failure | The output begins on a new line, if the command may read the file. |
+| The JVM cannot start | The exit code is 2. |

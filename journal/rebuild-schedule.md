@@ -61,6 +61,6 @@ A shard with fewer than 4 running members starts no rebuild.
   raises `OVERDUE`. Its joiner goes on while it makes progress, for up to 16 × T_D. One that has stalled for T_D / 2 is
   restarted, and keeps the chunks that it has verified; each further attempt gets twice as long. These times begin again after
   the cell has lacked a coordinator for 3 s.
-- **A dead host** uses no turns. On its return it wipes the slots that became due, as [admission](../docs/concepts/recovery.md#admission) allows.
+- **A dead host** uses no turns. On its return it wipes the slots that became due, as [admission](measured-admission.md#admission) allows.
 - **A new pinned image** reaches each slot at its next rebuild, so a rollout takes 7 intervals. See
   [Rollouts](../docs/tasks/rollouts.md).

@@ -84,7 +84,7 @@ client            each member                its worker             wormholes
 | --- | --- | --- |
 | `RESULT` | its worker has finished the round | applies those calls, and doubles the round limit, up to 1,024 |
 | `TIMEOUT` | the round is undecided after 200 ms, or 2 s if it has one call, plus 2 commit times; at once if one of its calls has ended the worker | sets the limit to half the round; rejects a lone call as `not applied`, with the alarm `application_failed` |
-| `THROTTLE` | a sender is [over its share](../docs/reference/limits.md#work) of the worker, and another sender waits | rejects that sender's queued calls but the first, and its new ones for [1 s or more](../docs/reference/limits.md#your-own-application), as `not applied` |
+| `THROTTLE` | a sender is [over its share](../docs/reference/limits.md#work) of the worker, and another sender waits | rejects that sender's queued calls but the first, and its new ones for [1 s or more](../docs/reference/limits.md#work), as `not applied` |
 
 A member may vote for all three. Its timer runs only while the view has 4 members and its worker is loaded, or has been loading for
 30 s. A lone call whose worker exits gets one more worker. Members keep their results while a round is halved, so finding a faulty call does not repeat the

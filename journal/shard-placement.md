@@ -106,7 +106,7 @@ and `--update-bytes`. It assumes that updates are scattered over a large state, 
 
 The exit code is 1 unless all of these hold:
 
-1. A rebuild meets the deadline. A host [admits](../docs/concepts/recovery.md#admission) only as many at once as still meet it.
+1. A rebuild meets the deadline. A host [admits](measured-admission.md#admission) only as many at once as still meet it.
 2. Planned rebuilds use at most half of a host's transfer rate, on average.
 3. They use at most half of `transfers_per_host`, on average. The other halves are kept for suspects.
 4. The updates use at most half of `--cores` (8), and the replicas and their successors fit `--memory-gib` (32).

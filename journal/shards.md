@@ -150,7 +150,7 @@ A checkpoint belongs to the whole shard. Its index depends on the log alone, so 
 | a `CHECKPOINT` [record](../docs/concepts/protocol.md#verified-execution) that names the last checkpoint | bounds a group's memory when small requests write much |
 
 A member votes for that record when a group has changed 12 MiB of state, unless 2 checkpoints are uncommitted. So a group that writes
-fast waits at [its own bound](../docs/concepts/protocol.md#groups-in-a-shard), and leaves room for the shard's other checkpoints.
+fast waits at [its own bound](#groups-in-a-shard), and leaves room for the shard's other checkpoints.
 
 Each group seals its state as it passes the index, and goes on. It writes only the rows that changed, in the background, and nothing if it has had no
 entry. It waits only while 2 of its own checkpoints are unwritten. A member votes for the checkpoint once all groups' files are synced, and keeps

@@ -105,7 +105,7 @@ the members [vote](../docs/concepts/protocol.md#verified-execution) on these:
 
 | scope | limit | beyond it |
 | --- | --- | --- |
-| one call | its [steps and depth](../docs/tasks/applications.md#the-call-budget) | the call is rejected |
+| one call | its [steps and depth](../docs/reference/state-machine.md#the-call-budget) | the call is rejected |
 | one call's time | 2 s to get the same effects at 4 members | the call is rejected as `not applied` |
 | one client's calls that time out | one in 8 s | after the second, its calls are rejected as `not applied` until the 8 s have passed |
 | one client's backlog | 120 ms, repaid at a quarter of the time | while another client waits, its queued calls but the first are rejected as `not applied`, and so are its new ones for 1 s; after a slow first call, for 3 times its duration, up to 6 s |

@@ -70,7 +70,7 @@ The stream gets the flag at the lease's end, and not after the 4 s of a read. A 
 
 ## Rules in detail
 
-An application's [timers](../docs/tasks/applications.md#timers) are rows of its group's state. No entry is committed until one is due.
+An application's [timers](../docs/reference/state-machine.md#timers) are rows of its group's state. No entry is committed until one is due.
 
 1. Each member estimates the agreed time from its wormhole's entries and lease certificates.
 2. When the earliest timer is due by that estimate, the member votes for an empty `TIMER` [record](../docs/concepts/protocol.md#verified-execution). The record's subject is

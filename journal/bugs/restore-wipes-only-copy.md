@@ -8,7 +8,7 @@ successor had joined, the directory survived, but a successor supplies no peer.
 
 **Cause.** The two directories alternate, so the second rebuild's `wipePending` names the copied one.
 
-**Fix.** `WipeDeferral`: before a boot's first wipe in a slot, an existing directory is [searched first](../../docs/concepts/recovery.md#a-rebuild-that-a-host-finds-at-its-start) while the group has no
+**Fix.** `WipeDeferral`: before a boot's first wipe in a slot, an existing directory is [searched first](../restores-and-deleted-state.md#rules-in-detail) while the group has no
 running quorum. A `Join` says whether the wipe was deferred, so it stays pending in the log, and the state machine admits no occupant with a pending wipe.
 
 Waiting for a quorum alone would block a group that needs this slot. So a joiner that has synced moves the rebuild to the other endpoint. That trusts its `Synced`
