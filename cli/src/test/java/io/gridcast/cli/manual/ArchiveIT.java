@@ -1,0 +1,65 @@
+package io.gridcast.cli.manual;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the documentation in the release archive. A build with -Dquick has no Javadoc. */
+class ArchiveIT {
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void unpackArchive() throws IOException, InterruptedException {
+    String archive = System.getProperty("gridcast.archive");
+    Process tar =
+        new ProcessBuilder("tar", "--extract", "--strip-components=1", "--file", archive)
+            .directory(directory.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    assertThat(tar.waitFor()).isZero();
+  }
+
+  @Test
+  void hasTheManualWithoutABrokenLink() throws IOException {
+    assertThat(directory.resolve("README.md")).isNotEmptyFile();
+    assertThat(LinkChecker.listBrokenLinks(directory)).isEmpty();
+  }
+
+  @Test
+  void hasTheExamplesWithoutBuildOutput() {
+    assertThat(directory.resolve("examples/historian.py")).isNotEmptyFile();
+    for (String project : List.of("examples", "examples/feeder")) {
+      assertThat(directory.resolve(project + "/pom.xml")).isNotEmptyFile();
+      assertThat(directory.resolve(project + "/src/main/java")).isNotEmptyDirectory();
+      assertThat(directory.resolve(project + "/target")).doesNotExist();
+    }
+  }
+
+  @Test
+  void hasTheJavadocOfEachPublicModule() throws IOException {
+    List<String> entryNames = new ArrayList<>();
+    try (Stream<Path> jars = Files.list(directory.resolve("javadoc"))) {
+      for (Path jar : jars.toList()) {
+        try (ZipFile zip = new ZipFile(jar.toFile())) {
+          zip.stream().forEach(entry -> entryNames.add(entry.getName()));
+        }
+      }
+    }
+
+    assertThat(entryNames)
+        .contains(
+            "io/gridcast/api/StateMachine.html",
+            "io/gridcast/client/GroupClient.html",
+            "io/gridcast/grid/client/GridClient.html",
+            "io/gridcast/testkit/TestGroup.html");
+  }
+}
