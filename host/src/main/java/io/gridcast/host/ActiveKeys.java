@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Keeps the key file that the wormhole reads. It follows the bundle's, which an operator can
  * replace at any time, and adds the previous control key until every host of the cell has the new
- * one.
+ * one. It never returns to an earlier control key, which may have been replaced after a theft.
  */
 final class ActiveKeys {
   static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -27,6 +27,7 @@ final class ActiveKeys {
   private final Consumer<String> log;
   private WormholeKeys active;
   private boolean isLoaded;
+  private boolean isBundleObsolete;
   private int rotatedHostMask;
   private String lastProgress = "";
 
@@ -36,7 +37,7 @@ final class ActiveKeys {
     this.log = log;
     WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
     active = Files.exists(getFile(bundle)) ? WormholeKeys.read(getFile(bundle)) : configured;
-    writeKeys(listControlKeys(configured), configured);
+    adoptKeys(configured);
     isLoaded = true; // The wormhole reads the file at its start.
   }
 
@@ -80,7 +81,7 @@ final class ActiveKeys {
                 slot -> bundle.inventory().getCellHosts(bundle.host().cell()).get(slot).name())
             .toList();
     if (waitingHosts.isEmpty()) {
-      writeKeys(List.of(active.controlKeys().get(0)), active);
+      writeKeys(List.of(active.controlKeys().get(0)), active.controlKeyVersion(), active);
     } else {
       reportProgress(
           "accepts the previous control key until hosts=" + waitingHosts + " have the new one");
@@ -89,29 +90,41 @@ final class ActiveKeys {
 
   private void followBundle() throws IOException {
     WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
-    if (!configured.publicKey().equals(active.publicKey()) || !hasActiveControlKey(configured)) {
+    reportObsoleteControlKey(configured);
+ if (!configured.publicKey().equals(active.publicKey()) || hasNewerControlKey(configured)) {
       // Clients accept only the signing key that the present placement names.
       HostBundle.open(bundle.directory()).checkKeys(configured);
-      writeKeys(listControlKeys(configured), configured);
+      adoptKeys(configured);
     } else if (Files.notExists(getFile(bundle))) {
-      writeKeys(active.controlKeys(), active);
+      writeKeys(active.controlKeys(), active.controlKeyVersion(), active);
     }
   }
 
-  /** After an unfinished rotation, only the oldest key is known to every host. */
-  private List<byte[]> listControlKeys(WormholeKeys configured) {
+  private void adoptKeys(WormholeKeys configured) throws IOException {
     List<byte[]> keys = active.controlKeys();
-    return hasActiveControlKey(configured)
-        ? keys
-        : List.of(configured.controlKeys().get(0), keys.get(keys.size() - 1));
+    if (hasNewerControlKey(configured)) {
+      // After an unfinished rotation, only the oldest key is known to every host.
+      keys = List.of(configured.controlKeys().get(0), keys.get(keys.size() - 1));
+    }
+    writeKeys(keys, Math.max(active.controlKeyVersion(), configured.controlKeyVersion()), configured);
   }
 
-  private boolean hasActiveControlKey(WormholeKeys configured) {
-    return Arrays.equals(configured.controlKeys().get(0), active.controlKeys().get(0));
+  private boolean hasNewerControlKey(WormholeKeys configured) {
+    return configured.controlKeyVersion() > active.controlKeyVersion();
   }
 
-  private void writeKeys(List<byte[]> controlKeys, WormholeKeys signer) throws IOException {
-    WormholeKeys keys = new WormholeKeys(controlKeys, signer.privateKey(), signer.publicKey());
+  private void reportObsoleteControlKey(WormholeKeys configured) {
+    boolean isObsolete = !hasNewerControlKey(configured)
+        && !Arrays.equals(configured.controlKeys().get(0), active.controlKeys().get(0));
+    if (isObsolete && !isBundleObsolete) {
+      log.accept("%s ignores the control key in file=%s, since control_version=%s is not above its own %s"
+          .formatted(bundle.host().name(), bundle.getKeyFile(), configured.controlKeyVersion(), active.controlKeyVersion()));
+    }
+    isBundleObsolete = isObsolete;
+  }
+
+  private void writeKeys(List<byte[]> controlKeys, long version, WormholeKeys signer) throws IOException {
+    WormholeKeys keys = new WormholeKeys(controlKeys, version, signer.privateKey(), signer.publicKey());
     InheritedOwnership.writeFile(getFile(bundle), ConfigWriter.formatKeys(keys));
     active = keys;
     isLoaded = false;

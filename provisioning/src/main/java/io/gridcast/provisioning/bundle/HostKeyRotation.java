@@ -25,7 +25,7 @@ public final class HostKeyRotation {
   public static List<Path> rotateWormholeKey(Deployment deployment, String hostName)
       throws IOException {
     HostBundle host = deployment.getHostBundle(hostName);
-    byte[] controlKey = WormholeKeys.read(host.getKeyFile()).controlKeys().get(0);
+    WormholeKeys previous = WormholeKeys.read(host.getKeyFile());
     CellPlacements placements = new CellPlacements(deployment, host.host().cell());
     placements.fetchPlacement();
     Placement placement = placements.getPlacement();
@@ -34,7 +34,7 @@ public final class HostKeyRotation {
         deployment.getDirectory(),
         deployment.getGroupDescriptor(0).withRotatedKeys(placement.keys()));
 
-    WormholeKeys keys = ConfigWriter.generateKeys(controlKey);
+    WormholeKeys keys = ConfigWriter.generateKeys(previous.controlKeys().get(0), previous.controlKeyVersion());
     List<VerificationKey> publicKeys =
         new ArrayList<>(placement.keys().selectWormholeKeys(host.wormholeKeys()));
     publicKeys.set(host.getSlot(), keys.publicKey());
@@ -51,13 +51,17 @@ public final class HostKeyRotation {
     }
     Map<Path, WormholeKeys> files = new LinkedHashMap<>();
     List<byte[]> controlKeys = List.of(ConfigWriter.generateControlKey());
+    // The clock orders this rotation after those that an old copy of the directory lacks.
+    long version = System.currentTimeMillis();
     for (HostSpec host : deployment.getInventory().getCellHosts(cell)) {
       Path file = deployment.getHostBundle(host.name()).getKeyFile();
       WormholeKeys keys = WormholeKeys.read(file);
-      files.put(file, new WormholeKeys(controlKeys, keys.privateKey(), keys.publicKey()));
+      files.put(file, keys);
+      version = Math.max(version, keys.controlKeyVersion() + 1);
     }
     for (Map.Entry<Path, WormholeKeys> file : files.entrySet()) {
-      InheritedOwnership.writeFile(file.getKey(), ConfigWriter.formatKeys(file.getValue()));
+      WormholeKeys keys = new WormholeKeys(controlKeys, version, file.getValue().privateKey(), file.getValue().publicKey());
+ InheritedOwnership.writeFile(file.getKey(), ConfigWriter.formatKeys(keys));
     }
     return List.copyOf(files.keySet());
   }

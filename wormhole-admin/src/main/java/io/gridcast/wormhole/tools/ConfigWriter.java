@@ -66,7 +66,7 @@ public final class ConfigWriter {
     byte[] controlKey = generateControlKey();
     List<VerificationKey> publicKeys = new ArrayList<>();
     for (Path keyFile : keyFiles) {
-      WormholeKeys keys = generateKeys(controlKey);
+      WormholeKeys keys = generateKeys(controlKey, 0);
       writePrivateFile(keyFile, formatKeys(keys));
       publicKeys.add(keys.publicKey());
     }
@@ -80,12 +80,12 @@ public final class ConfigWriter {
   }
 
   /** Returns {@code controlKey} with a new signing key. */
-  public static WormholeKeys generateKeys(byte[] controlKey) {
+  public static WormholeKeys generateKeys(byte[] controlKey, long controlKeyVersion) {
     KeyPair pair = generateKeyPair();
     byte[] x509 = pair.getPublic().getEncoded(); // Ends with the raw key (RFC 8410).
     String publicKey = HexFormat.of().formatHex(x509, x509.length - Digest.BYTES, x509.length);
     return new WormholeKeys(
-        List.of(controlKey), pair.getPrivate(), VerificationKey.parseHex(publicKey));
+        List.of(controlKey), controlKeyVersion, pair.getPrivate(), VerificationKey.parseHex(publicKey));
   }
 
   /** Returns the content of a key file. */
@@ -93,6 +93,7 @@ public final class ConfigWriter {
     HexFormat hex = HexFormat.of();
     Map<String, Object> values = new HashMap<>();
     values.put("control_secret", hex.formatHex(keys.controlKeys().get(0)));
+    values.put("control_version", keys.controlKeyVersion());
     if (keys.controlKeys().size() > 1) {
       values.put("previous_control_secret", hex.formatHex(keys.controlKeys().get(1)));
     }

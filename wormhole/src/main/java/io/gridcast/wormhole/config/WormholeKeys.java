@@ -15,9 +15,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 
-/** One wormhole's secrets. During a rotation, the cell's previous control key follows the new. */
+/**
+ * One wormhole's secrets. During a rotation, the cell's previous control key follows the new.
+ *
+ * @param controlKeyVersion rises with each rotation; 0 for the cell's initial control key
+ */
 public record WormholeKeys(
-    List<byte[]> controlKeys, PrivateKey privateKey, VerificationKey publicKey) implements Signer {
+    List<byte[]> controlKeys, long controlKeyVersion, PrivateKey privateKey, VerificationKey publicKey) implements Signer {
   private static final String ALGORITHM = "Ed25519";
 
   public static WormholeKeys read(Path path) throws IOException {
@@ -27,10 +31,11 @@ public record WormholeKeys(
     if (file.containsKey("previous_control_secret")) {
       controlKeys.add(file.getValue("previous_control_secret", parser));
     }
+    long version = file.containsKey("control_version") ? file.getValue("control_version", Long::parseLong) : 0;
     PrivateKey privateKey = file.getValue("signing_secret", WormholeKeys::parsePrivateKey);
     VerificationKey publicKey = file.getValue("public_key", VerificationKey::parseHex);
     file.rejectUnreadKeys();
-    return new WormholeKeys(List.copyOf(controlKeys), privateKey, publicKey);
+    return new WormholeKeys(List.copyOf(controlKeys), version, privateKey, publicKey);
   }
 
   @Override

@@ -1,0 +1,91 @@
+package io.gridcast.host;
+
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostKeyRotation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import org.junit.jupiter.api.BeforeEach;
+import io.gridcast.wormhole.config.WormholeKeys;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import io.gridcast.wormhole.tools.AdminClient;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A host never accepts a replaced control key again. */
+class ActiveKeysTest {
+  @TempDir Path directory;
+  private final List<String> logLines = new ArrayList<>();
+  private Deployment deployment;
+  private HostBundle bundle;
+  private String initialKeyFile;
+
+  @BeforeEach
+  void createDeployment() throws IOException {
+    deployment = Deployment.createDevelopment(directory, Inventory.createLocal(1, 7400), null);
+    bundle = deployment.getHostBundles().get(0);
+    initialKeyFile = Files.readString(bundle.getKeyFile());
+  }
+
+  @Test
+  void ignoresReplacedControlKeyWhileRunningAndAtRestart() throws IOException {
+    byte[] newKey = rotateControlKey();
+    ActiveKeys running = startHost();
+
+    Files.writeString(bundle.getKeyFile(), initialKeyFile);
+    pollKeys(running);
+    assertThat(readActiveKeys().controlKeys()).containsExactly(newKey);
+    pollKeys(running);
+    assertThat(logLines).singleElement().asString().contains("control_version=0");
+    startHost();
+    assertThat(readActiveKeys().controlKeys()).containsExactly(newKey);
+  }
+
+  @Test
+  void takesOnlyTheSigningKeyFromAnOldDirectory() throws IOException {
+    WormholeKeys signer = ConfigWriter.generateKeys(WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0), 0);
+    byte[] newKey = rotateControlKey();
+    startHost();
+
+    Files.writeString(bundle.getKeyFile(), ConfigWriter.formatKeys(signer));
+    startHost();
+    assertThat(readActiveKeys().publicKey()).isEqualTo(signer.publicKey());
+    assertThat(readActiveKeys().controlKeys()).containsExactly(newKey);
+  }
+
+  @Test
+  void takesNewControlKeyFromAnOldDirectory() throws IOException {
+    byte[] firstKey = rotateControlKey();
+    ActiveKeys running = startHost();
+    while (System.currentTimeMillis() <= readActiveKeys().controlKeyVersion()) {
+      Thread.onSpinWait();
+    }
+
+    Files.writeString(bundle.getKeyFile(), initialKeyFile);
+    byte[] secondKey = rotateControlKey();
+    pollKeys(running);
+    assertThat(readActiveKeys().controlKeys()).containsExactly(secondKey, firstKey);
+  }
+
+  private byte[] rotateControlKey() throws IOException {
+    HostKeyRotation.rotateControlKey(deployment, 0);
+    return WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0);
+  }
+
+  private ActiveKeys startHost() throws IOException {
+    return new ActiveKeys(bundle, logLines::add);
+  }
+
+  private void pollKeys(ActiveKeys keys) throws IOException {
+    keys.updateKeys(new AdminClient(directory.resolve("no-socket"), Duration.ofSeconds(1)));
+  }
+
+  private WormholeKeys readActiveKeys() throws IOException {
+    return WormholeKeys.read(ActiveKeys.getFile(bundle));
+  }
+}
