@@ -1,13 +1,15 @@
-# A forged backup can stop its whole shard (open)
+# A forged backup can stop its whole shard
 
-**Found by.** A reviewer (a model) suspected it from the source. A unit test reproduced the exception; the rest follows from the source.
+Fixed for forged rows. **Open** for a forged structure of the files, which is suspected from the source and has no test.
 
-**How it shows.** Someone who can write a backup's directory replaces a row of the replica's own, such as the origin, and recomputes the digests. The administrator
-restores it without `--digest`. Every replica throws while it applies the committed `ADOPT` record, and again after each restart. The shard's other groups stop too.
+**Found by.** A reviewer (a model) suspected it from the source. A unit test reproduced the exception.
 
-**Cause.** Members vote once the files match their digests. They decode the rows only after the commit, and treat a malformed row as local damage.
+**Cause.** Someone who can write a backup's directory replaces a row of the replica's own, such as the origin, and recomputes the digests. Members vote once
+the files match their digests. They decode the rows only after the commit, and treat a malformed row as local damage, so each exits, and again after each restart.
 
-**Options, not built.** Catching the exception at the adoption misses the rows that are decoded later, such as sessions and streams. Decoding all of them before the
-vote needs a checker for each section. A signature on the index would need a key that survives the loss of the deployment.
+**Fix.** Before it sends a file, `restore` decodes the replica's own rows and compares those that refer to each other: sessions and replies, stream headers and pages.
+The application's rows are not read, since they can only fail its calls. Their blocks, the filters and the manifest's sizes are thus checked only against the digests.
 
-**Test.** `AdoptionTest.malformedOriginRowDoesNotEndTheReplica` is expected to fail.
+**Rejected.** Catching the exception at the adoption misses the rows that are decoded later. A signature on the index would need a key that survives the loss of the deployment.
+
+**Test.** `AdoptionTest.runsOnEveryForgedStateThatIsNotRefused` changes one row in each of 1,000 states, and adopts and uses each that passes. Its states have no outbox or timer.

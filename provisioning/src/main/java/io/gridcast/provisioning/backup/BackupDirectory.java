@@ -5,6 +5,7 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.replica.execution.SnapshotValidator;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
@@ -106,16 +107,23 @@ final class BackupDirectory {
     }
   }
 
-  /** Verifies every byte of the snapshot's files, and opens them. */
+  /** Verifies every byte of the snapshot's files and the replica's rows, and opens the files. */
   OfflineCheckpoint openFiles(GroupSnapshot snapshot) throws IOException {
+    OfflineCheckpoint files = null;
     try {
-      return OfflineCheckpoint.openCheckpoint(
-          FileSystemDisk.openReadOnly(path),
-          snapshot.group(),
-          snapshot.root(),
-          LsmOptions.DEFAULT,
-          ForkJoinPool.commonPool());
+      files =
+          OfflineCheckpoint.openCheckpoint(
+              FileSystemDisk.openReadOnly(path),
+              snapshot.group(),
+              snapshot.root(),
+              LsmOptions.DEFAULT,
+              ForkJoinPool.commonPool());
+      SnapshotValidator.checkRows(snapshot.group(), files::forEachRow);
+      return files;
     } catch (DamagedStateException | MalformedDataException e) {
+      if (files != null) {
+        files.close();
+      }
       throw new IOException("backup=" + path + " is damaged: " + e.getMessage(), e);
     }
   }

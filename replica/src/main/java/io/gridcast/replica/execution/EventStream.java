@@ -72,6 +72,10 @@ abstract class EventStream implements Encodable {
       }
       stored = rows.get(0).getValue();
     }
+    return decodePage(stored);
+  }
+
+  static List<Event> decodePage(byte[] stored) {
     return Decoder.decode(stored, in -> in.getList(in.getRemaining(), Event::readFrom));
   }
 

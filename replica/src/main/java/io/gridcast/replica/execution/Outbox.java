@@ -117,6 +117,10 @@ final class Outbox extends EventStream {
     }
   }
 
+  boolean hasTotals(long expectedCount, long expectedBytes) {
+    return eventCount == expectedCount && payloadBytes == expectedBytes;
+  }
+
   boolean hasRoom(int addedCount, long addedBytes) {
     return eventCount + addedCount <= MAX_EVENTS && payloadBytes + addedBytes <= MAX_PAYLOAD_BYTES;
   }

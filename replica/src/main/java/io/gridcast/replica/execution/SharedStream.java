@@ -116,6 +116,12 @@ final class SharedStream extends EventStream {
     new TreeMap<>(bytesByShare).forEach((id, byteCount) -> encoder.putInt(id).putLong(byteCount));
   }
 
+  boolean hasTotals(Map<Integer, Long> expectedBytesByShare) {
+    return bytesByShare.equals(expectedBytesByShare)
+        && storedBytes == bytesByShare.values().stream().mapToLong(Long::longValue).sum()
+        && evictionSequence <= nextSequence;
+  }
+
   private void closePage() {
     int earlierShareCount = bytesByShare.size();
     long earlierBytes = storedBytes;

@@ -14,8 +14,8 @@ final class StateKeys {
   static final int GROUP_USAGE = 8;
   static final int USAGE = 9;
   static final int TIMER = 16;
-  private static final int CLIENT = 1;
-  private static final int REPLY = 2;
+  static final int CLIENT = 1;
+  static final int REPLY = 2;
   private static final int QUEUE = 10;
 
   static final byte[] METADATA = {0};

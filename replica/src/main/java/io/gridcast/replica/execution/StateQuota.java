@@ -202,7 +202,7 @@ final class StateQuota {
     return changedTotal != null ? changedTotal : readUsage(StateKeys.TOTAL_USAGE);
   }
 
-  private Usage readUsage(byte[] key) {
+  Usage readUsage(byte[] key) {
     byte[] stored = store.get(key);
     return stored == null
         ? new Usage(0, 0, 0)

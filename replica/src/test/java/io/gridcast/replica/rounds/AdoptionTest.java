@@ -1,7 +1,7 @@
 package io.gridcast.replica.rounds;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
@@ -11,19 +11,23 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
-import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.replica.execution.SnapshotValidator;
+import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,11 +111,71 @@ class AdoptionTest {
   }
 
   @Test
-  @ExpectedFailure("forged-backup-stops-shard")
-  void malformedOriginRowDoesNotEndTheReplica() {
+  void refusesMalformedOriginRow() {
     source.store.put(ORIGIN_KEY, new byte[1]);
 
-    assertThatCode(this::adoptSource).doesNotThrowAnyException();
+    assertThatThrownBy(this::validateSource).isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void runsOnEveryForgedStateThatIsNotRefused() {
+    fillSource();
+    validateSource();
+    Random random = new Random(1);
+    int refusedCount = 0;
+    for (int trial = 0; trial < 1000; trial++) {
+      AdoptionTest forged = new AdoptionTest();
+      forged.fillSource();
+      forged.forgeRow(random);
+      try {
+        forged.validateSource();
+      } catch (MalformedDataException e) {
+        refusedCount++;
+        continue;
+      }
+      forged.adoptSource();
+      runWorkload(forged.target);
+      forged.target.restoreFromCheckpoint();
+      forged.target.replaceKeys();
+      runWorkload(forged.target);
+    }
+    assertThat(refusedCount).isBetween(100, 900);
+  }
+
+  private void fillSource() {
+    runWorkload(source);
+    source.executor.sealCheckpoint();
+  }
+
+  private static void runWorkload(VerifiedMember member) {
+    member.commitView(0, GroupLimits.DEFAULT);
+    member.commitRequest(CLIENT, createUpdate('a'));
+    member.commitRequest(ClientId.ofConsole(0), new Operation(Operation.Kind.MULTICAST, KEY));
+    member.decideAllRounds();
+    assertThat(member.executor.getStreams().readEvents(StreamKey.GROUP, 1)).isNotEmpty();
+  }
+
+  private void forgeRow(Random random) {
+    List<Map.Entry<byte[], byte[]>> rows = listRows(source);
+    Map.Entry<byte[], byte[]> row = rows.get(random.nextInt(rows.size()));
+    byte[] value = row.getValue().clone();
+    int index = random.nextInt(value.length);
+    value[index] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    switch (random.nextInt(8)) {
+      case 0 -> source.store.delete(row.getKey());
+      case 1 -> source.store.put(row.getKey(), Arrays.copyOf(value, index));
+      default -> source.store.put(row.getKey(), value);
+    }
+  }
+
+  private void validateSource() {
+    SnapshotValidator.checkRows(
+        0,
+        (fromKey, toKey, action) ->
+            source
+                .store
+                .scan(fromKey, toKey, Integer.MAX_VALUE)
+                .forEach(row -> action.accept(row.getKey(), row.getValue())));
   }
 
   private void adoptSource() {

@@ -8,10 +8,12 @@ import io.gridcast.storage.blockfile.BlockCache;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.FileImport;
+import io.gridcast.storage.memtable.Memtable;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +89,18 @@ public final class OfflineCheckpoint implements AutoCloseable {
   /** Returns the rows, which can be read until this checkpoint is closed. */
   public Snapshot openState() {
     return new Snapshot(manifest.runs(), catalog, new BlockCache(CACHE_BYTES));
+  }
+
+  /** Passes each row with {@code fromKey <= key < toKey} to {@code action}, in key order. */
+  public void forEachRow(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> action) {
+    openState()
+        .iterateRange(fromKey, toKey)
+        .forEachRemaining(
+            row -> {
+              if (!Memtable.isTombstone(row.getValue())) {
+                action.accept(row.getKey(), row.getValue());
+              }
+            });
   }
 
   @Override
