@@ -1,12 +1,13 @@
-# A group that moves back sees replica keys return to its view
+# The audit refused the keys of a group that moved back
 
-**This bug is open.**
+Fixed in the checker. Found by an independent tester (a model).
 
-**Found by.** An independent tester (a model), with the history checker.
+**How it showed.** A group moved to another shard, and back before the first shard's slots were rebuilt. Its views then listed keys that had left them.
 
-**How it shows.** A group moves to another shard, and back before the first shard's slots are rebuilt. Its views then list keys that had left them.
-The checker and the audit report that as a violation. No client got a wrong answer.
+**Why the checker was wrong.** The rule keeps an excluded or rebuilt incarnation out. These incarnations never left their shard's view, and served its other groups throughout.
+To hold the rule for a group, a move back would have to wait for 7 rebuilds.
 
-**Cause.** Those incarnations never left their shard, so their keys were not retired. The rule that a key never returns holds for a shard's views, but no longer for a group's.
+**Fix.** With `--moves`, a key may return only in a view that brings a whole new quorum, and only from the last view before one departure.
+A key that left its shard's view, before the move or during the absence, is still reported. Without the option the rule is unchanged.
 
-**Test.** None.
+**Tests.** `CheckerTest.acceptsReturningKeysOnlyAtTheArrivalInTheirShard` and `detectsKeyThatLeftItsShardBeforeTheMove`.

@@ -4,19 +4,24 @@ import io.gridcast.audit.check.Checker;
 import io.gridcast.audit.check.Summary;
 import io.gridcast.audit.check.Verdict;
 import io.gridcast.audit.commands.CommandScenario;
+import io.gridcast.audit.history.BackupPrefix;
 import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.recorder.Clock;
 import io.gridcast.audit.recorder.Recorder;
 import io.gridcast.audit.scenario.Scenario;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.provisioning.backup.Restore;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -55,6 +60,41 @@ public final class AuditCommand {
       return history;
     }
   }
+
+  /** Continues a history from the backup that the deployment has restored. */
+  static final class RestoreOptions {
+    @Option(
+        names = "--continue",
+        required = true,
+        paramLabel = "FILE",
+        description = "The history during which the restored backup was taken.")
+    Path historyFile = Path.of("");
+
+    @Option(names = "--backup", required = true, paramLabel = "DIR", description = "That backup.")
+    Path backupDirectory = Path.of("");
+
+    @Option(
+        names = "--backup-start",
+        required = true,
+        paramLabel = "INSTANT",
+        description = "When that backup began.")
+    Instant backupStart = Instant.EPOCH;
+
+    History readPrefix() throws IOException {
+      return BackupPrefix.selectPrefix(
+          History.read(historyFile),
+          new Restore(backupDirectory)
+              .getIndex().snapshots().stream()
+                  .collect(Collectors.toMap(GroupSnapshot::group, GroupSnapshot::lastIndex)),
+          ChronoUnit.MICROS.between(Instant.EPOCH, backupStart));
+    }
+  }
+
+  @Option(
+      names = "--moves",
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Groups may move between shards.")
+  private boolean allowsMoves;
 
   public static void main(String[] arguments) {
     System.exit(
@@ -115,11 +155,15 @@ public final class AuditCommand {
               names = "--deadline",
               description = "Also check the deadline, after a warm-up of 8 s.")
           boolean deadlinePromised,
+      @CommandLine.ArgGroup(exclusive = false) @Nullable RestoreOptions restore,
       @Mixin LoadOptions load)
       throws IOException, InterruptedException {
     load.checkRate();
     try (Recorder recorder =
         new Recorder(Deployment.open(directory), load.ratePerSecond, load.seed)) {
+      if (restore != null) {
+        recorder.continueHistory(restore.readPrefix());
+      }
       recorder.startLoad();
       System.err.println(Instant.now() + " load started; seed=" + load.seed);
       List<Phase> phases =
@@ -173,8 +217,8 @@ public final class AuditCommand {
     return new Phase(name, startMicros, Clock.readMicros(), deadlinePromised);
   }
 
-  private static int printVerdict(History history, List<String> failures) {
-    Verdict verdict = Checker.checkHistory(history);
+  private int printVerdict(History history, List<String> failures) {
+    Verdict verdict = Checker.checkHistory(history, allowsMoves);
     System.out.println(Summary.formatSummary(history));
     System.out.print(verdict.formatTable());
     List<Object> problems = new ArrayList<>(verdict.listViolatedPromises());

@@ -26,6 +26,11 @@ public final class Checker {
   private Checker() {}
 
   public static Verdict checkHistory(History history) {
+    return checkHistory(history, false);
+  }
+
+  /** With {@code allowsMoves}, a group may change its shard. */
+  public static Verdict checkHistory(History history, boolean allowsMoves) {
     Verdict verdict = new Verdict();
     verdict.checkCondition(
         Promise.AVAILABILITY,
@@ -33,7 +38,7 @@ public final class Checker {
         "no call was applied");
     for (int group : history.calls().stream().map(Call::group).distinct().sorted().toList()) {
       GroupHistory groupHistory = new GroupHistory(history, group);
-      List<Delivery> groupStream = StreamChecker.checkStreams(groupHistory, verdict);
+      List<Delivery> groupStream = StreamChecker.checkStreams(groupHistory, allowsMoves, verdict);
       List<OrderChecker.AppliedWrite> writes =
           new OrderChecker(groupHistory, verdict).checkOrder(groupStream);
       Map<Long, Long> numbersByCallId =

@@ -8,7 +8,10 @@ public enum Promise {
   NO_DUPLICATE,
   /** All subscribers see one stream, without holes, at the positions that senders were told. */
   ONE_ORDER,
-  /** Views are numbered consecutively, and a key that has left never returns. */
+  /**
+   * Views are numbered consecutively, and a key that has left returns only with a move back to its
+   * shard.
+   */
   VIEW_SUCCESSION,
   /** One client's messages apply in the order of its calls. */
   SESSION_ORDER,

@@ -3,6 +3,8 @@ package io.gridcast.audit.check;
 import io.gridcast.audit.history.Delivery;
 import io.gridcast.audit.history.Subscriber;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +19,7 @@ final class StreamChecker {
   private StreamChecker() {}
 
   /** Returns the group stream, merged from all of its subscribers. */
-  static List<Delivery> checkStreams(GroupHistory history, Verdict verdict) {
+  static List<Delivery> checkStreams(GroupHistory history, boolean allowsMoves, Verdict verdict) {
     Map<String, NavigableMap<Long, Delivery>> streams = new HashMap<>();
     for (Subscriber subscriber : history.subscribers) {
       String name =
@@ -27,7 +29,7 @@ final class StreamChecker {
     }
     List<Delivery> groupStream =
         List.copyOf(streams.getOrDefault(StreamId.GROUP.name(), new TreeMap<>()).values());
-    checkViews(groupStream, verdict);
+    checkViews(groupStream, allowsMoves, verdict);
     return groupStream;
   }
 
@@ -79,7 +81,19 @@ final class StreamChecker {
     }
   }
 
-  private static void checkViews(List<Delivery> groupStream, Verdict verdict) {
+  /** A shard's view changes one slot or empties all, so only a move brings a whole new quorum. */
+  private static boolean isArrival(Delivery previous, Delivery view) {
+    List<Long> keys = listKeys(view);
+    return keys.size() >= Thresholds.QUORUM && Collections.disjoint(keys, previous.slotKeys());
+  }
+
+  private static List<Long> listKeys(Delivery view) {
+    return view.slotKeys().stream().filter(key -> key != 0).toList();
+  }
+
+  private static void checkViews(List<Delivery> groupStream, boolean allowsMoves, Verdict verdict) {
+    // For each shard that the group has left, the keys of its last view there.
+    List<List<Long>> departures = new ArrayList<>();
     Set<Long> retiredKeys = new HashSet<>();
     Delivery previous = null;
     for (Delivery view : groupStream) {
@@ -96,6 +110,16 @@ final class StreamChecker {
         previous.slotKeys().stream()
             .filter(key -> key != 0 && !view.slotKeys().contains(key))
             .forEach(retiredKeys::add);
+        if (allowsMoves && isArrival(previous, view)) {
+          List<Long> returningKeys =
+              departures.stream()
+                  .filter(keys -> !Collections.disjoint(keys, view.slotKeys()))
+                  .findFirst()
+                  .orElse(List.of());
+          returningKeys.stream().filter(view.slotKeys()::contains).forEach(retiredKeys::remove);
+          departures.remove(returningKeys);
+          departures.add(listKeys(previous));
+        }
       }
       verdict.checkCondition(
           Promise.VIEW_SUCCESSION,

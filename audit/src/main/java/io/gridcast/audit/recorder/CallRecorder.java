@@ -49,9 +49,16 @@ final class CallRecorder {
   private final List<Call> calls = new ArrayList<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
   private volatile boolean writesLargeRecords;
+  private long lastId;
 
   CallRecorder(long seed) {
     random = new Random(seed);
+  }
+
+  void continueHistory(History prefix) {
+    calls.addAll(prefix.calls());
+    completions.addAll(prefix.completions());
+    lastId = calls.get(calls.size() - 1).id();
   }
 
   void setLargeRecords(boolean enabled) {
@@ -60,7 +67,7 @@ final class CallRecorder {
 
   CompletableFuture<Completion> submitCall(
       GroupClient client, Call.Kind kind, int substation, int key, Duration expiry) {
-    long id = calls.size() + 1L;
+    long id = ++lastId;
     Request request = createRequest(id, kind, substation, key, expiry);
     SendOptions options =
         SendOptions.DEFAULT.withExpiry(expiry).withUrgent(kind == Call.Kind.COMMAND);

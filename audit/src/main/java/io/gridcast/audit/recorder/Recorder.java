@@ -49,8 +49,9 @@ public final class Recorder implements AutoCloseable {
   private final Map<StreamRecorder, GroupClient> streams = new LinkedHashMap<>();
 
   /** Each run uses its own keys, so that a deployment can be recorded repeatedly. */
-  private final int firstKey = (int) (Clock.readMicros() / 1_000_000 % 100_000_000) * KEY_COUNT;
+  private int firstKey = (int) (Clock.readMicros() / 1_000_000 % 100_000_000) * KEY_COUNT;
 
+  private List<Subscriber> earlierSubscribers = List.of();
   private final Thread sender;
   private volatile boolean stopped;
 
@@ -60,6 +61,13 @@ public final class Recorder implements AutoCloseable {
     calls = new CallRecorder(random.nextLong());
     sender = new Thread(() -> sendLoad(groupRatePerSecond), "audit-sender");
     sender.setDaemon(true);
+  }
+
+  /** Appends to {@code prefix}, with its keys and streams. Call it before {@link #startLoad}. */
+  public void continueHistory(History prefix) {
+    firstKey = prefix.calls().get(0).key() / KEY_COUNT * KEY_COUNT;
+    calls.continueHistory(prefix);
+    earlierSubscribers = prefix.subscribers();
   }
 
   /** Connects, waits for every subscription to start, and starts the load. */
@@ -135,7 +143,17 @@ public final class Recorder implements AutoCloseable {
 
   private void followStream(GroupClient client, StreamId streamId, boolean acknowledge) {
     StreamRecorder stream = new StreamRecorder(client, streamId, false);
-    stream.startSubscription(StreamStart.NOW, acknowledge);
+    StreamStart start =
+        earlierSubscribers.stream()
+            .filter(
+                earlier ->
+                    earlier.group() == client.getGroup()
+                        && earlier.stream() == streamId
+                        && earlier.client().equals(client.getClientId().toString()))
+            .findFirst()
+            .map(stream::continueSubscriber)
+            .orElse(StreamStart.NOW);
+    stream.startSubscription(start, acknowledge);
     streams.put(stream, client);
   }
 

@@ -40,6 +40,16 @@ final class StreamRecorder implements EventListener {
     subscription.getTermination().exceptionally(this::recordError);
   }
 
+  /** Takes the deliveries of {@code earlier}, and returns the start that follows them. */
+  synchronized StreamStart continueSubscriber(Subscriber earlier) {
+    startSequence = earlier.startSequence();
+    deliveries.addAll(earlier.deliveries());
+    return StreamStart.at(
+        deliveries.isEmpty()
+            ? startSequence
+            : deliveries.get(deliveries.size() - 1).sequence() + 1);
+  }
+
   /** Returns the next expected sequence number, or 0 before the start. */
   synchronized long getNextSequence() {
     return nextSequence;
@@ -66,7 +76,7 @@ final class StreamRecorder implements EventListener {
 
   @Override
   public synchronized void onStart(long firstSequence) {
-    startSequence = firstSequence;
+    startSequence = deliveries.isEmpty() ? firstSequence : startSequence;
     nextSequence = firstSequence;
   }
 

@@ -196,6 +196,31 @@ class CheckerTest {
   }
 
   @Test
+  void acceptsReturningKeysOnlyAtTheArrivalInTheirShard() {
+    addView(4, List.of(12L, 21L, 31L, 41L));
+    addView(5, List.of(51L, 61L, 71L, 81L));
+    addView(6, List.of(12L, 21L, 31L, 42L));
+    assertThat(listViolations()).contains(Promise.VIEW_SUCCESSION);
+    assertThat(Checker.checkHistory(createHistory(), true).listViolatedPromises()).isEmpty();
+
+    // The key that was replaced during the absence, and one of the other shard.
+    for (long key : List.of(41L, 81L)) {
+      addView(7, List.of(12L, 21L, 31L, key));
+      assertThat(Checker.checkHistory(createHistory(), true).listViolatedPromises())
+          .containsExactly(Promise.VIEW_SUCCESSION);
+      groupStream.remove(groupStream.size() - 1);
+    }
+  }
+
+  @Test
+  void detectsKeyThatLeftItsShardBeforeTheMove() {
+    addView(4, List.of(51L, 61L, 71L, 81L));
+    addView(5, List.of(11L, 21L, 31L, 41L));
+    assertThat(Checker.checkHistory(createHistory(), true).listViolatedPromises())
+        .containsExactly(Promise.VIEW_SUCCESSION);
+  }
+
+  @Test
   void detectsReturnOfRetiredKey() {
     setGroupFields(8, Map.of("slotKeys", List.of(11L, 21L)));
     assertViolations(Promise.VIEW_SUCCESSION);
