@@ -1,9 +1,13 @@
-# A move that is killed in its pause leaves the group paused
+# A move whose machine fails in its pause leaves the group paused
 
-**Open.** It has no test that is expected to fail.
+**Open** for the loss of the administrator's machine, or of both processes of the command.
 
-Only `group move` carries the last files to the target and signs the next placement, and a freeze is final. If it gets
-SIGKILL in between, the group serves nothing until the command is repeated. Nothing is lost: with 2 hostile hosts' replicas, a
-kill of 3 hosts' replicas and an immediate repeat from an old copy of `fleet`, the longest gap was 5.0 s.
+**Cause.** Only `group move` carries the last files to the target and signs the next placement, and a freeze is final.
+Nothing is lost: with 2 hostile hosts' replicas, a kill of 3 hosts' replicas and an immediate repeat from an old copy of `fleet`, the longest gap was 5.0 s.
 
-A fix needs the shards to finish a move themselves, with a placement that is signed in advance.
+**Built.** The move runs in a child process with its own session. The child finishes a pause without its parent, and the parent replaces a killed child.
+
+**Not built.** The shards could finish a move themselves, with a placement that is signed in advance. Each target member would then need a client of the source shard.
+A freeze that times out needs the same, since the source must learn whether the target has adopted.
+
+**Test.** `GrowthScenarioTest.resumesAfterTheLossOfTheAdministratorsMachine` is expected to fail. `experiments/runbooks/run` kills each process.

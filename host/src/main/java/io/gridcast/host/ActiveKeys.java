@@ -91,7 +91,7 @@ final class ActiveKeys {
   private void followBundle() throws IOException {
     WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
     reportObsoleteControlKey(configured);
- if (!configured.publicKey().equals(active.publicKey()) || hasNewerControlKey(configured)) {
+    if (!configured.publicKey().equals(active.publicKey()) || hasNewerControlKey(configured)) {
       // Clients accept only the signing key that the present placement names.
       HostBundle.open(bundle.directory()).checkKeys(configured);
       adoptKeys(configured);
@@ -106,7 +106,8 @@ final class ActiveKeys {
       // After an unfinished rotation, only the oldest key is known to every host.
       keys = List.of(configured.controlKeys().get(0), keys.get(keys.size() - 1));
     }
-    writeKeys(keys, Math.max(active.controlKeyVersion(), configured.controlKeyVersion()), configured);
+    writeKeys(
+        keys, Math.max(active.controlKeyVersion(), configured.controlKeyVersion()), configured);
   }
 
   private boolean hasNewerControlKey(WormholeKeys configured) {
@@ -114,17 +115,25 @@ final class ActiveKeys {
   }
 
   private void reportObsoleteControlKey(WormholeKeys configured) {
-    boolean isObsolete = !hasNewerControlKey(configured)
-        && !Arrays.equals(configured.controlKeys().get(0), active.controlKeys().get(0));
+    boolean isObsolete =
+        !hasNewerControlKey(configured)
+            && !Arrays.equals(configured.controlKeys().get(0), active.controlKeys().get(0));
     if (isObsolete && !isBundleObsolete) {
-      log.accept("%s ignores the control key in file=%s, since control_version=%s is not above its own %s"
-          .formatted(bundle.host().name(), bundle.getKeyFile(), configured.controlKeyVersion(), active.controlKeyVersion()));
+      log.accept(
+          "%s ignores the control key in file=%s, since control_version=%s is not above its own %s"
+              .formatted(
+                  bundle.host().name(),
+                  bundle.getKeyFile(),
+                  configured.controlKeyVersion(),
+                  active.controlKeyVersion()));
     }
     isBundleObsolete = isObsolete;
   }
 
-  private void writeKeys(List<byte[]> controlKeys, long version, WormholeKeys signer) throws IOException {
-    WormholeKeys keys = new WormholeKeys(controlKeys, version, signer.privateKey(), signer.publicKey());
+  private void writeKeys(List<byte[]> controlKeys, long version, WormholeKeys signer)
+      throws IOException {
+    WormholeKeys keys =
+        new WormholeKeys(controlKeys, version, signer.privateKey(), signer.publicKey());
     InheritedOwnership.writeFile(getFile(bundle), ConfigWriter.formatKeys(keys));
     active = keys;
     isLoaded = false;

@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Starts processes that the kernel kills when this JVM dies, and kills process trees. */
-final class ChildProcesses {
+public final class ChildProcesses {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -36,7 +36,7 @@ final class ChildProcesses {
 
   private ChildProcesses() {}
 
-  static boolean isInstalled(String program) {
+  public static boolean isInstalled(String program) {
     String searchPath = Objects.requireNonNullElse(System.getenv("PATH"), "");
     return Arrays.stream(searchPath.split(File.pathSeparator, -1))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));

@@ -1,22 +1,24 @@
 package io.gridcast.host;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import io.gridcast.provisioning.config.Inventory;
-import io.gridcast.wormhole.tools.ConfigWriter;
-import io.gridcast.provisioning.bundle.HostBundle;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.HostKeyRotation;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.AdminClient;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import io.gridcast.wormhole.config.WormholeKeys;
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import io.gridcast.wormhole.tools.AdminClient;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A host never accepts a replaced control key again. */
 class ActiveKeysTest {
   @TempDir Path directory;
@@ -48,7 +50,8 @@ class ActiveKeysTest {
 
   @Test
   void takesOnlyTheSigningKeyFromAnOldDirectory() throws IOException {
-    WormholeKeys signer = ConfigWriter.generateKeys(WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0), 0);
+    WormholeKeys signer =
+        ConfigWriter.generateKeys(WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0), 0);
     byte[] newKey = rotateControlKey();
     startHost();
 

@@ -30,6 +30,7 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.storage.backup.GroupMove;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -171,6 +173,21 @@ class GrowthScenarioTest implements AutoCloseable {
     cutAllPower();
     finishRun();
     assertThat(client.isIdle()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("killed-move-leaves-group-paused")
+  void resumesAfterTheLossOfTheAdministratorsMachine() {
+    startCell(1, 2, false, List.of());
+    signMove(1);
+    runMoveUntil(GroupMove.Step.ADOPTING);
+    administrator.process.kill();
+    scenario.cell.runFor(MAX_PAUSE_NANOS);
+
+    int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
+    scenario.workload.setRate(200);
+    scenario.cell.runFor(Nanos.SECOND);
+    assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
   }
 
   private void startCell(

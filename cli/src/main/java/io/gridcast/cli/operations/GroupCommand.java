@@ -6,6 +6,7 @@ import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.growth.GroupAdder;
 import io.gridcast.provisioning.growth.GroupMover;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,8 +60,22 @@ public final class GroupCommand {
     @Option(names = "--shard", required = true, paramLabel = "S", description = "Its new shard.")
     private int shard;
 
+    @Option(names = "--child", hidden = true)
+    private boolean isChild;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (!isChild) {
+        return MoveProcess.runChild(
+            List.of(
+                "group",
+                "move",
+                "--child",
+                "--dir=" + directory.openDeployment().getDirectory(),
+                "--group=" + group,
+                "--shard=" + shard));
+      }
+      MoveProcess.exitWithParent();
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
         GroupMover.moveGroup(directory.openDeployment(), group, shard, this::printNote);

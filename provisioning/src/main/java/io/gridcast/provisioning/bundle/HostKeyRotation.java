@@ -34,7 +34,8 @@ public final class HostKeyRotation {
         deployment.getDirectory(),
         deployment.getGroupDescriptor(0).withRotatedKeys(placement.keys()));
 
-    WormholeKeys keys = ConfigWriter.generateKeys(previous.controlKeys().get(0), previous.controlKeyVersion());
+    WormholeKeys keys =
+        ConfigWriter.generateKeys(previous.controlKeys().get(0), previous.controlKeyVersion());
     List<VerificationKey> publicKeys =
         new ArrayList<>(placement.keys().selectWormholeKeys(host.wormholeKeys()));
     publicKeys.set(host.getSlot(), keys.publicKey());
@@ -60,8 +61,10 @@ public final class HostKeyRotation {
       version = Math.max(version, keys.controlKeyVersion() + 1);
     }
     for (Map.Entry<Path, WormholeKeys> file : files.entrySet()) {
-      WormholeKeys keys = new WormholeKeys(controlKeys, version, file.getValue().privateKey(), file.getValue().publicKey());
- InheritedOwnership.writeFile(file.getKey(), ConfigWriter.formatKeys(keys));
+      WormholeKeys keys =
+          new WormholeKeys(
+              controlKeys, version, file.getValue().privateKey(), file.getValue().publicKey());
+      InheritedOwnership.writeFile(file.getKey(), ConfigWriter.formatKeys(keys));
     }
     return List.copyOf(files.keySet());
   }

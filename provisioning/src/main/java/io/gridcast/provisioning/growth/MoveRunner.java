@@ -46,7 +46,6 @@ import java.util.function.Consumer;
 final class MoveRunner {
   private static final int WORKER_COUNT = 16;
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
   private final CellPlacements placements;
   private final GroupAssignment assignment;
@@ -79,7 +78,7 @@ final class MoveRunner {
 
   void runMove() throws IOException {
     Disk disk = FileSystemDisk.openWritable(FileTrees.createPrivateDirectory(copyDirectory));
-    Thread shutdownHook = new Thread(this::waitUntilResumed);
+    Thread shutdownHook = new Thread(shutdownPermit::acquireUninterruptibly);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try (EventLoop loop = EventLoop.start("group-move")) {
       CoreHandle handle = loop.createHandle();
@@ -109,10 +108,10 @@ final class MoveRunner {
       loop.getTermination().join();
     } finally {
       workers.shutdown();
-      shutdownPermit.release();
       if (isPaused) {
         log.accept("group=" + assignment.group() + " stays paused until this command is repeated");
       }
+      shutdownPermit.release();
     }
     FileTrees.deleteTree(copyDirectory);
   }
@@ -201,15 +200,5 @@ final class MoveRunner {
             },
             workers);
     return () -> publication.getNow(false);
-  }
-
-  private void waitUntilResumed() {
-    try {
-      if (!shutdownPermit.tryAcquire(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        log.accept("group=" + assignment.group() + " stays paused until this command is repeated");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 }

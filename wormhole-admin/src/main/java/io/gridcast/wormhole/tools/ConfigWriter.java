@@ -85,7 +85,10 @@ public final class ConfigWriter {
     byte[] x509 = pair.getPublic().getEncoded(); // Ends with the raw key (RFC 8410).
     String publicKey = HexFormat.of().formatHex(x509, x509.length - Digest.BYTES, x509.length);
     return new WormholeKeys(
-        List.of(controlKey), controlKeyVersion, pair.getPrivate(), VerificationKey.parseHex(publicKey));
+        List.of(controlKey),
+        controlKeyVersion,
+        pair.getPrivate(),
+        VerificationKey.parseHex(publicKey));
   }
 
   /** Returns the content of a key file. */

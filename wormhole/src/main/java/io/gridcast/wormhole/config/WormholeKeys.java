@@ -21,7 +21,11 @@ import java.util.function.Function;
  * @param controlKeyVersion rises with each rotation; 0 for the cell's initial control key
  */
 public record WormholeKeys(
-    List<byte[]> controlKeys, long controlKeyVersion, PrivateKey privateKey, VerificationKey publicKey) implements Signer {
+    List<byte[]> controlKeys,
+    long controlKeyVersion,
+    PrivateKey privateKey,
+    VerificationKey publicKey)
+    implements Signer {
   private static final String ALGORITHM = "Ed25519";
 
   public static WormholeKeys read(Path path) throws IOException {
@@ -31,7 +35,8 @@ public record WormholeKeys(
     if (file.containsKey("previous_control_secret")) {
       controlKeys.add(file.getValue("previous_control_secret", parser));
     }
-    long version = file.containsKey("control_version") ? file.getValue("control_version", Long::parseLong) : 0;
+    long version =
+        file.containsKey("control_version") ? file.getValue("control_version", Long::parseLong) : 0;
     PrivateKey privateKey = file.getValue("signing_secret", WormholeKeys::parsePrivateKey);
     VerificationKey publicKey = file.getValue("public_key", VerificationKey::parseHex);
     file.rejectUnreadKeys();
