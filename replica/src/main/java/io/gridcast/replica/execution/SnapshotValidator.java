@@ -44,9 +44,7 @@ public final class SnapshotValidator {
     try {
       new SnapshotValidator(rows).checkSections(group);
     } catch (RuntimeException e) { // The replica's own readers report damage in several ways.
-      throw
-          new MalformedDataException("group=" + group + " has an invalid row: " + e.getMessage());
-      
+      throw new MalformedDataException("group=" + group + " has an invalid row: " + e.getMessage());
     }
   }
 
