@@ -153,7 +153,6 @@ The [bug entries](#bugs) follow the design entries.
 - [One hour under attack](one-hour-under-attack.md)
 - [The fleet on separate machines](fleet.md)
 - [A cell of shards on separate machines](shards-on-separate-machines.md)
-- [The full fleet in shards](fleet-of-shards.md)
 
 ### Testing
 
@@ -165,6 +164,13 @@ The [bug entries](#bugs) follow the design entries.
 - [A benchmark that notices more](stricter-benchmark.md)
 - [Tracing slow messages](latency-trace.md)
 - [An independent audit](independent-audit.md)
+
+### Measurements for release 0.4.0
+
+- [The full fleet in shards](fleet-of-shards.md)
+- [Stalls of a shared disk](disk-stalls.md)
+- [Earlier figures on one machine](figures-before-0.4.0.md)
+- [Earlier figures on separate machines](fleet-figures-before-0.4.0.md)
 
 ## Bugs
 

@@ -34,3 +34,17 @@ One run each at `58adcc4a`, with the data on each machine's root disk:
 Is any message of `muravia.toml` late, with cold and with live state, and what does the control channel carry? One machine has a tenth of the cores that this needs.
 A cell does not carry 100 groups on time, so the fleet takes 35 hosts of 8 cores. With 17 generators of 4 cores, each tunnel carries half of the load at which one dropped packets.
 At 2.6 bytes on disk for each byte of state, 112 MiB a group leaves a host 6 GB for its rebuilds.
+
+## The fleet's runs
+
+[The manual](../docs/fleet-performance.md#the-full-fleet) has the figures. **With 24,410 late messages, shards did worse than release 0.3.0's 6,579**, at a similar p99 and about 40% of the CPU.
+The two runs had different machines and were not alternated, so this neither shows nor excludes a regression.
+
+- **One cell did not predict the fleet.** In one cell no probe's round trip exceeded 118 ms. Here the longest was 599 ms with cold state, and over a second with live state.
+  The probes share the tunnels with our own packets, so they do not separate the machines from the load.
+- 137 of the 360 seconds had a late message with cold state, and 189 with live state. In the first 80 s of the cold run, the slowest probes of those seconds mostly ended at one generator or at one host.
+  In the first 24 s of the live run they ended at another generator. The later seconds, and the live run's slowest message, were not traced.
+- A late message of the cold run spent a mean of 153 ms before a voter read it, 172 in the tally and 67 on its way back. With live state those were 553, 93 and 150.
+- 33 GiB loaded in 147 s. Four hosts that were sampled early in the run had 11 GB free, so their disks would have held more.
+- **Our mistake: the machines were released before the records of 2 and of 4 hosts had been copied.** The reports were merged with `--failed-hosts`, although those hosts ran to the end.
+  So the reports have `ineffective_fault`, and would not show a violation that only those hosts' records prove.

@@ -145,7 +145,7 @@ Measured on the same machines just before the run, it is 427 to 687 MB/s, and th
 
 ## Four sites with direct votes and the handover
 
-The figures are in [the manual](../docs/fleet-performance.md#four-sites), one run each. Release 0.1.0 had 1,393 late and a p99.99 of 381 ms under attack,
+The figures are in [an entry of their own](fleet-figures-before-0.4.0.md#four-sites), one run each. Release 0.1.0 had 1,393 late and a p99.99 of 381 ms under attack,
 and none late at the cut, with a maximum of 191 ms. It had hosts of 8 cores and its clients in another site, so the comparison is loose.
 
 The round trips were 10 ms for sites 1-4 and 2-3, 15 ms for 1-2 and 3-4, and 20 ms for 1-3 and 2-4. Site 4 has one host, and site 1 the clients.

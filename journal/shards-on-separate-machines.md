@@ -28,7 +28,7 @@ One run each at `b4a18e7a`, with `--round-trip-ms 3`:
 
 ## Failures
 
-These ran at `fb03a821` on other machines; [the manual](../docs/fleet-performance.md#one-cell) has the figures.
+These ran at `fb03a821` on other machines; [another entry](fleet-figures-before-0.4.0.md#one-cell) has the figures.
 
 - In `cell-host-failures.toml` the only second with a p99 over 200 ms came 5 s after a wormhole's restart, when its 5 replicas return together. The late messages had no slow commit.
   The same second is the worst on one machine, so staggering those returns is the next thing to try.
