@@ -407,3 +407,5 @@ The hostile replicas told few lies in these runs, none in the two that passed at
 in 2 of 2 runs, and six of the gateway, which precede [its redesign](gateway-pipe.md) and were not traced.
 
 **Still unexplained.** No first start had silent hosts. Whether the stopped shard shares a cause with the earlier cell that lacked 7 active members is unknown.
+
+A further 1,000 seeds passed. The lies were rare because a bug of the harness crashed the liars. Once that was fixed, one run without host faults passed beside 68,406 lies.

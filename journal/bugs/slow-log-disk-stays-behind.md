@@ -15,3 +15,6 @@ Writing takes 4 syncs, so at least 2 s went into sending 90 kB. The likely reaso
 Both rules are older than the simplification of the log.
 
 **Fixes to try.** Retain the records after a snapshot in transit, within a bound on memory, and accept chunks in any order. Until then, stop the host that `HOST_UNREACHABLE` names.
+
+**An attempt.** The coordinator's window advances only with a follower's syncs, and records are dropped while a snapshot is installed. An early form of a change to both passed the two seeds.
+Its last form, together with a change of the backoff, failed 10 of 514 simulator tests, so neither was kept.
