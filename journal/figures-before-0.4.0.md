@@ -1,9 +1,9 @@
 # Figures of commits before release 0.4.0
 
 On one machine of 32 cores, a whole cell under attack met its deadline in 2 of 4 runs. **Gridcast also misses it when hosts fail and at peak load,
-and misses its goals for the 99th percentile and for CPU.** On 8 cores [the audit](../docs/tasks/audit.md#the-deadline) misses the deadline too.
+and misses its goals for the 99th percentile and for CPU.** On 8 cores [the audit](independent-audit.md) misses the deadline too.
 No client got a wrong answer, or saw a message lost, repeated or reordered.
-[Performance on separate machines](../docs/fleet-performance.md) has a cell and the full fleet, and [Attacks](../docs/reference/attacks.md) has each attack alone.
+[Performance on separate machines](../docs/fleet-performance.md) has a cell and the full fleet, and [Attacks](attacks.md) has each attack alone.
 The journal has the [roofline](shared-rounds.md#roofline) and the [figures of release 0.1.0](figures-of-0.1.0.md).
 
 ## Machine and method
