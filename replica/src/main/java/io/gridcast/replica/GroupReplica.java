@@ -136,16 +136,16 @@ final class GroupReplica implements GroupStatus {
   boolean pollIfDue(DeliveryQueue delivery, long nowNanos) {
     if (isAbsent()) {
       context.clearDeadline();
+      if (isCurrent()) {
+        adopter.releaseUnknownFiles();
+      }
     } else if (context.getNextPollNanos() <= nowNanos) {
       context.clearDeadline();
       roundDriver.poll(nowNanos);
       clients.serveClients(nowNanos);
       long sealedIndex = queue.getSealedIndex();
       transfers.closeEndedTransfers(nowNanos);
-      adopter.poll(
-          shard.context().isMember() && getBacklogStartNanos() == Long.MAX_VALUE,
-          sealedIndex,
-          nowNanos);
+      adopter.poll(isCurrent(), sealedIndex, nowNanos);
       if (shard.context().isMember()) {
         timerVoter.updateVote(this::getBackpressure, nowNanos);
         maintenanceVoter.voteForCompaction(nowNanos);
@@ -162,6 +162,10 @@ final class GroupReplica implements GroupStatus {
   void handleCheckpoint(long index) {
     transfers.handleCheckpoint(index);
     adopter.handleCheckpoint(index);
+  }
+
+  private boolean isCurrent() {
+    return shard.context().isMember() && getBacklogStartNanos() == Long.MAX_VALUE;
   }
 
   private boolean needsCheckpoint(long sealedIndex) {

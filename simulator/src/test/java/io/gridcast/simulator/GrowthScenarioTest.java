@@ -175,6 +175,31 @@ class GrowthScenarioTest implements AutoCloseable {
     assertThat(client.isIdle()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void survivesPowerFailureBetweenAdoptionAndItsCheckpoint(int moveCount) {
+    startCell(1, 2, false, List.of());
+    scenario.environment.usePreemptiveTransfers();
+    scenario.runTraffic(200, Nanos.SECOND);
+    if (moveCount == 2) {
+      signMove(1);
+      runMoveUntil(GroupMove.Step.COMPLETE);
+    }
+    signMove(moveCount % 2);
+    runMoveUntil(GroupMove.Step.FREEZING);
+    SimulatedShard target = scenario.cell.getShard(moveCount % 2);
+    long deadlineNanos = scenario.environment.getNowNanos() + MAX_PAUSE_NANOS;
+    while (target.getReplicas().stream()
+        .noneMatch(replica -> replica.servesGroup(scenario.group.getId()))) {
+      assertThat(scenario.environment.getNowNanos()).isLessThan(deadlineNanos);
+      scenario.cell.runFor(100 * Nanos.MICROSECOND);
+    }
+    administrator.process.kill();
+    cutAllPower();
+    runMoveUntil(GroupMove.Step.COMPLETE);
+    finishRun();
+  }
+
   @Test
   @ExpectedFailure("killed-move-leaves-group-paused")
   void resumesAfterTheLossOfTheAdministratorsMachine() {

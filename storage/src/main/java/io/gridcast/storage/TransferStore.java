@@ -10,10 +10,10 @@ public interface TransferStore {
   void setGrants(List<TransferGrant> grants);
 
   /**
-   * While {@code isKept}, a restore leaves the group's complete files that its checkpoint does not
-   * list. An earlier incarnation may have voted for their adoption, which a later entry commits.
+   * Permits the deletion of the group's complete files that the restored checkpoint does not list.
+   * An earlier incarnation may have voted for their adoption, which a later entry commits.
    */
-  void setUnknownFilesKept(boolean isKept);
+  void releaseUnknownFiles();
 
   /** Fetches and retains the files of {@code root}, in place of the last call's. Null is none. */
   void stageManifest(@Nullable Digest root);

@@ -75,7 +75,6 @@ public final class GroupAdopter {
     this.store = store;
     this.transfers = transfers;
     this.voter = voter;
-    store.setUnknownFilesKept(true);
   }
 
   /**
@@ -88,9 +87,8 @@ public final class GroupAdopter {
       return;
     }
     boolean isEmpty = executor.getAdoptionState().isEmpty();
-    if (keepsUnknownFiles && (isCurrent || !isEmpty)) {
-      keepsUnknownFiles = false; // No earlier incarnation's vote can take effect any more.
-      store.setUnknownFilesKept(false);
+    if (isCurrent || !isEmpty) {
+      releaseUnknownFiles();
     }
     if (!isEmpty) {
       if (phase != Phase.SERVING || nowNanos - progressNanos > SERVING_NANOS) {
@@ -100,6 +98,14 @@ public final class GroupAdopter {
       }
     } else if (isCurrent) {
       followOffer(sealedIndex, nowNanos);
+    }
+  }
+
+  /** Call it once no earlier incarnation's vote can take effect any more. */
+  public void releaseUnknownFiles() {
+    if (keepsUnknownFiles) {
+      keepsUnknownFiles = false;
+      store.releaseUnknownFiles();
     }
   }
 

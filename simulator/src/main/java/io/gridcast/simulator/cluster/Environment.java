@@ -41,6 +41,7 @@ public final class Environment implements AutoCloseable {
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
   private boolean hasExtendedVersions;
+  private boolean hasPreemptiveTransfers;
   private @Nullable SharedPlacement sharedPlacement;
   private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
@@ -143,6 +144,15 @@ public final class Environment implements AutoCloseable {
   public void useExtendedVersions() {
     useVerifiedVersions();
     hasExtendedVersions = true;
+  }
+
+  /** Lets each transfer thread run as soon as it is woken, within the ordering thread's poll. */
+  public void usePreemptiveTransfers() {
+    hasPreemptiveTransfers = true;
+  }
+
+  boolean hasPreemptiveTransfers() {
+    return hasPreemptiveTransfers;
   }
 
   public boolean hasExtendedVersions() {

@@ -350,7 +350,7 @@ public final class SimulatedReplica {
                 .createNetwork(transferThread, getKey(), shard::getTransferAddress),
             this::submitTask,
             () -> wakeThread(orderingThread),
-            () -> wakeThread(transferThread),
+            this::wakeTransferThread,
             random.nextLong());
     TransferHandler transfer =
         wrapper.createTransfer(
@@ -505,6 +505,14 @@ public final class SimulatedReplica {
         .getRunningProcess()
         .sendEvent(
             workerThread, random.nextLogUniform(Nanos.MICROSECOND, MAX_TASK_DELAY_NANOS), task);
+  }
+
+  private void wakeTransferThread() {
+    wakeThread(transferThread);
+    if (environment.hasPreemptiveTransfers()
+        && host.getMachine().getRunningProcess().equals(orderingThread)) {
+      transferThread.runNestedRound();
+    }
   }
 
   private void wakeThread(SimulatedProcess thread) {

@@ -168,6 +168,15 @@ public final class SimulatedProcess {
     }
   }
 
+  /** Runs a round at once, within that of the machine's running process, as another core would. */
+  public void runNestedRound() {
+    SimulatedProcess interrupted = machine.getRunningProcess();
+    if (isAlive && pauseCount == 0) {
+      runRound();
+      machine.setRunningProcess(interrupted);
+    }
+  }
+
   /** Runs one round with every event that has arrived, and releases the core after its CPU time. */
   void runOnCore() {
     isInRunQueue = false;

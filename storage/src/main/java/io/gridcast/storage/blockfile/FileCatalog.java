@@ -139,6 +139,11 @@ public final class FileCatalog implements AutoCloseable {
     }
   }
 
+  /** Keeps every pack with a file of this group, until its unknown complete files are deleted. */
+  public void keepPackedFiles() {
+    packs.keepMembers(namePrefix);
+  }
+
   /**
    * Deletes the group's other files, and the packs that no catalog uses. All catalogs must be
    * restored. With {@code deletesIncomplete}, nothing may be writing a file of this one.
@@ -155,9 +160,10 @@ public final class FileCatalog implements AutoCloseable {
         disk.deleteFile(name);
       }
     }
-    if (deletesIncomplete) {
-      packs.listPacks().forEach(packs::deleteIfUnused);
+    if (deletesComplete) {
+      packs.releaseMembers(namePrefix);
     }
+    packs.listPacks().forEach(packs::deleteIfUnused);
   }
 
   @Override

@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ public final class PackDirectory {
 
   /** For each member that an earlier process has written, the packs that list it. */
   private @Nullable Map<String, List<String>> recoveredPackNames;
+
+  /** A member whose name starts with one of these keeps its pack, although it is not open. */
+  private final Set<String> keptPrefixes = ConcurrentHashMap.newKeySet();
 
   private boolean isDeletionDisabled;
 
@@ -119,9 +124,17 @@ public final class PackDirectory {
     return packNames;
   }
 
-  /** Deletes the pack unless one of its members is open. */
+  void keepMembers(String namePrefix) {
+    keptPrefixes.add(namePrefix);
+  }
+
+  void releaseMembers(String namePrefix) {
+    keptPrefixes.remove(namePrefix);
+  }
+
+  /** Deletes the pack unless one of its members is open or kept. */
   synchronized void deleteIfUnused(String packName) {
-    if (!isDeletionDisabled && !openPacks.containsKey(packName)) {
+    if (!isDeletionDisabled && !openPacks.containsKey(packName) && !hasKeptMember(packName)) {
       disk.deleteFile(packName);
     }
   }
@@ -129,6 +142,16 @@ public final class PackDirectory {
   /** Precedes the closing of a catalog, after which a pack with no open member may be needed. */
   synchronized void disableDeletion() {
     isDeletionDisabled = true;
+  }
+
+  private boolean hasKeptMember(String packName) {
+    OpenPack pack = keptPrefixes.isEmpty() ? null : tryOpenPack(packName);
+    if (pack == null) {
+      return false;
+    }
+    pack.file.close();
+    return pack.index.entries().stream()
+        .anyMatch(entry -> keptPrefixes.stream().anyMatch(entry.name()::startsWith));
   }
 
   private String writePack(Map<String, byte[]> members) {

@@ -49,6 +49,7 @@ public final class GroupEngine implements ImportTarget {
     this.context = context;
     this.group = group;
     files = new ManagedCatalog(context, new FileCatalog(context.packs(), group), this::postAction);
+    files.keepUnknownFiles();
     transfers = new GroupTransfers(files);
   }
 

@@ -26,8 +26,8 @@ final class LsmTransferStore implements TransferStore {
   }
 
   @Override
-  public void setUnknownFilesKept(boolean isKept) {
-    engine.postAction(() -> engine.getFiles().setUnknownFilesKept(isKept));
+  public void releaseUnknownFiles() {
+    engine.postAction(engine.getFiles()::releaseUnknownFiles);
   }
 
   @Override

@@ -53,9 +53,15 @@ public final class ManagedCatalog {
     return new FilePublisher.Job(catalog, work, () -> ownerActions.execute(completion));
   }
 
-  /** See {@link io.gridcast.storage.TransferStore#setUnknownFilesKept}. */
-  void setUnknownFilesKept(boolean isKept) {
-    keepsUnknownFiles = isKept;
+  /** Holds until {@link #releaseUnknownFiles}. It must precede the restore of any catalog. */
+  void keepUnknownFiles() {
+    keepsUnknownFiles = true;
+    catalog.keepPackedFiles();
+  }
+
+  /** See {@link io.gridcast.storage.TransferStore#releaseUnknownFiles}. */
+  void releaseUnknownFiles() {
+    keepsUnknownFiles = false;
   }
 
   public void beginImport() {

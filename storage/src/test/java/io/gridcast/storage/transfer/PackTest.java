@@ -4,10 +4,12 @@ import static io.gridcast.storage.transfer.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Digest;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.TransferStore;
 import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.List;
@@ -67,6 +69,27 @@ class PackTest {
     assertThatThrownBy(replica.shard::pollSyncedCheckpoint)
         .isInstanceOf(DamagedStateException.class)
         .hasMessageContaining("the index of file=" + packName + " is damaged");
+  }
+
+  @Test
+  void staysForAnAdoptionUntilTheUnknownFilesAreReleased() {
+    Digest stagedRoot = replica.getGroupRoot(checkpoint.root());
+    cluster.releasesUnknownFiles = false;
+    Replica restarted = cluster.restoreReplica(0, disk, Checkpoint.INITIAL);
+    restarted.shard.listGroups().stream()
+        .skip(1)
+        .forEach(group -> restarted.shard.getTransferStore(group).releaseUnknownFiles());
+    cluster.runFor(SECOND);
+
+    TransferStore transfers = restarted.shard.getTransferStore(0);
+    transfers.stageManifest(stagedRoot);
+    cluster.runFor(SECOND);
+    assertThat(transfers.getUnstagedBytes()).isZero();
+
+    transfers.stageManifest(null);
+    transfers.releaseUnknownFiles();
+    cluster.runFor(SECOND);
+    assertThat(disk.listFiles()).isEmpty();
   }
 
   @Test

@@ -38,6 +38,10 @@ final class TestCluster {
   static final long SECOND = 1000 * MILLISECOND;
 
   final Random random;
+
+  /** Whether a started replica acts like one whose groups all have data. */
+  boolean releasesUnknownFiles = true;
+
   private final BiFunction<Integer, StatePorts, LsmService> serviceFactory;
   private final PriorityQueue<ScheduledEvent> events =
       new PriorityQueue<>(
@@ -113,6 +117,10 @@ final class TestCluster {
       shard.listGroups().forEach(group -> shard.getGroupStore(group).startCheckpoint(index));
     }
 
+    void releaseUnknownFiles() {
+      shard.listGroups().forEach(group -> shard.getTransferStore(group).releaseUnknownFiles());
+    }
+
     /** Ends the process at once: queued tasks never run. */
     void kill() {
       running = false;
@@ -184,6 +192,9 @@ final class TestCluster {
       replicas[slot].kill();
     }
     Replica replica = new Replica(slot, disk, predecessorDisk);
+    if (releasesUnknownFiles) {
+      replica.releaseUnknownFiles();
+    }
     replicas[slot] = replica;
     changeView(slot, Member.State.JOINING, replica.key);
     replica.shard.updateLease(new ViewLease(0, Long.MAX_VALUE));
