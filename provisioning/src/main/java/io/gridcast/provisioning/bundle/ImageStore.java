@@ -177,6 +177,7 @@ public record ImageStore(Path directory) {
       for (Map.Entry<String, String> jar : REPLICA_CLASSES.entrySet()) {
         copyAsJar(Jars.locateClass(jar.getValue()), staging.resolve(jar.getKey()));
       }
+      ImageRules.writeRevision(staging);
       addApplications(staging, source, storedVersions);
       return installImage(staging);
     } finally {
@@ -191,6 +192,7 @@ public record ImageStore(Path directory) {
     Digest target = null;
     if (source != null) {
       source.writeJar(unnamedJar);
+      ImageRules.addRules(unnamedJar);
       target = Digest.compute(Files.readAllBytes(unnamedJar));
       Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
     }

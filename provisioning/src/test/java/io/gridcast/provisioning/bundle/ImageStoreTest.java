@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.worker.ExecutionMode;
+import io.gridcast.worker.VersionRules;
+import io.gridcast.worker.instrument.ApplicationJars;
+import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,5 +30,36 @@ class ImageStoreTest {
 
     assertThatThrownBy(() -> store.buildImageOfVersions(versions))
         .hasMessageContaining("version=" + versions.get(0));
+  }
+
+  @Test
+  void addsItsRulesToANewVersionAndKeepsTheIdentityOfItsCode(@TempDir Path directory)
+      throws IOException {
+    ImageStore store = new ImageStore(directory.resolve("images"));
+    Digest image = store.buildImage(null);
+    Digest version = store.listApplications(image).get(0);
+    Path gridJar = Jars.locateClass("io.gridcast.grid.application.GridStateMachine");
+    Path releasedJar = directory.resolve("released.jar");
+    ApplicationJars.writeJar(gridJar, gridJar, releasedJar);
+    Digest releasedVersion = Digest.compute(Files.readAllBytes(releasedJar));
+
+    Path jar = ImageManifest.getApplicationJar(store.getImageDirectory(image), version);
+
+    assertThat(VersionRules.readRules(jar, version))
+        .isEqualTo(new VersionRules(VersionRules.LATEST_REVISION, releasedVersion));
+    assertThat(VersionRules.readRules(releasedJar, releasedVersion))
+        .isEqualTo(new VersionRules(VersionRules.FIRST_REVISION, releasedVersion));
+  }
+
+  @Test
+  void refusesAVersionWhoseRulesTheImagesReplicasLack(@TempDir Path directory) throws IOException {
+    ImageStore store = new ImageStore(directory);
+    Path image = store.getImageDirectory(store.buildImage(null));
+    ImageRules.checkVersions(image);
+
+    Files.delete(image.resolve(ImageRules.FILE_NAME));
+
+    assertThatThrownBy(() -> ImageRules.checkVersions(image))
+        .hasMessageContaining("an earlier release's replicas");
   }
 }

@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import io.gridcast.worker.VersionRules;
 import org.jspecify.annotations.Nullable;
 
 /** The application versions of a replica's image. */
@@ -12,6 +13,11 @@ public interface Applications {
    * if the image lacks {@code version}, which ends the incarnation.
    */
   @Nullable StateMachine findDirectApplication(int group, Digest version);
+
+  /** Like the mode, the rules must depend on the jar alone. */
+  default VersionRules getRules(Digest version) {
+    return new VersionRules(VersionRules.LATEST_REVISION, version);
+  }
 
   /** Returns whether the direct application of {@code version} defers some calls to a worker. */
   default boolean isExtended(Digest version) {

@@ -75,6 +75,7 @@ public final class Executor {
   /** Whether {@code directApplication} may defer a call, behind which later ones then queue. */
   private boolean isExtended;
 
+  private boolean hasRevisedRules = true;
   private GroupOrigin groupOrigin = GroupOrigin.INITIAL;
   private GroupLimits limits = GroupLimits.DEFAULT;
   private long appliedIndex;
@@ -158,6 +159,16 @@ public final class Executor {
     directApplication = directPart;
     isExtended = true;
     rounds.setHasExtension(true);
+  }
+
+  /** Sets the rules of the next entry. See {@link io.gridcast.worker.VersionRules}. */
+  public void setRevisedRules(boolean isRevised) {
+    hasRevisedRules = isRevised;
+  }
+
+  /** Returns false while entries must give the results that they gave in release 0.4.0. */
+  public boolean hasRevisedRules() {
+    return hasRevisedRules;
   }
 
   public @Nullable StateMachine findDirectApplication() {

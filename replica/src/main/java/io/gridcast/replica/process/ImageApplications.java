@@ -8,12 +8,14 @@ import io.gridcast.replica.process.worker.SharedWorkers;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.worker.ExecutionMode;
+import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The application versions of an image, loaded ahead of their use. */
@@ -25,6 +27,7 @@ final class ImageApplications implements Applications {
   private final WorkerPool workers;
   private final List<Digest> versions;
   private final Map<Digest, StateMachine> directApplications = new HashMap<>();
+  private final Map<Digest, VersionRules> rules = new HashMap<>();
   private final Map<Digest, SharedWorkers> sharedWorkers = new HashMap<>();
 
   /** Waits for the newest version, so that a faulty one ends the replica before its activation. */
@@ -34,6 +37,7 @@ final class ImageApplications implements Applications {
     this.versions = ImageManifest.read(imageDirectory).applications();
     for (int index = 0; index < versions.size(); index++) {
       Path jar = getJar(versions.get(index));
+      rules.put(versions.get(index), VersionRules.readRules(jar, versions.get(index)));
       ExecutionMode mode = ExecutionMode.readMode(jar);
       if (mode == ExecutionMode.EXTENDED) {
         sharedWorkers.put(
@@ -52,11 +56,14 @@ final class ImageApplications implements Applications {
 
   @Override
   public @Nullable StateMachine findDirectApplication(int group, Digest version) {
-    if (!versions.contains(version)) {
-      throw new IllegalArgumentException(
-          "image=" + imageDirectory + " lacks the application version=" + version);
-    }
+    checkVersion(version);
     return directApplications.get(version);
+  }
+
+  @Override
+  public VersionRules getRules(Digest version) {
+    checkVersion(version);
+    return Objects.requireNonNull(rules.get(version));
   }
 
   @Override
@@ -70,6 +77,13 @@ final class ImageApplications implements Applications {
   @Override
   public boolean isExtended(Digest version) {
     return sharedWorkers.containsKey(version);
+  }
+
+  private void checkVersion(Digest version) {
+    if (!versions.contains(version)) {
+      throw new IllegalArgumentException(
+          "image=" + imageDirectory + " lacks the application version=" + version);
+    }
   }
 
   private Path getJar(Digest version) {

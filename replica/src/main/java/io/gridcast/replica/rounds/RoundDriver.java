@@ -19,6 +19,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.Round;
 import io.gridcast.replica.execution.Rounds;
 import io.gridcast.replica.ordering.GroupOrdering;
+import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.EnumMap;
@@ -116,9 +117,11 @@ public final class RoundDriver implements Rounds.DecisionListener {
       executor.setDirectApplication(directApplication);
     }
     isVerified = directApplication == null;
+    VersionRules rules = applications.getRules(version);
+    executor.setRevisedRules(rules.isRevised());
     executor
         .getAdoptionState()
-        .setApplication(isVerified ? version : StateSummary.GRID_APPLICATION);
+        .setApplication(isVerified ? rules.codeVersion() : StateSummary.GRID_APPLICATION);
     hasWorker = needsWorker();
     supervisor.setVersion(hasWorker ? version : null);
     supervisor.setNeeded(!isExtended);
