@@ -29,6 +29,14 @@ public interface StateReader {
   }
 
   /**
+   * Returns the agreed time at which this group was last restored from a backup, or 0 if it never
+   * was. A restore resets the state's counters, so add this to a number that must not repeat.
+   */
+  default long getRestoreMicros() {
+    return 0;
+  }
+
+  /**
    * Checks that {@code client} has or had a credential for this group.
    *
    * @throws RejectedMessageException if it never had one

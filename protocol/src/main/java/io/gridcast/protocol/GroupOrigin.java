@@ -54,6 +54,13 @@ public record GroupOrigin(
     return forks.isEmpty() ? NO_ARRIVAL : forks.get(forks.size() - 1);
   }
 
+  /** Returns the agreed time of the group's last restore from a backup, or 0. */
+  public long getRestoreMicros() {
+    return earlierHistories.isEmpty()
+        ? 0
+        : earlierHistories.get(earlierHistories.size() - 1).end().startMicros();
+  }
+
   public boolean isLaterThan(GroupOrigin other) {
     return getArrival().startMicros() > other.getArrival().startMicros();
   }

@@ -44,7 +44,8 @@ final class AlarmList {
     if (!mayAddEntry && !hasOccurrence(row)) {
       row = readRow(alarm.substation(), AlarmEntry.OVERFLOW_POINT, transaction);
     }
-    writeRow(row.addOccurrence(alarm, timestampMicros, isStored), transaction);
+    long number = Numbering.createNextNumber(row.entry().lastOccurrence().number(), transaction);
+    writeRow(row.addOccurrence(alarm, number, timestampMicros, isStored), transaction);
   }
 
   static AlarmEntry acknowledgeAlarm(

@@ -42,10 +42,15 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
 
   /** {@code isStored} is whether the point has the alarm's value, or a newer one. */
   public AlarmRow addOccurrence(GridEvent.Alarm alarm, long timestampMicros, boolean isStored) {
+    return addOccurrence(alarm, entry.lastOccurrence().number() + 1, timestampMicros, isStored);
+  }
+
+  AlarmRow addOccurrence(
+      GridEvent.Alarm alarm, long number, long timestampMicros, boolean isStored) {
     PointUpdate update = alarm.update();
     AlarmEntry.Occurrence occurrence =
         new AlarmEntry.Occurrence(
-            entry.lastOccurrence().number() + 1,
+            number,
             timestampMicros,
             update.value(),
             update.type(),

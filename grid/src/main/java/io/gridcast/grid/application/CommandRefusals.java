@@ -100,7 +100,8 @@ final class CommandRefusals {
     GridEvent.CommandIssued issued = state.issued();
     CommandState refused = new CommandState(issued, false, null, refusal);
     transaction.put(
-        Table.COMMANDS.createKey(issued.command().substation(), issued.commandNumber()),
+        Numbering.createCommandKey(
+            issued.command().substation(), issued.commandNumber(), transaction),
         refused.encode());
     return refused;
   }

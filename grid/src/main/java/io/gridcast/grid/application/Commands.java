@@ -15,6 +15,7 @@ import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Routes commands to substations, and their results back to consoles. */
 final class Commands {
@@ -107,7 +108,7 @@ final class Commands {
       throw new RejectedMessageException(status.getRejectionReason(state.refusal()));
     }
     transaction.put(
-        Table.COMMANDS.createKey(substation, claim.commandNumber()),
+        Numbering.createCommandKey(substation, claim.commandNumber(), transaction),
         new CommandState(state.issued(), true, null).encode());
     return new CommandClaim.Receipt(
         status, message.timestampMicros(), state.issued().expiryMicros());
@@ -146,7 +147,7 @@ final class Commands {
     }
     GridEvent.CommandIssued issued = state.issued();
     transaction.put(
-        Table.COMMANDS.createKey(substation, result.commandNumber()),
+        Numbering.createCommandKey(substation, result.commandNumber(), transaction),
         new CommandState(issued, state.claimed(), result, state.refusal()).encode());
     if (issued.command().action() == Command.Action.SELECT && !result.permitsOperate()) {
       Selections selections = new Selections(transaction, substation, message);
@@ -189,18 +190,24 @@ final class Commands {
     transaction.put(key, GridFormat.putVersion(new Encoder(5)).putInt(count + 1).toBytes());
   }
 
+  static @Nullable CommandState findCommand(
+      int substation, long commandNumber, StateReader reader) {
+    byte[] stored = reader.get(Numbering.createCommandKey(substation, commandNumber, reader));
+    CommandState state = stored == null ? null : GridFormat.decode(stored, CommandState::readFrom);
+    return state != null && state.issued().commandNumber() == commandNumber ? state : null;
+  }
+
   static CommandState readCommand(
       int substation, CommandReference reference, Transaction transaction) {
     long commandNumber = reference.commandNumber();
-    byte[] stored = transaction.get(Table.COMMANDS.createKey(substation, commandNumber));
-    if (stored == null) {
+    CommandState state = findCommand(substation, commandNumber, transaction);
+    if (state == null) {
       throw new RejectedMessageException(
           "commandNumber="
               + commandNumber
               + " is not a retained command of substation-"
               + substation);
     }
-    CommandState state = GridFormat.decode(stored, CommandState::readFrom);
     long expiryMicros = state.issued().expiryMicros();
     if (reference.expiryMicros() == 0) {
       throw new RejectedMessageException(

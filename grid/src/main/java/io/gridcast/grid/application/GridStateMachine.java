@@ -13,6 +13,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.DerivedUpdate;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
@@ -132,8 +133,8 @@ public final class GridStateMachine implements StateMachine {
       return new GatewayLease(state, substation, message).readState(state).encode();
     }
     if (query instanceof GridQuery.ReadCommand read) {
-      return GridResults.encodeOptional(
-          state.get(Table.COMMANDS.createKey(substation, read.commandNumber())));
+      CommandState command = Commands.findCommand(substation, read.commandNumber(), state);
+      return GridResults.encodeOptional(command == null ? null : command.encode());
     }
     if (query instanceof GridQuery.ListTags list) {
       return Tags.listTags(list.range(), state).encode();

@@ -38,6 +38,11 @@ record ObservedTransaction(Transaction delegate, Consumer<byte[]> observer) impl
   }
 
   @Override
+  public long getRestoreMicros() {
+    return delegate.getRestoreMicros();
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     delegate.put(key, value);
   }

@@ -83,7 +83,7 @@ final class SubstationAccount {
   }
 
   long allocateCommandNumber() {
-    return ++commandCount;
+    return Numbering.createNumber(++commandCount, transaction);
   }
 
   /** Appends {@code event}, which has no attachment, and drops the entries that it displaces. */
@@ -91,13 +91,13 @@ final class SubstationAccount {
     history.appendEntry(new HistoryEntry(++historyCount, timestampMicros, event));
   }
 
-  /** Stores a new command, and drops the oldest when full. */
+  /** Stores the command with the last allocated number, and drops the oldest when full. */
   void appendCommand(CommandState command) {
     byte[] evicted =
         Table.COMMANDS.putRetained(
             transaction,
             substation,
-            command.issued().commandNumber(),
+            commandCount,
             command.encode(),
             Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
     if (evicted != null) {

@@ -49,7 +49,7 @@ final class Tags {
           "point=" + update.point() + " has reached its quota of " + tags.size() + " tags");
     }
     account.addTags(1);
-    long number = account.getNextHistorySequence();
+    long number = Numbering.createNumber(account.getNextHistorySequence(), transaction);
     tags.add(
         new Tag(
             update.substation(),

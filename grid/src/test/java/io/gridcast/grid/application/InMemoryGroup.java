@@ -42,6 +42,7 @@ public final class InMemoryGroup implements Transaction {
   final Map<ClientId, Long> credentialGenerations = new HashMap<>();
   boolean refusesGrowth;
   long epochMicros;
+  long restoreMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
   int putCount;
@@ -171,6 +172,11 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public long getCredentialGeneration(ClientId client) {
     return credentialGenerations.getOrDefault(client, 0L);
+  }
+
+  @Override
+  public long getRestoreMicros() {
+    return restoreMicros;
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.storage.EmptyRanges;
 import io.gridcast.storage.RowStore;
@@ -119,6 +121,18 @@ final class BufferedTransaction implements Transaction {
     checkLimits();
     try {
       return roster.getGeneration(client);
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
+  }
+
+  @Override
+  public long getRestoreMicros() {
+    meter.chargeRead(0);
+    checkLimits();
+    try {
+      byte[] row = store.get(StateKeys.ORIGIN);
+      return row == null ? 0 : Decoder.decode(row, GroupOrigin::readFrom).getRestoreMicros();
     } catch (RuntimeException e) {
       throw recordStoreFailure(e);
     }

@@ -60,6 +60,9 @@ public final class RowServer {
   }
 
   private byte @Nullable [] readValue(byte[] key) {
+    if (Arrays.equals(key, StateKeys.ORIGIN)) {
+      return store.get(key);
+    }
     Decoder decoder = new Decoder(key);
     int section = decoder.getByte();
     return switch (section) {

@@ -23,6 +23,7 @@ import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdoptionTest {
   private static final ClientId CLIENT = ClientId.ofSubstation(1);
   private static final byte[] KEY = {1};
+  private static final char READ_RESTORE_TIME = 't';
   private static final byte[] ORIGIN_KEY = {13};
 
   private final VerifiedMember source = new VerifiedMember(new AppendingApplication());
@@ -44,6 +46,9 @@ class AdoptionTest {
   private static final class AppendingApplication implements StateMachine {
     @Override
     public byte[] applyUpdate(Message message, Transaction transaction) {
+      if (message.payload()[0] == READ_RESTORE_TIME) {
+        return Long.toString(transaction.getRestoreMicros()).getBytes(StandardCharsets.UTF_8);
+      }
       byte[] value =
           new Encoder(8)
               .putFixedBytes(answerQuery(message, transaction))
@@ -93,6 +98,21 @@ class AdoptionTest {
     target.decideAllRounds();
 
     assertThat(target.listOutcomes()).containsExactly("EXPIRED", "ac");
+  }
+
+  @Test
+  void givesTheApplicationTheTimeOfTheRestore() {
+    source.commitRequest(CLIENT, createUpdate(READ_RESTORE_TIME));
+    source.decideAllRounds();
+    assertThat(source.listOutcomes()).containsExactly("0");
+
+    adoptSource();
+    long restoreMicros = target.nowMicros;
+    target.restoreFromCheckpoint();
+    target.commitRequest(ClientId.ofSubstation(2), createUpdate(READ_RESTORE_TIME));
+    target.decideAllRounds();
+
+    assertThat(target.listOutcomes()).containsExactly(Long.toString(restoreMicros));
   }
 
   @Test
