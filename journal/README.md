@@ -277,7 +277,7 @@ Each entry has a bug's cause, and its fix if it has one. [Known issues](../docs/
 - [Backups of stopped hosts, taken one at a time, restored a group that stayed down](bugs/rolling-backup-cannot-be-restored.md)
 - [The shared flush would stop flushing after 2^31 journal commits](bugs/shared-flush-id-wrap.md)
 - [A joiner that needs more than two checkpoint intervals was not admitted](bugs/slow-joiner-never-restores.md)
-- [A host with a very slow log disk stays behind the cell log](bugs/slow-log-disk-stays-behind.md)
+- [A host with a very slow log disk stays behind the cell log](bugs/kh5-slow-log-disk-stays-behind.md)
 - [Stored replies pushed correct replicas past the disk limit](bugs/stored-replies-exceed-disk-limit.md)
 - [A truncation gave up data that was in a slot's other directory](bugs/truncation-ignores-other-directory.md)
 - [Two uncommitted checkpoints can take a correct member above its disk limit (fixed)](bugs/uncommitted-checkpoints-exceed-disk-limit.md)

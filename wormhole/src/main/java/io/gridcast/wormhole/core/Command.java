@@ -44,11 +44,15 @@ sealed interface Command extends Encodable {
     }
   }
 
-  /** An unknown time passed before {@code epochMicros}. */
-  record BeginEpoch(long epochMicros) implements Command {
+  /**
+   * An unknown time passed before {@code epochMicros}.
+   *
+   * @param hasSurvivors whether a quorum of replicas may outlive the record's cold start
+   */
+  record BeginEpoch(long epochMicros, boolean hasSurvivors) implements Command {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(32).putLong(epochMicros);
+      encoder.putByte(hasSurvivors ? 34 : 32).putLong(epochMicros);
     }
   }
 
@@ -375,7 +379,7 @@ sealed interface Command extends Encodable {
       case 24 -> new MarkDiverged(in.getInt(), in.getLong(), Rollout.getText(in));
       case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 26 -> new SetTransferRate(readSlot(in), in.getLong());
-      case 32 -> new BeginEpoch(in.getCounter());
+      case 32, 34 -> new BeginEpoch(in.getCounter(), type == 34);
       case 33 -> new ResumeSchedule(in.getCounter());
       case 50 -> new SetMissingIndex(in.getInt(), readSlot(in), in.getLong(), in.getCounter());
       case 51 -> new RecoverData(in.getInt(), in.getLong(), in.getCounter());

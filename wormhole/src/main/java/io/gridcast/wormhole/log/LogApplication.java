@@ -2,6 +2,7 @@ package io.gridcast.wormhole.log;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
+import java.util.List;
 
 /** The state that the cell log replicates, and the source of its records. */
 public interface LogApplication {
@@ -28,8 +29,11 @@ public interface LogApplication {
   /** On the coordinator: removes and returns at most {@link LogRecord#MAX_PAYLOAD_BYTES}. */
   byte[] takePayload();
 
-  /** Returns the payload of a term's first record, which states when the clock's epoch began. */
-  byte[] encodeEpoch(long epochMicros);
+  /**
+   * Returns the payload of a term's first record, which states when the clock's epoch began. {@code
+   * coldBoots} are those of a cold start, and otherwise empty.
+   */
+  byte[] encodeEpoch(long epochMicros, List<LogRecord.Boot> coldBoots);
 
   /** Returns the epoch in the payload of a term's first record, or 0 if it states none. */
   long decodeEpoch(byte[] payload);
