@@ -187,7 +187,7 @@ public final class Isolation implements AutoCloseable {
   }
 
   static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
-    for (String name : List.of("sandbox.sh", "restrict.pl", "seal.pl")) {
+    for (String name : List.of("sandbox.sh", "restrict.pl", "seal.pl", "remount.sh")) {
       try (InputStream input = Isolation.class.getResourceAsStream(name)) {
         Files.write(directory.resolve(name), Objects.requireNonNull(input).readAllBytes());
       }

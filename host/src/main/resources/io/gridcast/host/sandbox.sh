@@ -117,4 +117,8 @@ ulimit -n "$descriptor_count" 2>/dev/null || : # It fails only if the inherited 
     --inh-caps=-all --bounding-set=-all \
     perl /restrict.pl "$socket" setsid "$@"
 } <&0 &
-wait $!
+command_pid=$!
+if [ -n "$directory" ]; then
+  bash "${0%/*}/remount.sh" "$directory" "$root$directory" "$user_id" >/dev/null &
+fi
+wait $command_pid

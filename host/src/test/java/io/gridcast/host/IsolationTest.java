@@ -158,6 +158,29 @@ class IsolationTest {
   }
 
   @Test
+  void replicaOutlivesTheDeletionOfItsDirectory() throws Exception {
+    LocalCell cell = getIsolatedCell();
+    long pid = getReplicaPid(cell, 0);
+    Path replicaDirectory = getProbedDirectory(cell);
+    Path sandboxDirectory = Path.of(getProcFile(pid, "root") + replicaDirectory.toString());
+    ChildProcesses.waitUntil(() -> Files.exists(replicaDirectory.resolve("batches-0")), TIMEOUT);
+
+    // Moved first, since the replica could restore a file while the others are deleted.
+    FileTrees.deleteTree(Files.move(replicaDirectory, directory.resolve("deleted")));
+
+    assertThat(
+            ChildProcesses.waitUntil(
+                () -> Files.exists(sandboxDirectory.resolve("batches-0")), Duration.ofSeconds(20)))
+        .as("the same process has restored its files")
+        .isTrue();
+    assertThat(replicaDirectory.resolve("batches-0")).exists();
+    assertThat(Files.readAllLines(getProcFile(pid, "mounts")))
+        .filteredOn(line -> line.contains(replicaDirectory.getFileName() + " "))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("nosuid,nodev,noexec"));
+  }
+
+  @Test
   void detachedProcessDiesInRebuild() throws Exception {
     LocalCell cell = getIsolatedCell();
     ProcessHandle detached = startDetachedProcess(cell);

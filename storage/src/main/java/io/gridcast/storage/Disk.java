@@ -19,7 +19,7 @@ public interface Disk {
   /** Opens the file without the means to write it. Returns null unless it is a regular file. */
   @Nullable DiskFile openImmutableFile(String name);
 
-  /** Renames a closed file, and replaces any file that has {@code newName}. */
+  /** Renames a file, which may be open, and replaces any file that has {@code newName}. */
   void renameFile(String name, String newName);
 
   /** Deletes the file if it exists. */

@@ -8,10 +8,15 @@ import io.gridcast.wormhole.api.DataFileWatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,15 @@ import org.jspecify.annotations.Nullable;
 public final class FileSystemDisk implements Disk {
   /** No file system has this device number. */
   public static final long NO_DEVICE = 0;
+
+  /** The sandbox mounts a new directory in place of a deleted one well within this time. */
+  private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private interface PathOperation<T> {
+    T runOperation() throws IOException;
+  }
 
   private final Path directory;
 
@@ -105,7 +119,8 @@ public final class FileSystemDisk implements Disk {
       if (!regular) {
         Files.deleteIfExists(path);
       }
-      DataFile file = watcher.openFile(path);
+      DataFileWatcher fileWatcher = watcher;
+      DataFile file = retryWhileDeleted(() -> fileWatcher.openFile(path));
       return new FileSystemFile(path, file::getChannel, file, true);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open file=" + path, e);
@@ -115,15 +130,12 @@ public final class FileSystemDisk implements Disk {
   @Override
   public @Nullable DiskFile openImmutableFile(String name) {
     Path path = directory.resolve(name);
-    if (!Files.isRegularFile(path, NOFOLLOW_LINKS)) {
-      return null;
-    }
-    if (watcher == null) {
-      return openFile(name);
+    DataFileWatcher fileWatcher = watcher;
+    if (fileWatcher == null) {
+      return Files.isRegularFile(path, NOFOLLOW_LINKS) ? openFile(name) : null;
     }
     try {
-      DataFile file = watcher.watchFile(path, FileChannel.open(path, READ, NOFOLLOW_LINKS));
-      return new FileSystemFile(path, file::getChannel, file, false);
+      return retryWhileDeleted(() -> tryOpenWatchedFile(path, fileWatcher)).orElse(null);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open file=" + path, e);
     }
@@ -133,7 +145,8 @@ public final class FileSystemDisk implements Disk {
   public void renameFile(String name, String newName) {
     Path path = resolveWritable(name);
     try {
-      Files.move(path, directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+      retryWhileDeleted(
+          () -> Objects.requireNonNull(watcher).moveFile(path, directory.resolve(newName)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot rename file=" + path + " to newName=" + newName, e);
     }
@@ -152,9 +165,41 @@ public final class FileSystemDisk implements Disk {
   @Override
   public void syncDirectory() {
     try {
-      DataFile.syncDirectory(directory);
+      retryWhileDeleted(
+          () -> {
+            DataFile.syncDirectory(directory);
+            return directory;
+          });
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync directory=" + directory, e);
+    }
+  }
+
+  private static Optional<DiskFile> tryOpenWatchedFile(Path path, DataFileWatcher watcher)
+      throws IOException {
+    if (!Files.isRegularFile(path, NOFOLLOW_LINKS) && watcher.restoreFile(path).isEmpty()) {
+      return Optional.empty();
+    }
+    DataFile file = watcher.watchFile(path, FileChannel.open(path, READ, NOFOLLOW_LINKS));
+    return Optional.of(new FileSystemFile(path, file::getChannel, file, false));
+  }
+
+  /**
+   * Outlasts another program's deletion of the files or of the directory. An exit would close the
+   * descriptors, which may be the last copy.
+   */
+  private static <T> T retryWhileDeleted(PathOperation<T> operation) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return operation.runOperation();
+      } catch (NoSuchFileException | AccessDeniedException e) {
+        // The second occurs while no directory is mounted.
+        if (System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+      }
     }
   }
 

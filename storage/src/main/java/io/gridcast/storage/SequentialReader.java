@@ -1,6 +1,8 @@
 package io.gridcast.storage;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Recovers a file that does not change, in reads of one chunk each. The kernel's read-ahead would
@@ -42,9 +44,25 @@ public final class SequentialReader {
   private void loadChunk(long position) {
     if (position != chunkPosition) {
       int length = (int) Math.min(CHUNK_BYTES, fileBytes - position);
-      file.readForRecovery(position, ByteBuffer.wrap(chunk, 0, length));
+      try {
+        file.readForRecovery(position, ByteBuffer.wrap(chunk, 0, length));
+      } catch (UncheckedIOException e) {
+        loadReadableBlocks(position, length);
+      }
       repeatedBytes += position < chunkPosition ? chunkPosition + CHUNK_BYTES - position : 0;
       chunkPosition = position;
+    }
+  }
+
+  /** An unreadable block becomes zeros, which the caller's digests reject like any other damage. */
+  private void loadReadableBlocks(long position, int length) {
+    for (int offset = 0; offset < length; offset += DiskFile.BLOCK_BYTES) {
+      int blockBytes = Math.min(DiskFile.BLOCK_BYTES, length - offset);
+      try {
+        file.readForRecovery(position + offset, ByteBuffer.wrap(chunk, offset, blockBytes));
+      } catch (UncheckedIOException e) {
+        Arrays.fill(chunk, offset, offset + blockBytes, (byte) 0);
+      }
     }
   }
 }

@@ -123,6 +123,11 @@ public final class MemoryDisk implements Disk {
     file.durableBytes[(int) position] = file.bytes[(int) position];
   }
 
+  /** Makes every read fail that includes the byte at {@code position}. */
+  public void failReads(String name, long position) {
+    files.get(name).unreadablePosition = position;
+  }
+
   private void beginChange() {
     if (changeCount >= maxChangeCount) {
       throw new UncheckedIOException(new IOException("No space left on device"));
@@ -134,6 +139,7 @@ public final class MemoryDisk implements Disk {
     private byte[] bytes = new byte[0];
     private byte[] durableBytes = new byte[0];
     private long size;
+    private long unreadablePosition = -1;
 
     @Override
     public long getSize() {
@@ -142,6 +148,9 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public int read(long position, byte[] target, int offset, int length) {
+      if (position <= unreadablePosition && unreadablePosition < position + length) {
+        throw new UncheckedIOException(new IOException("Input/output error"));
+      }
       int count = (int) Math.max(0, Math.min(length, size - position));
       System.arraycopy(bytes, (int) Math.min(position, bytes.length), target, offset, count);
       readBytes += count;

@@ -3,12 +3,14 @@ package io.gridcast.replica.batchlog;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
+import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -302,9 +304,17 @@ public final class SegmentedBatchLog implements BatchLog {
 
   private List<Segment> loadSegments() {
     List<Segment> segments = new ArrayList<>();
-    for (String name : disk.listFiles()) {
+    Set<String> names = new LinkedHashSet<>(disk.listFiles());
+    for (String name : List.copyOf(names)) {
       if (name.startsWith(PREFIX)) {
-        Segment segment = new Segment(disk, name);
+        String segmentName = name;
+        if (name.endsWith(DataFile.COPY_SUFFIX)) {
+          // The next restore of a deleted segment would overwrite this interrupted one.
+          segmentName = selectUnusedName(names);
+          names.add(segmentName);
+          disk.renameFile(name, segmentName);
+        }
+        Segment segment = new Segment(disk, segmentName);
         segment.indexRecords(index);
         segments.add(segment);
       }
@@ -317,10 +327,14 @@ public final class SegmentedBatchLog implements BatchLog {
     // Not the directory's listing, which lacks a deleted file until it has been restored.
     Set<String> names = new HashSet<>();
     fullSegments.forEach(segment -> names.add(segment.name));
+    return new Segment(disk, selectUnusedName(names));
+  }
+
+  private static String selectUnusedName(Set<String> names) {
     int number = 0;
     while (names.contains(PREFIX + number)) {
       number++;
     }
-    return new Segment(disk, PREFIX + number);
+    return PREFIX + number;
   }
 }

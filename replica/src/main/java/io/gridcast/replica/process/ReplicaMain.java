@@ -5,6 +5,7 @@ import io.gridcast.protocol.log.NonBlockingLog;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.wormhole.api.DataFileWatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ public final class ReplicaMain {
   private static final int ORDERING_STACK_BYTES = 8 << 20;
 
   private static volatile @Nullable NonBlockingLog log;
+  private static volatile @Nullable DataFileWatcher fileWatcher;
 
   private ReplicaMain() {}
 
@@ -53,6 +55,7 @@ public final class ReplicaMain {
             "replica: using the JDK's slower cryptography: " + CryptoProvider.getLoadingError());
       }
       ReplicaProcess process = new ReplicaProcess(launch);
+      fileWatcher = process.getFileWatcher();
       process.run(assemblyFactory.apply(process));
     } catch (IOException e) {
       halt(e);
@@ -87,6 +90,8 @@ public final class ReplicaMain {
   static synchronized void halt(Throwable failure) {
     try {
       System.err.println("replica: " + describeFailure(failure));
+      // The descriptors of files that another program has just deleted may be the last copy.
+      Optional.ofNullable(fileWatcher).ifPresent(DataFileWatcher::checkFiles);
       Optional.ofNullable(log).ifPresent(NonBlockingLog::drainForExit);
     } finally {
       Runtime.getRuntime().halt(EXIT_FAILURE);

@@ -72,6 +72,10 @@ public final class ReplicaProcess {
     return identity;
   }
 
+  DataFileWatcher getFileWatcher() {
+    return fileWatcher;
+  }
+
   /** Returns the handle that polls the {@link ReplicaHandler}, and through it the ordering loop. */
   public CoreHandle getOrderingHandle() {
     return orderingHandle;

@@ -3,6 +3,7 @@ package io.gridcast.replica.batchlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.wormhole.api.DataFileWatcher;
@@ -59,6 +60,36 @@ class SegmentedBatchLogTest {
     assertThat(log.read(damaged)).isNull();
     log.append(damaged, batches.get(0));
     assertThat(log.read(damaged)).isEqualTo(batches.get(0));
+  }
+
+  @Test
+  void losesOnlyTheBatchesOfAnUnreadableBlock() {
+    MemoryDisk disk = new MemoryDisk();
+    List<byte[]> batches = appendBatches(new SegmentedBatchLog(disk, null, SEGMENT_BYTES), 30);
+    BatchLog runningLog = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    disk.failReads("batches-0", 50);
+
+    BatchLog restartedLog = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+
+    assertThat(runningLog.read(Digest.compute(batches.get(0)))).isNull();
+    assertThat(restartedLog.contains(Digest.compute(batches.get(0)))).isFalse();
+    assertThat(batches.subList(DiskFile.BLOCK_BYTES / Segment.SECTOR_BYTES, batches.size()))
+        .allMatch(batch -> restartedLog.read(Digest.compute(batch)) != null);
+  }
+
+  @Test
+  void keepsTheBatchesOfAnInterruptedRestoreThroughTheNextOne() throws IOException {
+    List<byte[]> batches = appendBatches(openLog(), 1);
+    Files.move(directory.resolve("batches-0"), directory.resolve("batches-0.tmp"));
+    DataFileWatcher watcher = new DataFileWatcher(line -> {});
+    BatchLog log =
+        new SegmentedBatchLog(FileSystemDisk.openWritable(directory, watcher), null, SEGMENT_BYTES);
+    batches.addAll(appendBatches(log, 30));
+    Files.delete(directory.resolve("batches-0"));
+
+    watcher.checkFiles();
+
+    assertThat(batches).map(Digest::compute).allMatch(openLog()::contains);
   }
 
   @Test

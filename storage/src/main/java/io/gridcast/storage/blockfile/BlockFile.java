@@ -224,7 +224,7 @@ public final class BlockFile implements AutoCloseable {
     getDiskFile().sync();
   }
 
-  /** Returns this closed file under its new name. */
+  /** Returns this file under its new name. */
   synchronized BlockFile reopenAs(String newName, DiskFile newFile) {
     BlockFile reopened =
         new BlockFile(digest, newName, newFile, blockDigests, checksums, deviceReadCount);

@@ -103,9 +103,9 @@ public final class PackDirectory {
 
   /**
    * Writes and syncs {@code members}, and returns the name of each one's pack. The caller syncs the
-   * directory.
+   * directory, and runs the {@code closers} that this adds.
    */
-  Map<String, String> writePacks(Map<String, byte[]> members) {
+  Map<String, String> writePacks(Map<String, byte[]> members, List<Runnable> closers) {
     Map<String, String> packNames = new HashMap<>();
     Iterator<Map.Entry<String, byte[]>> remaining = members.entrySet().iterator();
     while (remaining.hasNext()) {
@@ -118,7 +118,7 @@ public final class PackDirectory {
         packed.put(member.getKey(), member.getValue());
         freeBytes -= member.getValue().length;
       }
-      String packName = writePack(packed);
+      String packName = writePack(packed, closers);
       packed.keySet().forEach(memberName -> packNames.put(memberName, packName));
     }
     return packNames;
@@ -154,19 +154,19 @@ public final class PackDirectory {
         .anyMatch(entry -> keptPrefixes.stream().anyMatch(entry.name()::startsWith));
   }
 
-  private String writePack(Map<String, byte[]> members) {
+  private String writePack(Map<String, byte[]> members, List<Runnable> closers) {
     PackIndex index = PackIndex.createIndex(members, options);
     String packName = NAME_PREFIX + Digest.compute(index.bytes());
     String temporaryName = packName + FileCatalog.TEMPORARY_SUFFIX;
     disk.deleteFile(temporaryName);
-    try (DiskFile file = disk.openFile(temporaryName)) {
-      file.write(0, index.bytes(), 0, index.bytes().length);
-      for (PackIndex.Entry entry : index.entries()) {
-        byte[] content = Objects.requireNonNull(members.get(entry.name()));
-        file.write(entry.position(), content, 0, content.length);
-      }
-      file.sync();
+    DiskFile file = disk.openFile(temporaryName);
+    closers.add(file::close);
+    file.write(0, index.bytes(), 0, index.bytes().length);
+    for (PackIndex.Entry entry : index.entries()) {
+      byte[] content = Objects.requireNonNull(members.get(entry.name()));
+      file.write(entry.position(), content, 0, content.length);
     }
+    file.sync();
     disk.renameFile(temporaryName, packName);
     return packName;
   }

@@ -3,7 +3,9 @@ package io.gridcast.storage.blockfile;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +41,25 @@ public final class Publication {
     if (newFiles.isEmpty()) {
       return;
     }
+    // Each file stays open until it is reopened, in case another program deletes it meanwhile.
+    List<Runnable> closers = new ArrayList<>();
+    try {
+      publishOpenFiles(closers);
+    } finally {
+      closers.forEach(Runnable::run);
+    }
+  }
+
+  private void publishOpenFiles(List<Runnable> closers) {
     Map<String, byte[]> unwrittenFiles = new LinkedHashMap<>();
     newFiles.forEach(
         (name, newFile) ->
             unwrittenFiles.compute(name, (key, old) -> newFile.file.getUnwrittenBytes()));
     Map<String, String> packNames =
-        unwrittenFiles.size() > 1 ? packs.writePacks(unwrittenFiles) : Map.of();
+        unwrittenFiles.size() > 1 ? packs.writePacks(unwrittenFiles, closers) : Map.of();
     Map<String, NewFile> otherFiles = new LinkedHashMap<>(newFiles);
     otherFiles.keySet().removeAll(packNames.keySet());
-    otherFiles.values().forEach(this::syncFile);
+    otherFiles.values().forEach(newFile -> syncFile(newFile, closers));
     otherFiles.forEach(
         (name, newFile) -> {
           if (!newFile.file.getName().equals(name)) {
@@ -60,20 +72,20 @@ public final class Publication {
             newFile.catalog.addFile(reopenFile(newFile.file, name, packNames.get(name))));
   }
 
-  private void syncFile(NewFile newFile) {
+  private void syncFile(NewFile newFile, List<Runnable> closers) {
     BlockFile file = newFile.file;
     byte[] bytes = file.getUnwrittenBytes();
     if (bytes != null) {
-      try (DiskFile target = newFile.catalog.createEmptyFile(file.getName())) {
-        target.write(0, bytes, 0, bytes.length);
-        target.sync();
-      }
+      DiskFile target = newFile.catalog.createEmptyFile(file.getName());
+      closers.add(target::close);
+      target.write(0, bytes, 0, bytes.length);
+      target.sync();
       return;
     }
     file.syncFile();
     file.getTrailer();
     if (file.getPackName() == null) {
-      file.close();
+      closers.add(file::close);
     }
   }
 

@@ -23,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  * and syncs of an unlinked file succeed, so nothing else would, until a restart. Thread-safe.
  */
 public final class DataFile implements Closeable {
+  /** Ends the name of a file while its new content is written. */
+  public static final String COPY_SUFFIX = ".tmp";
+
   /** New content is synced in pieces of this size, so that other syncs do not wait behind it. */
   private static final int SYNC_STEP_BYTES = 1 << 20;
 
   private static final int COPY_STEP_BYTES = 64 << 10;
 
-  private final Path path;
+  private volatile Path path;
 
   /** Changes share it. A replacement of the file excludes them. */
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
@@ -91,7 +94,7 @@ public final class DataFile implements Closeable {
   /** Replaces the file atomically and durably by the rest of {@code source}. */
   public synchronized void replaceContent(ReadableByteChannel source) throws IOException {
     Path directory = Objects.requireNonNull(path.getParent());
-    Path temporary = Path.of(path + ".tmp");
+    Path temporary = Path.of(path + COPY_SUFFIX);
     FileChannel other = openChannel(temporary);
     lock.writeLock().lock();
     try {
@@ -122,6 +125,15 @@ public final class DataFile implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     channel.close();
+  }
+
+  boolean isOpenAt(Path otherPath) {
+    return channel.isOpen() && path.equals(otherPath);
+  }
+
+  synchronized Path moveTo(Path newPath) throws IOException {
+    path = Files.move(path, newPath, StandardCopyOption.ATOMIC_MOVE);
+    return newPath;
   }
 
   synchronized boolean isClosed() {

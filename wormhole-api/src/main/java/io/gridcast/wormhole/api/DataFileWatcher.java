@@ -2,12 +2,16 @@ package io.gridcast.wormhole.api;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -21,7 +25,7 @@ public final class DataFileWatcher implements Runnable {
   private final Set<DataFile> files = ConcurrentHashMap.newKeySet();
   private final Consumer<String> log;
   private volatile State state = State.INTACT;
-  private int remainingReportCount;
+  private final AtomicInteger remainingReportCount = new AtomicInteger();
 
   /** The condition of the files. A replica reports the ordinal. */
   public enum State {
@@ -47,6 +51,23 @@ public final class DataFileWatcher implements Runnable {
     return file;
   }
 
+  /** Renames a file. One that is open is first restored, and then watched under its new name. */
+  public Path moveFile(Path path, Path newPath) throws IOException {
+    Optional<DataFile> file = restoreFile(path);
+    return file.isPresent()
+        ? file.get().moveTo(newPath)
+        : Files.move(path, newPath, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns the open file of {@code path}, if any, once the path names it again. */
+  public Optional<DataFile> restoreFile(Path path) throws IOException {
+    Optional<DataFile> file = files.stream().filter(open -> open.isOpenAt(path)).findAny();
+    if (file.isPresent() && !file.get().isAtPath()) {
+      file.get().checkAndRestore(detached -> log.accept(recordRestore(detached)));
+    }
+    return file;
+  }
+
   public State getState() {
     return state;
   }
@@ -63,7 +84,7 @@ public final class DataFileWatcher implements Runnable {
   public synchronized void checkFiles() {
     files.removeIf(DataFile::isClosed);
     State previousState = state;
-    remainingReportCount = Math.max(0, remainingReportCount - 1);
+    remainingReportCount.updateAndGet(count -> Math.max(0, count - 1));
     List<String> findings = new ArrayList<>();
     boolean isLost = false;
     for (DataFile file : files) {
@@ -71,8 +92,7 @@ public final class DataFileWatcher implements Runnable {
         file.checkAndRestore(
             path -> {
               state = State.LOST;
-              remainingReportCount = REPORTED_CHECK_COUNT;
-              findings.add("file=" + path + " was deleted or replaced; restoring it");
+              findings.add(recordRestore(path));
             });
       } catch (IOException e) {
         isLost = true;
@@ -82,6 +102,11 @@ public final class DataFileWatcher implements Runnable {
     if (previousState != State.LOST) {
       findings.forEach(log);
     }
-    state = isLost ? State.LOST : remainingReportCount > 0 ? State.RESTORED : State.INTACT;
+    state = isLost ? State.LOST : remainingReportCount.get() > 0 ? State.RESTORED : State.INTACT;
+  }
+
+  private String recordRestore(Path path) {
+    remainingReportCount.set(REPORTED_CHECK_COUNT);
+    return "file=" + path + " was deleted or replaced; restoring it";
   }
 }
