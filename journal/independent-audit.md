@@ -379,7 +379,7 @@ the grid application, the same as a verified jar with faulty calls, and an exten
 | failure | seeds and commit |
 | --- | --- |
 | `CONVERGENCE`: with `--restore`, all of a shard's replicas stay joiners | 13926 at `c367ea28`; 33065 at `c7c0ae07`; 53021, 63553, 63686 at `9b33e90f` |
-| `CONVERGENCE`: only the 2 hostile members remain, and one host stays behind the cell log, as in [this bug](bugs/slow-log-disk-stays-behind.md) | 60917 at `9b33e90f` |
+| `CONVERGENCE`: only the 2 hostile members remain, and one host stays behind the cell log, as in [this bug](bugs/kh5-slow-log-disk-stays-behind.md) | 60917 at `9b33e90f` |
 | `NO_CRASH`: a damaged pack index throws `UncheckedIOException`, not `DamagedStateException` | 39569 at `c7c0ae07`; 57521, 61931, 67514 at `9b33e90f`; 71033 at `69c557df` |
 | `RIGHT_ANSWERS`: a permitted console gets `SubscriptionDeniedException`. From reading, the client reports any final rejection of its request for a position as a denial | 16660 at `c367ea28` |
 | `RIGHT_ANSWERS`: after a power failure an event has the right payload, and an expiry 120 ms before the reference's. Both had passed | 68055 at `9b33e90f` |

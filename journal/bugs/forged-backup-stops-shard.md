@@ -1,6 +1,6 @@
 # A forged backup can stop its whole shard
 
-Fixed for forged rows. **Open** for a forged structure of the files, which is suspected from the source and has no test.
+This entry is about forged rows. [A later one](kh4-forged-backup-stops-shard.md) covers a forged structure of the files.
 
 **Found by.** A reviewer (a model) suspected it from the source. A unit test reproduced the exception.
 

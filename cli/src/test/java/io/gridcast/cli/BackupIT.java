@@ -73,6 +73,27 @@ class BackupIT {
       }
     }
     assertRefused("the group has data", "restore", "--dir", cell, "--from", backup);
+    if (FileTrees.isRoot()) { // Only root can mount a volume.
+      backUpToAFullDisk(cell);
+    }
+  }
+
+  /** The volume holds the lock, the index and 3 more pages, which is too little. */
+  private void backUpToAFullDisk(Path cell) throws Exception {
+    Path volume = Files.createDirectory(scratch.resolve("volume"));
+    runProgram("mount", "-t", "tmpfs", "-o", "size=20k", "tmpfs", volume.toString());
+    try {
+      Outcome outcome = gridcast.runCommand("backup", "--dir", cell, "--out", volume);
+
+      assertThat(outcome.errors()).contains("No space left on device").doesNotContain("\tat ");
+      assertThat(volume.toFile().list()).containsExactlyInAnyOrder("lock", "backup.index");
+    } finally {
+      runProgram("umount", volume.toString());
+    }
+  }
+
+  private static void runProgram(String... command) throws Exception {
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
   }
 
   private Run startCell(Path cell, int shardCount) throws IOException {

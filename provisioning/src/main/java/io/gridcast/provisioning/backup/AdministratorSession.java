@@ -127,6 +127,8 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
     TlsContext tls = new TlsContext(Identity.parsePrivateKey(bundle.privateKey()));
     EventLoop loop = EventLoop.start("state-transfer");
     try (loop) {
+      // The termination reports a failure, which the thread would also print as a stack trace.
+      loop.execute(() -> Thread.currentThread().setUncaughtExceptionHandler((thread, e) -> {}));
       CoreHandle handle = loop.createHandle();
       ShardConnection connection =
           new ShardConnection(

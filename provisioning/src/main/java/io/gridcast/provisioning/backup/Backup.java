@@ -13,12 +13,15 @@ import io.gridcast.storage.backup.BackupIndex;
 import io.gridcast.storage.backup.ShardBackup;
 import io.gridcast.wormhole.api.Fork;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +42,7 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
       throws IOException {
     BackupDirectory directory = new BackupDirectory(path);
     try (AdministratorSession session = new AdministratorSession(administrator, groups, log)) {
-      DirectoryLock lock = directory.lockForWriting(administrator.groupCount());
+      DirectoryLock lock = directory.lockForWriting(administrator.groupCount(), log);
       try (lock) {
         BackupIndex earlier = directory.readIndex();
         Map<Integer, TransferPort.Reply> replies =
@@ -54,17 +57,27 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
               shard.groups().stream()
                   .map(group -> administrator.getGroup(group).descriptor())
                   .toList();
-          ShardBackup backup =
-              session.runTransfer(
-                  shard,
-                  disk,
-                  connection ->
-                      new ShardBackup(
-                          connection,
-                          session,
-                          descriptors,
-                          session::createTransferId,
-                          BootClock.getNanos()));
+          ShardBackup backup;
+          try {
+            backup =
+                session.runTransfer(
+                    shard,
+                    disk,
+                    connection ->
+                        new ShardBackup(
+                            connection,
+                            session,
+                            descriptors,
+                            session::createTransferId,
+                            BootClock.getNanos()));
+          } catch (CompletionException e) {
+            // The fetched files would keep the disk full. After any other failure, a repeat resumes
+            // from them.
+            if (e.getCause() instanceof UncheckedIOException) {
+              directory.deleteUnindexedFiles();
+            }
+            throw e;
+          }
           snapshots.addAll(backup.listSnapshots());
           stateBytes += backup.getProgress().totalBytes();
           fetchedBytes += backup.getFetchedBytes();
@@ -114,6 +127,16 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
               "backup=%s holds entries up to index=%s, but group=%s has withdrawn those after index=%s; restore it, or use another path"
                   .formatted(path, snapshot.lastIndex(), snapshot.group(), fork.lastIndex()));
         }
+      }
+      // Indexes of different branches are not comparable.
+      Optional<Fork> branch =
+          snapshot.forks().stream()
+              .filter(fork -> fork.lastIndex() < snapshot.lastIndex())
+              .reduce((first, second) -> second);
+      if (branch.isPresent() && !reply.forks().contains(branch.get())) {
+        throw new IOException(
+            "backup=%s holds entries after index=%s of a branch that group=%s lacks; restore it, or use another path"
+                .formatted(path, branch.get().lastIndex(), snapshot.group()));
       }
     }
   }

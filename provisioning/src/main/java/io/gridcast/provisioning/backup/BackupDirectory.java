@@ -16,6 +16,7 @@ import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.lsm.OfflineCheckpoint;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -26,8 +27,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup on disk: the groups' immutable files, and an index that names their roots. A file is
@@ -49,7 +53,7 @@ final class BackupDirectory {
   }
 
   /** Locks the directory, and creates it with an empty index unless it holds a backup. */
-  DirectoryLock lockForWriting(int groupCount) throws IOException {
+  DirectoryLock lockForWriting(int groupCount, Consumer<String> log) throws IOException {
     if (!hasIndex()
         && (Files.isRegularFile(path)
             || !FileTrees.listDirectory(path).stream()
@@ -57,7 +61,19 @@ final class BackupDirectory {
                     file -> IGNORED_FILE.matcher(String.valueOf(file.getFileName())).matches()))) {
       throw new IOException("path=" + path + " is neither a backup nor an empty directory");
     }
-    FileTrees.createPrivateDirectory(path);
+    try {
+      FileTrees.createPrivateDirectory(path);
+    } catch (FileSystemException e) {
+      if (!Files.isDirectory(path)) {
+        throw e;
+      }
+      log.accept(
+          "warning: cannot change the mode of directory=%s from %s to rwx------: %s"
+              .formatted(
+                  path,
+                  PosixFilePermissions.toString(Files.getPosixFilePermissions(path)),
+                  e.getReason()));
+    }
     DirectoryLock lock = DirectoryLock.acquire(path);
     try {
       if (!hasIndex() || readIndex().snapshots().isEmpty()) {
@@ -92,22 +108,52 @@ final class BackupDirectory {
     Map<Integer, Set<Digest>> neededFiles = new HashMap<>();
     newSnapshots.forEach(snapshot -> neededFiles.put(snapshot.group(), listFiles(snapshot)));
     FileTrees.writePrivateFile(path.resolve(INDEX_FILE), index.encodeFile());
+    retainFiles(neededFiles::get);
+  }
+
+  /** Deletes what failed backups have fetched. It keeps all files of a group that is damaged. */
+  void deleteUnindexedFiles() throws IOException {
+    Map<Integer, @Nullable Set<Digest>> neededFiles = new HashMap<>();
+    for (GroupSnapshot snapshot : readIndex().snapshots()) {
+      try {
+        neededFiles.put(snapshot.group(), listFiles(snapshot));
+      } catch (DamagedStateException e) {
+        neededFiles.put(snapshot.group(), null);
+      }
+    }
+    retainFiles(group -> neededFiles.getOrDefault(group, Set.of()));
+  }
+
+  /** Leaves the files of a group alone if {@code findNeededFiles} gives null for it. */
+  private void retainFiles(IntFunction<@Nullable Set<Digest>> findNeededFiles) throws IOException {
     for (Path file : FileTrees.listDirectory(path)) {
       Matcher name = STATE_FILE.matcher(String.valueOf(file.getFileName()));
-      Set<Digest> digests = name.matches() ? neededFiles.get(Integer.valueOf(name.group(1))) : null;
+      Set<Digest> digests =
+          name.matches() ? findNeededFiles.apply(Integer.parseInt(name.group(1))) : null;
       if (digests == null) {
         continue;
       }
       if (name.group(3) == null && digests.contains(Digest.parseHex(name.group(2)))) {
-        // The directory protects it here, and the mode protects its copies.
-        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        tryMakePrivate(file);
       } else {
         Files.delete(file);
       }
     }
   }
 
-  /** Verifies every byte of the snapshot's files and the replica's rows, and opens the files. */
+  /** The directory protects a file here, and its mode protects its copies. */
+  private static void tryMakePrivate(Path file) throws IOException {
+    try {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    } catch (FileSystemException ignored) {
+      // The file is another user's, or the file system has no modes. The directory gave a warning.
+    }
+  }
+
+  /**
+   * Verifies every byte of the snapshot's files, their structure and the replica's rows, and opens
+   * the files.
+   */
   OfflineCheckpoint openFiles(GroupSnapshot snapshot) throws IOException {
     OfflineCheckpoint files = null;
     try {
@@ -118,6 +164,7 @@ final class BackupDirectory {
               snapshot.root(),
               LsmOptions.DEFAULT,
               ForkJoinPool.commonPool());
+      files.checkStructure();
       SnapshotValidator.checkRows(snapshot.group(), files::forEachRow);
       return files;
     } catch (DamagedStateException | MalformedDataException e) {

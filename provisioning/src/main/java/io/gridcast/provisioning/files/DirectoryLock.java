@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -64,9 +65,7 @@ public final class DirectoryLock implements Closeable {
           FileChannel.open(
               file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
       if (FileTrees.isRoot()) {
-        // A file of root would lock the directory's owner out.
-        Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
-            .setOwner(Files.getOwner(directory));
+        tryInheritOwner(file, directory);
       }
       if (channel.tryLock() == null) {
         throw createInUseError(directory, Files.readString(file).strip());
@@ -79,6 +78,16 @@ public final class DirectoryLock implements Closeable {
       }
       LOCKED_FILES.remove(file);
       throw e;
+    }
+  }
+
+  /** A file of root would lock the directory's owner out. */
+  private static void tryInheritOwner(Path file, Path directory) throws IOException {
+    try {
+      Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+          .setOwner(Files.getOwner(directory));
+    } catch (FileSystemException ignored) {
+      // The file system decides the owners, as FAT and many network shares do.
     }
   }
 

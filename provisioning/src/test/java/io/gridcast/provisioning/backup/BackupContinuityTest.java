@@ -52,7 +52,18 @@ class BackupContinuityTest {
     assertThatCode(() -> checkContinuity(HISTORY, new Fork(100, 3000))).doesNotThrowAnyException();
   }
 
+  /** The group continues a longer branch, which has no fork below the backup's last index. */
+  @Test
+  void refusesGroupThatLacksTheBackupsBranch() {
+    assertThatThrownBy(() -> checkContinuity(HISTORY, List.of(new Fork(150, 3000))))
+        .hasMessageContaining("after index=10 of a branch that group=0 lacks");
+  }
+
   private static void checkContinuity(HistoryId historyId, Fork laterFork) throws IOException {
+    checkContinuity(historyId, List.of(EARLIER_FORK, laterFork));
+  }
+
+  private static void checkContinuity(HistoryId historyId, List<Fork> forks) throws IOException {
     GroupSnapshot snapshot =
         new GroupSnapshot(
             0,
@@ -69,7 +80,7 @@ class BackupContinuityTest {
             4000,
             historyId,
             GroupOrigin.INITIAL,
-            List.of(EARLIER_FORK, laterFork),
+            forks,
             View.INITIAL,
             new Placement(1, List.of(), List.of(), CellKeys.INITIAL, new byte[0]));
     Backup.checkContinuity(

@@ -78,6 +78,11 @@ public final class OfflineCheckpoint implements AutoCloseable {
     }
   }
 
+  /** Reads every table, and throws unless a store could have written this checkpoint. */
+  public void checkStructure() {
+    ManifestValidator.checkManifest(manifest, catalog);
+  }
+
   public @Nullable BlockFile findFile(Digest digest) {
     return catalog.findFile(digest);
   }
