@@ -10,6 +10,7 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Thresholds;
@@ -42,6 +43,23 @@ class SubscriptionTest {
     fixture.runFor(MILLI);
 
     assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(6, 7));
+  }
+
+  @Test
+  void startsAfterAnyNumberOfRefusalsForTheWorkBudget() {
+    group.emitEvents(2);
+    fixture.core.subscribe(StreamId.GROUP, StreamStart.OLDEST, recorder, recorder::recordFailure);
+    for (int count = 0; count < 300; count++) {
+      group.nextRejectionReasons.put(
+          Operation.Kind.LOCATE_STREAM,
+          "not applied: the sender's earlier calls have used up its work budget");
+      fixture.runFor(100 * MILLI);
+    }
+    assertThat(recorder.calls).isEmpty();
+
+    fixture.runFor(2000 * MILLI);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 2));
   }
 
   @Test
