@@ -8,7 +8,9 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Enumeration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.jar.JarEntry;
@@ -44,12 +46,16 @@ final class ApplicationClassLoader extends URLClassLoader {
         : super.getResources(name);
   }
 
-  /** Runs every initializer in a fixed order, so that none runs in a call at some members only. */
-  void initializeClasses() {
+  /**
+   * Runs every initializer in a fixed order, so that none runs in a call at some members only.
+   * Returns the classes whose initializer has succeeded.
+   */
+  List<Class<?>> initializeClasses() {
+    List<Class<?>> classes = new ArrayList<>();
     for (String className : classNames) {
       CallBudget.INSTANCE.startInitializer();
       try {
-        Class.forName(className, true, this);
+        classes.add(Class.forName(className, true, this));
       } catch (ClassNotFoundException | SecurityException | Error e) {
         // Libraries have classes for absent dependencies. Each use throws the same LinkageError.
         if (e instanceof ExceptionInInitializerError && e.getCause() != null) {
@@ -57,6 +63,7 @@ final class ApplicationClassLoader extends URLClassLoader {
         }
       }
     }
+    return classes;
   }
 
   @Override

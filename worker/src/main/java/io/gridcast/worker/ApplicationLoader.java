@@ -2,6 +2,7 @@ package io.gridcast.worker;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.worker.budget.CallBudget;
+import io.gridcast.worker.budget.StaticObjects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ public final class ApplicationLoader {
     }
     XML_LIMITS.forEach(System::setProperty);
     ApplicationClassLoader loader = new ApplicationClassLoader(jar, prefix);
-    loader.initializeClasses();
+    List<Class<?>> classes = loader.initializeClasses();
     try {
       List<ServiceLoader.Provider<StateMachine>> candidates =
           ServiceLoader.load(StateMachine.class, loader).stream().toList();
@@ -58,7 +59,11 @@ public final class ApplicationLoader {
                 + candidates.stream().map(candidate -> candidate.type().getName()).toList());
       }
       CallBudget.INSTANCE.startInitializer();
-      return candidates.get(0).get();
+      StateMachine application = candidates.get(0).get();
+      if (!prefix.isEmpty() || ExecutionMode.readMode(jar) == ExecutionMode.VERIFIED) {
+        StaticObjects.assignHashes(application, classes);
+      }
+      return application;
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a StateMachine from application=" + jar + ": " + e, e);

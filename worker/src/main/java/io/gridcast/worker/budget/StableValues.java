@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class StableValues {
   private static final Map<IdentityKey, Integer> HASHES = new HashMap<>();
   private static final ReferenceQueue<Object> COLLECTED_KEYS = new ReferenceQueue<>();
+
+  /** The JDK caches some of their instances. */
+  private static final Set<Class<?>> BOXED_CLASSES =
+      Set.of(Boolean.class, Character.class, Byte.class, Short.class, Integer.class, Long.class);
 
   private static int hashCount;
 
@@ -47,10 +52,17 @@ public final class StableValues {
     hashCount = Long.hashCode((logIndex + 1) * 0x9E3779B97F4A7C15L);
   }
 
-  /** Numbers the objects in the order of their first use. */
+  /**
+   * Numbers the objects in the order of their first use. A constant's hash follows from its name or
+   * value, since each worker first meets it in another call.
+   */
   public static int getIdentityHash(@Nullable Object value) {
     if (value == null) {
       return 0;
+    }
+    String name = findConstantName(value);
+    if (name != null) {
+      return spreadHash(name.hashCode());
     }
     for (Reference<?> key; (key = COLLECTED_KEYS.poll()) != null; ) {
       HASHES.remove(key);
@@ -67,7 +79,28 @@ public final class StableValues {
     return members;
   }
 
+  private static @Nullable String findConstantName(Object value) {
+    if (value instanceof Enum<?> constant) {
+      return constant.getDeclaringClass().getName() + "#" + constant.name();
+    } else if (value instanceof Class<?> type) {
+      return "class " + type.getName().replaceFirst("\\$\\$Lambda.*|\\$Proxy\\d+$|/.*", "");
+    } else if (value instanceof String text) {
+      return isInterned(text) ? text : null;
+    }
+    return BOXED_CLASSES.contains(value.getClass()) ? value.toString() : null;
+  }
+
+  /** Interns a copy, so that the check itself does not intern {@code text}. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isInterned(String text) {
+    return String.valueOf(text.toCharArray()).intern() == text;
+  }
+
   private static int createHash() {
-    return (++hashCount * 0x9E3779B9) >>> 1;
+    return spreadHash(++hashCount);
+  }
+
+  private static int spreadHash(int value) {
+    return (value * 0x9E3779B9) >>> 1;
   }
 }

@@ -128,6 +128,12 @@ class CallBudgetTest {
     assertThat(runCase("identity hashes")).isEqualTo(runCase("identity hashes"));
   }
 
+  /** A worker that numbers a constant in the first call has fewer new objects in the second. */
+  @Test
+  void givesConstantsIdentityHashesThatDoNotDependOnTheirFirstUse() throws Exception {
+    assertThat(runCase("constant hashes")).startsWith("[").isEqualTo(runCase("constant hashes"));
+  }
+
   @Test
   void keepsTheOrderAndSerializedFormOfTheJdksTables() throws Exception {
     try (URLClassLoader loader = new URLClassLoader(new URL[] {sourceJar.toUri().toURL()})) {
