@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
@@ -20,9 +21,12 @@ import io.gridcast.host.Isolation;
 import io.gridcast.host.LaunchOptions;
 import io.gridcast.host.LocalCell;
 import io.gridcast.host.Ports;
+import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.provisioning.backup.Backup;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
@@ -31,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,6 +117,31 @@ class FaultyExtensionIT {
         .hasMessageContaining("--application");
     assertThat(images.listApplications(deployment.buildImageWithoutExtension(List.of())).get(0))
         .isEqualTo(plainVersion);
+  }
+
+  @Test
+  void backupAndMoveIdentifyAnExtensionByItsOwnJar() throws Exception {
+    Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
+    Path jar = writeJar();
+    Deployment deployment = Deployment.createDevelopment(directory.resolve("cell"), local, jar);
+    Encoder content = new Encoder(256);
+    Jars.readEntries(jar)
+        .forEach(
+            (name, bytes) -> content.putBytes(name.getBytes(UTF_8)).put(Digest.compute(bytes)));
+
+    try (LocalCell cell =
+        LocalCell.start(deployment, LaunchOptions.DEFAULT, Isolation.createLocal())) {
+      cell.waitUntilReady(Installation.TIMEOUT);
+      Backup backup =
+          Backup.writeBackup(
+              deployment.getClientBundle(Provisioner.ADMINISTRATOR),
+              Set.of(0),
+              directory.resolve("backup"),
+              line -> {});
+
+      assertThat(backup.index().snapshots().get(0).summary().application())
+          .isEqualTo(StateSummary.identifyExtension(Digest.compute(content.toBytes())));
+    }
   }
 
   private static GridClient connectClient(

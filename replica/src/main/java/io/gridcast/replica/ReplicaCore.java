@@ -170,7 +170,14 @@ public final class ReplicaCore implements ReplicaHandler {
       authenticator.setHistoryId(welcome.historyId());
       installView(welcome.view(), nowNanos);
       delivery =
-          new DeliveryQueue(context, scheduler, fetcher, ordering, welcome, new ShardRouter());
+          new DeliveryQueue(
+              context,
+              scheduler,
+              fetcher,
+              ordering,
+              welcome,
+              parts.applications(),
+              new ShardRouter());
     }
   }
 

@@ -14,12 +14,16 @@ import io.gridcast.grid.extension.GridContext;
 import io.gridcast.grid.extension.GridExtension;
 import io.gridcast.grid.extension.GridView;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +108,29 @@ class GridExtensionTest {
   }
 
   @Test
+  void refusalAtAGatewaysClaimOutlastsTheInterlock() {
+    group.submitUpdate(CONSOLE, VALIDATED);
+    GridEvent.CommandIssued issued = takeCommand();
+    CommandClaim claim = new CommandClaim(issued, GatewayLeaseState.NO_LEASE_ID);
+    validator =
+        () -> {
+          throw new RejectedMessageException("earthed");
+        };
+    CommandClaim.Receipt first = group.submitUpdate(SUBSTATION, claim);
+
+    validator = () -> {};
+    CommandClaim.Receipt second = group.submitUpdate(SUBSTATION, claim);
+
+    assertThat(first.status()).isEqualTo(CommandClaim.Status.COMPLETED);
+    assertThat(first.refusal()).endsWith("earthed");
+    assertThat(second).isEqualTo(first);
+    assertThat(group.takeEvents(CONSOLE, StreamId.GROUP))
+        .filteredOn(event -> event.kind() == Event.Kind.UPDATE)
+        .<Object>map(event -> GridUpdate.decode(event.payload()))
+        .endsWith(new CommandCancellation(issued, "test"));
+  }
+
+  @Test
   void extensionGetsTheResultOfItsOwnCommand() {
     callExtension(grid -> grid.sendCommand(createCommand(21)));
     GridEvent.CommandIssued issued = takeCommand();
@@ -175,6 +202,13 @@ class GridExtensionTest {
         .isInstanceOf(RejectedMessageException.class);
     assertThatThrownBy(() -> direct.submitUpdate(SUBSTATION, new PointUpdate(WATCHED, 1)))
         .hasCauseInstanceOf(DeferredCallException.class);
+  }
+
+  @Test
+  void substationsCallIsRefusedForItsRole() {
+    assertThatThrownBy(() -> group.submitQuery(SUBSTATION, "status 1".getBytes(UTF_8)))
+        .hasMessageContaining("substation-1 may not call the extension")
+        .hasMessageContaining("--console 0");
   }
 
   @Test

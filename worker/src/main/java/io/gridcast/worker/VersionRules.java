@@ -17,7 +17,8 @@ import java.util.zip.ZipFile;
  * every running replica has them.
  *
  * @param revision {@link #FIRST_REVISION} for a version that release 0.4.0 built
- * @param codeVersion the digest of the jar without these rules, which no revision changes
+ * @param codeVersion the digest of the jar without these rules, which no revision changes; with an
+ *     extension, the digest of the extension alone
  */
 public record VersionRules(int revision, Digest codeVersion) {
   public static final int FIRST_REVISION = 1;

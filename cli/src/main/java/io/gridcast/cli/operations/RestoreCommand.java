@@ -33,6 +33,11 @@ public final class RestoreCommand extends OperatorCommand {
       description = "Refuse the backup unless it has this digest, which `backup` printed.")
   private @Nullable String expectedDigest;
 
+  @Option(
+      names = "--change-application",
+      description = "Restore although the groups run another version or extension than the backup.")
+  private boolean changesApplication;
+
   @Override
   public Integer call() throws IOException {
     Restore restore = new Restore(backupDirectory);
@@ -42,7 +47,9 @@ public final class RestoreCommand extends OperatorCommand {
     }
     int restoredCount =
         restore.restoreGroups(
-            directory.getClientBundle(Provisioner.ADMINISTRATOR), this::printNote);
+            directory.getClientBundle(Provisioner.ADMINISTRATOR),
+            changesApplication,
+            this::printNote);
     printFormatted(
         "restored groups=%d already_restored=%d digest=%s",
         restoredCount, restore.getIndex().snapshots().size() - restoredCount, digest);

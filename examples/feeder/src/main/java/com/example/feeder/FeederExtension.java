@@ -110,7 +110,7 @@ public final class FeederExtension implements GridExtension {
   /** {@code reset S} ends the lockout of substation S. */
   @Override
   public byte[] applyUpdate(Message message, GridContext grid) {
-    int substation = parseRequest("reset", message);
+    int substation = parseRequest("reset", message, grid);
     checkCondition(
         readState(substation, FAULT_SIGNAL, grid) == SwitchState.OFF,
         "the fault signal is not known to be off");
@@ -123,7 +123,7 @@ public final class FeederExtension implements GridExtension {
   /** {@code status S} returns the phase of substation S, and its last error. */
   @Override
   public byte[] answerQuery(Message message, GridView grid) {
-    return formatStatus(parseRequest("status", message), grid);
+    return formatStatus(parseRequest("status", message, grid), grid);
   }
 
   private static void continueIsolation(int substation, GridContext grid) {
@@ -211,10 +211,12 @@ public final class FeederExtension implements GridExtension {
     return (readPhase(substation, grid).name().toLowerCase(Locale.ROOT) + error).getBytes(UTF_8);
   }
 
-  private static int parseRequest(String verb, Message message) {
+  private static int parseRequest(String verb, Message message, GridView grid) {
     String text = new String(message.payload(), UTF_8).strip();
     checkCondition(text.matches(verb + " [0-9]{1,9}"), "expected: " + verb + " SUBSTATION");
-    return Integer.parseInt(text.substring(verb.length() + 1));
+    int substation = Integer.parseInt(text.substring(verb.length() + 1));
+    grid.requireSubstation(substation); // This group knows nothing of another group's feeder.
+    return substation;
   }
 
   private static void checkCondition(boolean holds, String refusal) {

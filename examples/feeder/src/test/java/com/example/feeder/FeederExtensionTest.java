@@ -12,7 +12,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
+import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
@@ -24,6 +29,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.testkit.TestGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +71,35 @@ class FeederExtensionTest {
     reportFault(0);
     group.submitUpdate(CONSOLE, "reset 7".getBytes(UTF_8));
     assertEquals(3, group.submitUpdate(CONSOLE, BREAKER.createCommand(7, ON)).commandNumber());
+  }
+
+  @Test
+  void statusOfAnotherGroupsFeederIsRefused() {
+    StateReader emptyGroup =
+        new StateReader() {
+          @Override
+          public byte[] get(byte[] key) {
+            return null;
+          }
+
+          @Override
+          public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
+            return List.of();
+          }
+
+          @Override
+          public Enrollment getEnrollment(ClientId client) {
+            return Enrollment.UNKNOWN;
+          }
+        };
+    StateMachine application = new ExtendedGridStateMachine.VerifiedPart();
+    Message query = new Message(CONSOLE, 1, 1, "status 7".getBytes(UTF_8));
+
+    RejectedMessageException refusal =
+        assertThrows(
+            RejectedMessageException.class, () -> application.answerQuery(query, emptyGroup));
+
+    assertTrue(refusal.getMessage().contains("another group"), refusal.getMessage());
   }
 
   @Test

@@ -90,6 +90,7 @@ class FeederIT {
                 .equals(status.cells().get(0).rollout().application()),
         TIMEOUT);
     assertEquals("in_service", readStatus());
+    assertTrue(runCommand(2, "call query", "status 9999").contains("is not provisioned"));
     assertEquals(
         50, Double.parseDouble(runCommand(0, "read --console 0 --substation 0 frequency")));
   }

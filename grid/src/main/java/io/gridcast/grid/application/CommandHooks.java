@@ -10,6 +10,11 @@ import io.gridcast.grid.message.GridEvent;
 interface CommandHooks {
   CommandHooks NONE = new CommandHooks() {};
 
+  /** Returns the operator name under which the extension acts. */
+  default String getName() {
+    return "";
+  }
+
   /** Returns why {@code command} must not be carried out now, or an empty string. */
   default String findRefusal(int console, Command command, Message message, StateReader state) {
     return "";

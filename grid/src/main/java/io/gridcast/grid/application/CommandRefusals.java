@@ -95,8 +95,7 @@ final class CommandRefusals {
                 && message.timestampMicros() < state.issued().expiryMicros()));
   }
 
-  private static CommandState storeRefusal(
-      CommandState state, String refusal, Transaction transaction) {
+  static CommandState storeRefusal(CommandState state, String refusal, Transaction transaction) {
     GridEvent.CommandIssued issued = state.issued();
     CommandState refused = new CommandState(issued, false, null, refusal);
     transaction.put(

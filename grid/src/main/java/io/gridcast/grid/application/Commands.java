@@ -9,6 +9,7 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandResult;
@@ -83,26 +84,36 @@ final class Commands {
       CommandHooks hooks,
       Transaction transaction) {
     CommandState state = readCommand(substation, claim, transaction);
-    CommandClaim.Status status = decideClaim(state, message, transaction);
-    if (status == CommandClaim.Status.GRANTED) {
-      GridEvent.CommandIssued issued = state.issued();
-      String refusal = hooks.findRefusal(issued.console(), issued.command(), message, transaction);
-      if (!refusal.isEmpty()) {
-        state = new CommandState(issued, false, null, refusal);
-        status = CommandClaim.Status.COMPLETED;
-      }
-    }
-    // A gateway reports this result itself: after a rollback, only its spool knows of an execution.
-    if (!state.refusal().isEmpty() && state.result() == null && claim.leaseId() == 0) {
-      CommandResult result =
-          new CommandResult(state.issued(), CommandResult.Status.FAILED, state.refusal());
-      applyResult(substation, message, result, hooks, transaction);
-      transaction.setStreamPayload(result.encode()); // The stream has only granted claims.
-      return new CommandClaim.Receipt(status, message.timestampMicros(), 0, state.refusal());
-    }
     // A standby must not take the active gateway's claim for an interrupted attempt.
     if (claim.leaseId() != 0 && state.result() == null) {
       new GatewayLease(transaction, substation, message).admitClaim(claim.leaseId(), transaction);
+    }
+
+    CommandClaim.Status status = decideClaim(state, message, transaction);
+    GridEvent.CommandIssued issued = state.issued();
+    String refusal =
+        status == CommandClaim.Status.GRANTED
+            ? hooks.findRefusal(issued.console(), issued.command(), message, transaction)
+            : "";
+    if (!refusal.isEmpty()) {
+      state = CommandRefusals.storeRefusal(state, refusal, transaction);
+    }
+
+    // A gateway reports this result itself: after a rollback, only its spool knows of an execution.
+    boolean storesResult =
+        !state.refusal().isEmpty() && state.result() == null && claim.leaseId() == 0;
+    if (storesResult || !refusal.isEmpty()) {
+      // The stream has only granted claims, so it gets what has happened instead.
+      if (storesResult) {
+        CommandResult result =
+            new CommandResult(issued, CommandResult.Status.FAILED, state.refusal());
+        applyResult(substation, message, result, hooks, transaction);
+        transaction.setStreamPayload(result.encode());
+      } else {
+        transaction.setStreamPayload(new CommandCancellation(issued, hooks.getName()).encode());
+      }
+      return new CommandClaim.Receipt(
+          CommandClaim.Status.COMPLETED, message.timestampMicros(), 0, state.refusal());
     }
     if (status != CommandClaim.Status.GRANTED) {
       throw new RejectedMessageException(status.getRejectionReason(state.refusal()));

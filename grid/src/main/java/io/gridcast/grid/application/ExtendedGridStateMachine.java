@@ -3,16 +3,18 @@ package io.gridcast.grid.application;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.DueTimer;
 import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
-import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.extension.GridExtension;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.protocol.DeferringStateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * as {@link VerifiedPart}. Both give a call the same effects, unless it reaches the extension's
  * code: the direct part then defers it to the other.
  */
-public class ExtendedGridStateMachine implements StateMachine {
+public class ExtendedGridStateMachine implements DeferringStateMachine {
   private static final byte[] NO_BYTES = new byte[0];
 
   /** Has the manifest of this class's jar, and none of the extension's code. */
@@ -53,6 +55,16 @@ public class ExtendedGridStateMachine implements StateMachine {
     grid = new GridStateMachine(hooks);
   }
 
+  /** Returns the first key of the rows that only an extension causes. */
+  public static byte[] getExtensionStartKey() {
+    return new byte[] {(byte) Table.EXTENSION_VALUES.ordinal()};
+  }
+
+  /** Returns the first key after those rows. */
+  public static byte[] getExtensionEndKey() {
+    return new byte[] {(byte) (Table.EXTENSION_EVENTS.ordinal() + 1)};
+  }
+
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     if (isExtensionCall(message)) {
@@ -72,6 +84,16 @@ public class ExtendedGridStateMachine implements StateMachine {
     updates.add(update);
     queueUpdates(updates, mayGrowState, message, transaction);
     return result;
+  }
+
+  /** Stops a command whose validation at the claim gave no answer, so no later claim gets one. */
+  @Override
+  public byte[] applyRejectedUpdate(Message message, String reason, Transaction transaction) {
+    if (message.sender().role() != Role.SUBSTATION
+        || !(GridUpdate.decode(message.payload()) instanceof CommandClaim)) {
+      throw new RejectedMessageException(reason);
+    }
+    return new GridStateMachine(hooks.withFailure(reason)).applyUpdate(message, transaction);
   }
 
   @Override
@@ -102,8 +124,13 @@ public class ExtendedGridStateMachine implements StateMachine {
   /** A substation cannot call the extension, and so cannot delay its group with such calls. */
   private static boolean isExtensionCall(Message message) {
     byte[] payload = message.payload();
-    return message.sender().role() != Role.SUBSTATION
-        && (payload.length == 0 || payload[0] != GridFormat.VERSION);
+    boolean isCall = payload.length == 0 || payload[0] != GridFormat.VERSION;
+    if (isCall && message.sender().role() == Role.SUBSTATION) {
+      throw new RejectedMessageException(
+          message.sender()
+              + " may not call the extension: use a console's bundle, as with `call --console 0`");
+    }
+    return isCall;
   }
 
   private boolean isFromWatchedSubstation(Message message) {

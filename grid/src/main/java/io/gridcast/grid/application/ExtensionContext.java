@@ -1,6 +1,5 @@
 package io.gridcast.grid.application;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
@@ -51,7 +50,7 @@ final class ExtensionContext extends ExtensionView implements GridContext {
 
   @Override
   public void setTimer(int substation, String name, long dueMicros) {
-    transaction.requireKnownClient(ClientId.ofSubstation(substation));
+    requireSubstation(substation);
     // A past time would let a repeating timer stay ahead of the others.
     getInbox(substation).getTimers().setTimer(name, Math.max(dueMicros, getTimeMicros()));
   }

@@ -9,6 +9,7 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.DeferredCallException;
 import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.extension.GridExtension;
+import io.gridcast.grid.extension.GridView;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridEvent;
@@ -25,7 +26,20 @@ final class ExtensionHooks implements CommandHooks {
     this.extension = extension;
   }
 
-  String getName() {
+  /** Returns hooks that refuse each validated command, since its validation has failed. */
+  ExtensionHooks withFailure(String reason) {
+    GridExtension failedExtension =
+        new GridExtension() {
+          @Override
+          public void validateCommand(Command command, int console, GridView grid) {
+            throw new RejectedMessageException("its validation failed: " + reason);
+          }
+        };
+    return new ExtensionHooks(manifest, failedExtension);
+  }
+
+  @Override
+  public String getName() {
     return manifest.getName();
   }
 

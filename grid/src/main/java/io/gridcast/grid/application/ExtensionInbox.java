@@ -26,6 +26,7 @@ import java.util.Objects;
 final class ExtensionInbox {
   static final int MAX_EVENTS = 4096;
   private static final int MAX_BATCH_SIZE = 256;
+  private static final long POSTPONEMENT_MICROS = 2_000_000;
 
   // The last 8 bytes of the timers' keys, which order them.
   private static final long DELIVERY_TIMER = 0;
@@ -45,6 +46,10 @@ final class ExtensionInbox {
   private long nextSequence;
   private long scheduledMicros = ExtensionTimers.NONE_DUE;
   private int batchSize = MAX_BATCH_SIZE;
+
+  /** Below the size of a batch that has failed. The events of a batch share one call's budget. */
+  private int maxBatchSize = MAX_BATCH_SIZE;
+
   private boolean hasOverflowed;
   private boolean hasFired;
 
@@ -61,6 +66,7 @@ final class ExtensionInbox {
       batchSize = decoder.getInt();
       hasOverflowed = decoder.getBoolean();
       timers.readTimers(decoder);
+      maxBatchSize = decoder.getRemaining() > 0 ? decoder.getInt() : MAX_BATCH_SIZE;
     }
   }
 
@@ -83,6 +89,23 @@ final class ExtensionInbox {
     context.save();
   }
 
+  /** Keeps the inbox's timers pending while the group runs without an extension. */
+  static void postponeTimers(DueTimer timer, Transaction transaction) {
+    ClientId owner = timer.owner();
+    if (owner == null) {
+      return; // Another application has set it.
+    }
+    long nowMicros = timer.timestampMicros();
+    Message message =
+        new Message(owner, timer.logIndex(), nowMicros, timer.epochMicros(), new byte[0]);
+    Decoder key = new Decoder(timer.key());
+    key.getByte();
+    transaction.markEssential();
+    // The times are aligned, so that all inboxes of the group share one record.
+    new ExtensionInbox(transaction, key.getInt(), message)
+        .saveWithTimers((nowMicros / POSTPONEMENT_MICROS + 1) * POSTPONEMENT_MICROS);
+  }
+
   ExtensionTimers getTimers() {
     return timers;
   }
@@ -103,26 +126,34 @@ final class ExtensionInbox {
     if (hasEvents()) {
       dueMicros = Math.min(dueMicros, message.timestampMicros());
     }
-    byte[] key = Table.EXTENSION_INBOXES.createKey(substation);
-    byte[] deliveryKey = Table.EXTENSION_INBOXES.createKey(substation, DELIVERY_TIMER);
-    byte[] failureKey = Table.EXTENSION_INBOXES.createKey(substation, FAILURE_TIMER);
     if (dueMicros == ExtensionTimers.NONE_DUE) {
-      transaction.delete(key);
-      transaction.cancelTimer(deliveryKey);
-      transaction.cancelTimer(failureKey);
+      transaction.delete(Table.EXTENSION_INBOXES.createKey(substation));
+      transaction.cancelTimer(createTimerKey(DELIVERY_TIMER));
+      transaction.cancelTimer(createTimerKey(FAILURE_TIMER));
       return;
     }
+
     // A new due time withdraws a timer's queued call, and an equal one does not.
     if (hasFired) {
-      scheduledMicros = dueMicros == scheduledMicros ? dueMicros - 1 : dueMicros;
-    } else if (Math.max(dueMicros, scheduledMicros) > message.timestampMicros()) {
-      scheduledMicros = dueMicros;
+      saveWithTimers(dueMicros == scheduledMicros ? dueMicros - 1 : dueMicros);
+    } else {
+      boolean isDue = Math.max(dueMicros, scheduledMicros) <= message.timestampMicros();
+      saveWithTimers(isDue ? scheduledMicros : dueMicros);
     }
+  }
+
+  private void saveWithTimers(long timerMicros) {
     Encoder encoder = GridFormat.putVersion(new Encoder(64));
-    encoder.putLong(firstSequence).putLong(nextSequence).putLong(scheduledMicros).putInt(batchSize);
-    transaction.put(key, encoder.putBoolean(hasOverflowed).put(timers).toBytes());
-    transaction.setTimer(deliveryKey, scheduledMicros);
-    transaction.setTimer(failureKey, scheduledMicros);
+    encoder.putLong(firstSequence).putLong(nextSequence).putLong(timerMicros).putInt(batchSize);
+    transaction.put(
+        Table.EXTENSION_INBOXES.createKey(substation),
+        encoder.putBoolean(hasOverflowed).put(timers).putInt(maxBatchSize).toBytes());
+    transaction.setTimer(createTimerKey(DELIVERY_TIMER), timerMicros);
+    transaction.setTimer(createTimerKey(FAILURE_TIMER), timerMicros);
+  }
+
+  private byte[] createTimerKey(long timerNumber) {
+    return Table.EXTENSION_INBOXES.createKey(substation, timerNumber);
   }
 
   /** Events go first, so that a timeout does not overtake the update that cancels it. */
@@ -140,16 +171,19 @@ final class ExtensionInbox {
         extension.onCommandResult((GridEvent.CommandCompleted) GridEvent.decode(event), context);
       }
     }
-    batchSize = Math.min(MAX_BATCH_SIZE, 2 * batchSize);
+    maxBatchSize = hasEvents() ? maxBatchSize : MAX_BATCH_SIZE;
+    batchSize = Math.min(maxBatchSize, 2 * batchSize);
   }
 
   /** Slow members can also fail a call, so an item is dropped only at its second attempt. */
   private void handleFailure() {
     if (batchSize > 1) {
+      maxBatchSize = Math.max(2, batchSize / 4);
       batchSize = 1;
       return;
     }
     batchSize = 2;
+    maxBatchSize = MAX_BATCH_SIZE; // The cause was this item.
     if (hasEvents()) {
       takeEvent();
     } else if (hasDueTimer()) {

@@ -2,6 +2,7 @@ package io.gridcast.grid.application;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateReader;
 import io.gridcast.base.Encoder;
@@ -34,6 +35,11 @@ class ExtensionView implements GridView {
   @Override
   public long getTimeMicros() {
     return message.timestampMicros();
+  }
+
+  @Override
+  public void requireSubstation(int substation) {
+    state.requireKnownClient(ClientId.ofSubstation(substation));
   }
 
   @Override

@@ -43,7 +43,11 @@ public final class GridStateMachine implements StateMachine {
 
   @Override
   public void applyTimer(DueTimer timer, Transaction transaction) {
-    LeaseTimers.applyTimer(timer, transaction);
+    if (ExtensionInbox.ownsTimer(timer)) {
+      ExtensionInbox.postponeTimers(timer, transaction);
+    } else {
+      LeaseTimers.applyTimer(timer, transaction);
+    }
   }
 
   @Override

@@ -11,6 +11,14 @@ public interface GridView {
   /** Returns the agreed time since the Unix epoch. */
   long getTimeMicros();
 
+  /**
+   * Checks that {@code substation} belongs to this group. The other methods find nothing for one
+   * that does not.
+   *
+   * @throws io.gridcast.api.RejectedMessageException if it is in another group, or was never added
+   */
+  default void requireSubstation(int substation) {}
+
   /** Returns the point as a console would read it now. Check its quality before relying on it. */
   Optional<PointState> readPoint(int substation, PointId point);
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claimed whether the substation has been granted a {@link CommandClaim}
  * @param result the substation's report, or null if there is none yet
- * @param refusal why no claim is granted, after a tag or a cancellation; otherwise empty
+ * @param refusal why no claim is granted, after a tag, a cancellation or a failed validation;
+ *     otherwise empty
  */
 public record CommandState(
     GridEvent.CommandIssued issued, boolean claimed, @Nullable CommandResult result, String refusal)

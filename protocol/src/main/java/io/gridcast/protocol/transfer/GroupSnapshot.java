@@ -49,6 +49,18 @@ public record GroupSnapshot(
     return snapshot;
   }
 
+  public GroupSnapshot withApplication(Digest application) {
+    return new GroupSnapshot(
+        group,
+        root,
+        lastIndex,
+        timestampMicros,
+        historyId,
+        forks,
+        authorityKey,
+        new StateSummary(summary.stateVersion(), application, summary.applicationBytes()));
+  }
+
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putInt(group).put(root).putLong(lastIndex).putLong(timestampMicros);

@@ -3,11 +3,14 @@ package io.gridcast.provisioning.backup;
 import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.replica.execution.SnapshotValidator;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.backup.BackupIndex;
 import io.gridcast.storage.backup.ShardRestore;
+import io.gridcast.storage.lsm.OfflineCheckpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Loads a backup into the empty groups of a running deployment. */
 public final class Restore {
@@ -44,9 +48,13 @@ public final class Restore {
    * Restores the groups that have not adopted this backup yet, and returns their number. It sends
    * no file before every group has accepted its snapshot, and every file has been verified.
    *
+   * @param changesApplication whether the groups may run another version or extension than the
+   *     backup needs
    * @param log gets lines of progress, on any thread
    */
-  public int restoreGroups(ClientBundle administrator, Consumer<String> log) throws IOException {
+  public int restoreGroups(
+      ClientBundle administrator, boolean changesApplication, Consumer<String> log)
+      throws IOException {
     if (index.groupCount() != administrator.groupCount()) {
       throw new IOException(
           "the backup has groupCount=%s and the deployment %s, so substations would be in other groups than their data"
@@ -61,10 +69,15 @@ public final class Restore {
     }
     try (AdministratorSession session =
         new AdministratorSession(administrator, snapshots.keySet(), log)) {
+      // A group accepts only its own version, and knows nothing of the backup's other groups.
+      session
+          .callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null))
+          .forEach((group, reply) -> relabelSnapshot(group, reply.result().summary()));
       Map<Integer, TransferPort.Reply> replies =
           session.callGroups(
               group -> new TransferOrder(TransferOrder.Step.CHECK, 0, getSnapshot(group)));
       replies.values().removeIf(reply -> reply.result().isAdopted());
+      checkVersions(replies, changesApplication, log);
       List<AdministratorSession.ShardGroups> shards = AdministratorSession.listShards(replies);
       // Only one shard's files are open at a time. Opening the first one's verifies them.
       for (AdministratorSession.ShardGroups shard : shards.stream().skip(1).toList()) {
@@ -78,6 +91,51 @@ public final class Restore {
         restoreShard(session, shard);
       }
       return replies.size();
+    }
+  }
+
+  /** Keeps the label where one of the two is the grid application, so that the group refuses. */
+  private void relabelSnapshot(int group, StateSummary target) {
+    GroupSnapshot snapshot = getSnapshot(group);
+    if (snapshot.summary().isGridApplication() == target.isGridApplication()) {
+      snapshots.put(group, snapshot.withApplication(target.application()));
+    }
+  }
+
+  private void checkVersions(
+      Map<Integer, TransferPort.Reply> replies, boolean changesApplication, Consumer<String> log)
+      throws IOException {
+    RestoreVersions versions = new RestoreVersions(index.snapshots(), this::readRows);
+    List<String> changes = new ArrayList<>();
+    for (GroupSnapshot snapshot : index.snapshots()) {
+      TransferPort.Reply reply = replies.get(snapshot.group());
+      if (reply == null) {
+        continue;
+      }
+      StateSummary target = reply.result().summary();
+      String change =
+          "group=%s: the backup is of application=%s, but the group runs %s"
+              .formatted(
+                  snapshot.group(),
+                  snapshot.summary().formatApplication(),
+                  target.formatApplication());
+      if (!changesApplication && !versions.canRestore(snapshot, target)) {
+        throw new IOException(
+            "nothing was changed, because of "
+                + change
+                + "; roll out the application or extension that was pinned at the time of the"
+                + " backup, or pass --change-application to replace it");
+      } else if (!snapshot.summary().application().equals(target.application())) {
+        changes.add(change);
+      }
+    }
+    changes.forEach(log);
+  }
+
+  private <T> T readRows(GroupSnapshot snapshot, Function<SnapshotValidator.Rows, T> reader)
+      throws IOException {
+    try (OfflineCheckpoint files = directory.openFiles(snapshot)) {
+      return reader.apply(files::forEachRow);
     }
   }
 

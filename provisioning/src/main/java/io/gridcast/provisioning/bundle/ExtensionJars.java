@@ -2,6 +2,8 @@ package io.gridcast.provisioning.bundle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.message.PointId;
@@ -43,9 +45,15 @@ final class ExtensionJars {
     }
   }
 
-  /** Of {@code extensionJar}, only the manifest enters the part that the replica loads. */
-  static void writeJar(Path extensionJar, Path gridJar, Path target) throws IOException {
+  /**
+   * Of {@code extensionJar}, only the manifest enters the part that the replica loads. Returns a
+   * digest of its entries, which no build of Gridcast changes.
+   */
+  static Digest writeJar(Path extensionJar, Path gridJar, Path target) throws IOException {
     Map<String, byte[]> verifiedEntries = Jars.readEntries(extensionJar);
+    Encoder content = new Encoder(1024);
+    verifiedEntries.forEach(
+        (name, bytes) -> content.putBytes(name.getBytes(UTF_8)).put(Digest.compute(bytes)));
     Map<String, byte[]> entries = Jars.readEntries(gridJar);
     entries.put(ExtensionManifest.ENTRY, readManifest(extensionJar, verifiedEntries));
     verifiedEntries.putAll(entries);
@@ -60,6 +68,7 @@ final class ExtensionJars {
     verifiedEntries.forEach(
         (name, bytes) -> entries.put(ExecutionMode.VERIFIED_PREFIX + name, bytes));
     Jars.writeEntries(entries, target);
+    return Digest.compute(content.toBytes());
   }
 
   private static byte[] readManifest(Path jar, Map<String, byte[]> entries) {

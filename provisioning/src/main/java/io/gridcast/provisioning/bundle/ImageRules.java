@@ -18,8 +18,7 @@ public final class ImageRules {
   private ImageRules() {}
 
   /** Adds the running release's rules to the jar of a new version. */
-  static void addRules(Path jar) throws IOException {
-    Digest codeVersion = Digest.compute(Files.readAllBytes(jar));
+  static void addRules(Path jar, Digest codeVersion) throws IOException {
     Map<String, byte[]> entries = Jars.readEntries(jar);
     entries.put(
         VersionRules.ENTRY, new VersionRules(VersionRules.LATEST_REVISION, codeVersion).encode());

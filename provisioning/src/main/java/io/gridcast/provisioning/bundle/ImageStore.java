@@ -54,7 +54,8 @@ public record ImageStore(Path directory) {
   private static final String GRID_CLASS = "io.gridcast.grid.application.GridStateMachine";
 
   private interface JarWriter {
-    void writeJar(Path target) throws IOException;
+    /** Returns the jar's {@link io.gridcast.worker.VersionRules#codeVersion}. */
+    Digest writeJar(Path target) throws IOException;
   }
 
   public Path getImageDirectory(Digest image) {
@@ -94,7 +95,11 @@ public record ImageStore(Path directory) {
     }
     Path source = applicationJar == null ? gridJar : applicationJar;
     return assembleImage(
-        target -> ApplicationJars.writeJar(source, gridJar, target), earlierVersions);
+        target -> {
+          ApplicationJars.writeJar(source, gridJar, target);
+          return Digest.compute(Files.readAllBytes(target));
+        },
+        earlierVersions);
   }
 
   /** Adds an image of the running version with {@code versions} from the store's other images. */
@@ -191,8 +196,7 @@ public record ImageStore(Path directory) {
     Files.createDirectories(unnamedJar.resolveSibling(""));
     Digest target = null;
     if (source != null) {
-      source.writeJar(unnamedJar);
-      ImageRules.addRules(unnamedJar);
+      ImageRules.addRules(unnamedJar, source.writeJar(unnamedJar));
       target = Digest.compute(Files.readAllBytes(unnamedJar));
       Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
     }

@@ -9,6 +9,7 @@ import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.batchlog.BatchLog;
+import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.LogEntry;
@@ -61,6 +62,7 @@ final class EntryDispatcher {
       ApplyScheduler scheduler,
       Checkpoints checkpoints,
       SyncReporter syncReporter,
+      Applications applications,
       ShardListener listener) {
     this.listener = listener;
     this.context = context;
@@ -72,7 +74,9 @@ final class EntryDispatcher {
     batchLog = context.getPorts().batchLog();
     shardState =
         new ShardState(
-            context.getSettings().shard(), context.getSettings().checkpointIntervalMicros());
+            context.getSettings().shard(),
+            context.getSettings().checkpointIntervalMicros(),
+            version -> applications.getRules(version).isRevised());
     loader = new BatchLoader(batchLog, fetcher);
     appliedReporter = new AppliedReporter(context, shardState);
   }
@@ -126,6 +130,7 @@ final class EntryDispatcher {
   /** Sets the application of the restored checkpoint. */
   void activateVersion(Digest version) {
     applicationVersion = version;
+    shardState.getReplayDetector().setVersion(version);
     scheduler.updateAllQueues(group -> group.activateVersion(version));
   }
 
@@ -235,7 +240,7 @@ final class EntryDispatcher {
       releaseEntry = releaseEntry == null ? entry : releaseEntry;
     } else {
       scheduler.updateAllQueues(
-          group -> group.addEntry(entry, null, shardState.getLimits(), queued.arrivalNanos));
+          group -> group.addEntry(entry, null, shardState, queued.arrivalNanos));
     }
   }
 
@@ -282,7 +287,7 @@ final class EntryDispatcher {
   private void queueEntry(int group, LogEntry entry, CommittedBatch content, long arrivalNanos) {
     GroupQueue groupQueue = scheduler.activateGroup(group);
     if (groupQueue != null) {
-      groupQueue.addEntry(entry, content, shardState.getLimits(), arrivalNanos);
+      groupQueue.addEntry(entry, content, shardState, arrivalNanos);
     }
   }
 

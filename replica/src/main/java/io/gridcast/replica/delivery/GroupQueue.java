@@ -32,6 +32,7 @@ public final class GroupQueue {
   private static final class Queued {
     final LogEntry entry;
     final GroupLimits limits;
+    final boolean mayBeInReplay;
     final long arrivalNanos;
 
     /** Null for an entry without a batch, and while the batch is on disk alone. */
@@ -44,9 +45,10 @@ public final class GroupQueue {
 
     boolean hasCommand;
 
-    Queued(LogEntry entry, GroupLimits limits, long arrivalNanos) {
+    Queued(LogEntry entry, ShardState shard, long arrivalNanos) {
       this.entry = entry;
-      this.limits = limits;
+      limits = shard.getLimits();
+      mayBeInReplay = shard.getReplayDetector().mayBeInReplay();
       this.arrivalNanos = arrivalNanos;
     }
   }
@@ -136,13 +138,13 @@ public final class GroupQueue {
 
   /** Queues {@code entry}, unless it is the newest already. {@code limits} are those after it. */
   void addEntry(
-      LogEntry entry, @Nullable CommittedBatch content, GroupLimits limits, long arrivalNanos) {
+      LogEntry entry, @Nullable CommittedBatch content, ShardState shard, long arrivalNanos) {
     if (entry.index() == newestIndex) {
       return;
     }
     newestIndex = entry.index();
     newestMicros = entry.timestampMicros();
-    Queued queued = new Queued(entry, limits, arrivalNanos);
+    Queued queued = new Queued(entry, shard, arrivalNanos);
     if (content != null) {
       List<SignedRequest> requests = content.selectRequests(getGroup());
       queued.ownBytes = content.header() == null ? 0 : content.getTotalBytes();
@@ -281,6 +283,7 @@ public final class GroupQueue {
       activateVersion(activation.version());
     } else if (queued.entry instanceof LogEntry.ViewCommitted) {
       executor.setLimits(queued.limits);
+      executor.setMayEndReplay(queued.mayBeInReplay);
     }
     executor.applyEntry(queued.entry, queued.requests, listener);
     return true;

@@ -12,6 +12,7 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class ShardState {
 
   private final AgreedLimits limits = new AgreedLimits(GroupLimits.DEFAULT);
   private final HistoryHash history = new HistoryHash();
+  private final ReplayDetector replayDetector;
   private final long checkpointIntervalMicros;
   private final long checkpointPhaseMicros;
   private long lastIndex;
@@ -38,6 +40,11 @@ public final class ShardState {
   private View view = View.INITIAL;
 
   public ShardState(int shard, long checkpointIntervalMicros) {
+    this(shard, checkpointIntervalMicros, version -> true);
+  }
+
+  ShardState(int shard, long checkpointIntervalMicros, Predicate<Digest> hasRevisedRules) {
+    replayDetector = new ReplayDetector(hasRevisedRules);
     this.checkpointIntervalMicros = checkpointIntervalMicros;
     // Fibonacci hashing spreads the checkpoints of a host's shards over the interval.
     checkpointPhaseMicros =
@@ -49,15 +56,16 @@ public final class ShardState {
    * first views could drop events that {@code limits} retain.
    */
   public static byte[] encodeInitial(GroupLimits limits) {
-    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL, null);
+    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL, null)
+        .toBytes();
   }
 
   /** Continues from the checkpoint at {@code index}. A new shard has empty {@code metadata}. */
   public void resumeFrom(long index, byte[] metadata) {
     lastIndex = index;
     checkpointIndex = index;
+    Decoder decoder = new Decoder(metadata);
     if (metadata.length > 0) {
-      Decoder decoder = new Decoder(metadata);
       decoder.expectVersion("shard state", Limits.STATE_VERSION);
       lastMicros = decoder.getLong();
       checkpointMicros = lastMicros;
@@ -67,6 +75,7 @@ public final class ShardState {
       view = View.readFrom(decoder);
       placement = decoder.getBoolean() ? Placement.readFrom(decoder) : null;
     }
+    replayDetector.resumeFrom(index, decoder);
   }
 
   /** Takes the next entry, which commits no batch. */
@@ -78,6 +87,7 @@ public final class ShardState {
     lastIndex = entry.index();
     lastMicros = entry.timestampMicros();
     history.addEntry(entry);
+    replayDetector.addEntry(entry);
     isCheckpointDue =
         lastIndex - checkpointIndex >= Budgets.CHECKPOINT_INTERVAL_ENTRIES
             || getCheckpointPeriod(lastMicros) != getCheckpointPeriod(checkpointMicros)
@@ -117,6 +127,10 @@ public final class ShardState {
     return checkpointIndex;
   }
 
+  ReplayDetector getReplayDetector() {
+    return replayDetector;
+  }
+
   View getView() {
     return view;
   }
@@ -141,7 +155,9 @@ public final class ShardState {
     isCheckpointDue = false;
     checkpointIndex = lastIndex;
     checkpointMicros = lastMicros;
-    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view, placement);
+    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view, placement)
+        .put(replayDetector)
+        .toBytes();
   }
 
   public long getLastIndex() {
@@ -171,7 +187,7 @@ public final class ShardState {
             .anyMatch(member -> member.state() == Member.State.DOWN && member.incarnation() > 0);
   }
 
-  private static byte[] encodeMetadata(
+  private static Encoder encodeMetadata(
       long lastMicros,
       long epochMicros,
       Digest historyDigest,
@@ -187,7 +203,7 @@ public final class ShardState {
             .put(limits)
             .put(view)
             .putBoolean(placement != null);
-    return (placement == null ? encoder : encoder.put(placement)).toBytes();
+    return placement == null ? encoder : encoder.put(placement);
   }
 
   private long getCheckpointPeriod(long timestampMicros) {

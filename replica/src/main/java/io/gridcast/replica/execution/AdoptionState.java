@@ -99,6 +99,11 @@ public final class AdoptionState {
     isDirty = true;
   }
 
+  /** Lets a restore tell the newer of two versions in a backup. See {@link SnapshotRows}. */
+  void recordActivation(long timestampMicros) {
+    store.put(StateKeys.ACTIVATION, new Encoder(Long.BYTES).putLong(timestampMicros).toBytes());
+  }
+
   void recordRequest(Request request) {
     for (int index = 0; !hasData && index < request.operations().size(); index++) {
       Operation.Kind kind = request.operations().get(index).kind();

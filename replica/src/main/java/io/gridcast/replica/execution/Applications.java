@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.worker.VersionRules;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ public interface Applications {
   /** Like the mode, the rules must depend on the jar alone. */
   default VersionRules getRules(Digest version) {
     return new VersionRules(VersionRules.LATEST_REVISION, version);
+  }
+
+  /** Returns what a backup and a move record for a direct or an extended {@code version}. */
+  default Digest getGridDigest(Digest version) {
+    return StateSummary.GRID_APPLICATION;
   }
 
   /** Returns whether the direct application of {@code version} defers some calls to a worker. */

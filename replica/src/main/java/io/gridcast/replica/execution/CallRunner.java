@@ -8,6 +8,7 @@ import io.gridcast.base.DeferredCallException;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.storage.RowStore;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Calls the application on a state, confines its failures, and returns its effects unapplied. */
 final class CallRunner {
@@ -40,11 +41,16 @@ final class CallRunner {
     if (call.kind() == Call.Kind.TIMER && !isTimerPending(call)) {
       return Effects.createReadOnly(TIMER_WITHDRAWN);
     }
+    return runMethod(call, transaction -> invokeMethod(application, call, transaction));
+  }
+
+  /** Like {@link #runCall}, with {@code method} in place of the application's. */
+  Effects runMethod(Call call, Function<Transaction, byte[]> method) {
     Effects effects = new Effects();
     BufferedTransaction transaction =
         new BufferedTransaction(store, outboxSpace, roster, meter, quota, call.origin(), effects);
     try {
-      byte[] result = invokeMethod(application, call, transaction);
+      byte[] result = method.apply(transaction);
       transaction.checkLength(
           "resultLength",
           result.length,

@@ -73,6 +73,9 @@ public final class Effects implements Encodable {
 
   Outcome outcome = EMPTY_SUCCESS;
 
+  /** Whether the call was aborted, which costs a worker. Only a rejection has this flag. */
+  boolean isFaulty;
+
   /** By the store's key. */
   final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -146,6 +149,10 @@ public final class Effects implements Encodable {
     if (decoder.getRemaining() == 0) {
       return effects;
     }
+    if (!effects.outcome.succeeded() && decoder.getRemaining() == 1 && decoder.getBoolean()) {
+      effects.isFaulty = true;
+      return effects;
+    }
     if (!kind.canWrite() || !effects.outcome.succeeded()) {
       throw new MalformedDataException("a read-only or rejected " + kind + " has changes");
     }
@@ -171,6 +178,10 @@ public final class Effects implements Encodable {
   @Override
   public void writeTo(Encoder encoder) {
     encoder.put(outcome);
+    if (isFaulty) {
+      encoder.putBoolean(true);
+      return;
+    }
     if (writes.isEmpty()
         && emissions.isEmpty()
         && creditedBytes == null

@@ -76,6 +76,7 @@ public final class Executor {
   private boolean isExtended;
 
   private boolean hasRevisedRules = true;
+  private boolean mayEndReplay = true;
   private GroupOrigin groupOrigin = GroupOrigin.INITIAL;
   private GroupLimits limits = GroupLimits.DEFAULT;
   private long appliedIndex;
@@ -106,7 +107,9 @@ public final class Executor {
     this.adoption = new AdoptionState(store, group, quota, ownership, () -> limits);
     this.runner =
         new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
-    this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
+    this.rounds =
+        new Rounds(
+            group, store, sessions, runner, () -> limits, () -> epochMicros, this::hasRevisedRules);
     this.rowServer = new RowServer(store, streams, quota);
   }
 
@@ -147,18 +150,23 @@ public final class Executor {
     }
   }
 
+  /** Sets whether another version may have applied the entries before the next one, a view. */
+  public void setMayEndReplay(boolean value) {
+    mayEndReplay = value;
+  }
+
   /** Sets the application of the next entry, or null for a verified one. */
   public void setDirectApplication(@Nullable StateMachine application) {
     directApplication = application;
     isExtended = false;
-    rounds.setHasExtension(false);
+    rounds.setDirectPart(null);
   }
 
   /** Sets the direct part of the next entry's application, which has an extension. */
   public void setExtendedApplication(StateMachine directPart) {
     directApplication = directPart;
     isExtended = true;
-    rounds.setHasExtension(true);
+    rounds.setDirectPart(directPart);
   }
 
   /** Sets the rules of the next entry. See {@link io.gridcast.worker.VersionRules}. */
@@ -194,6 +202,9 @@ public final class Executor {
       applyView(change);
     } else if (started instanceof LogEntry.ApplicationActivated) {
       rounds.invalidateRound();
+      if (hasRevisedRules) {
+        adoption.recordActivation(started.timestampMicros());
+      }
     }
     return continueEntry(listener);
   }
@@ -366,7 +377,7 @@ public final class Executor {
     }
     adoption.recordView(change.view().number());
     if (directApplication == null || !rounds.isQueueEmpty()) {
-      rounds.addView(change);
+      rounds.addView(change, mayEndReplay);
       return;
     }
     Origin origin = new Origin(change.index(), change.timestampMicros(), epochMicros, null);

@@ -25,7 +25,10 @@ final class QueueExpiry implements Encodable {
   /** How far the cutoff was ahead of the last decision. */
   private long marginMicros;
 
-  /** Whether a record has decided a round since a direct version last applied an entry. */
+  /**
+   * Whether the queue is known not to be that of a replay: since a direct version last applied an
+   * entry, a record has decided a round, or a view has followed no replay.
+   */
   private boolean hasDecision;
 
   /** See {@link #isReplayed}. */

@@ -2,11 +2,13 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.StateMachine;
+import io.gridcast.protocol.DeferringStateMachine;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.StateStore;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -122,6 +124,21 @@ final class RequestRunner {
             ? computeChargedEffects(application, call, listener)
             : computeEffects(application, call);
     return effects == Effects.DEFERRED ? null : effects;
+  }
+
+  /**
+   * Returns the unapplied effects that replace a worker's {@code rejection} of {@code call}, or
+   * null if the rejection stands.
+   */
+  @Nullable Effects computeReplacement(
+      DeferringStateMachine application, Call call, Outcome rejection) {
+    String reason = new String(rejection.value(), StandardCharsets.UTF_8);
+    meter.startOperation(WorkMeter.MAX_CALL_NANOS);
+    Effects effects =
+        callRunner.runMethod(
+            call,
+            transaction -> application.applyRejectedUpdate(call.toMessage(), reason, transaction));
+    return effects.outcome.succeeded() ? effects : null;
   }
 
   private Effects computeChargedEffects(

@@ -1,10 +1,13 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientIds;
+import io.gridcast.protocol.DeferringStateMachine;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Outcome;
@@ -18,6 +21,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,12 +53,45 @@ public final class Rounds {
   /** An application of the queue's head that has not ended, and what follows it. */
   private record HeadRun(LogEntry entry, QueueApplier.EffectsSource source, Runnable onEnd) {}
 
+  /**
+   * The effects of one decision. They end with a call that was faulty or whose effects were
+   * replaced, since the worker has made the later calls on another state.
+   */
+  private final class DecidedEffects implements QueueApplier.EffectsSource {
+    private final QueueApplier.EffectsSource source;
+    private @Nullable Call faultyCall;
+    private boolean isReplaced;
+
+    DecidedEffects(QueueApplier.EffectsSource source) {
+      this.source = source;
+    }
+
+    boolean hasEndedEarly() {
+      return faultyCall != null || isReplaced;
+    }
+
+    @Override
+    public @Nullable Effects takeEffects(Call call) {
+      Effects effects = hasEndedEarly() ? null : source.takeEffects(call);
+      if (effects == null || effects.outcome.succeeded()) {
+        return effects;
+      }
+      Effects replacement = findReplacement(call, effects);
+      faultyCall = effects.isFaulty ? call : null;
+      isReplaced = replacement != null;
+      invalidationCount += hasEndedEarly() ? 1 : 0;
+      return replacement == null ? effects : replacement;
+    }
+  }
+
   private final List<DecisionListener> decisionListeners = new ArrayList<>();
   private final int group;
   private final RowStore store;
   private final Sessions sessions;
   private final Supplier<GroupLimits> limits;
   private final LongSupplier epochMicros;
+  private final BooleanSupplier hasRevisedRules;
+  private final RequestRunner runner;
   private final RequestQueue queue;
   private final QueueExpiry expiry;
   private final QueueRevocations revocations;
@@ -74,6 +111,7 @@ public final class Rounds {
   private long invalidationCount;
   private @Nullable Round cachedRound;
   private @Nullable HeadRun headRun;
+  private @Nullable DeferringStateMachine directPart;
 
   Rounds(
       int group,
@@ -81,7 +119,10 @@ public final class Rounds {
       Sessions sessions,
       RequestRunner runner,
       Supplier<GroupLimits> limits,
-      LongSupplier epochMicros) {
+      LongSupplier epochMicros,
+      BooleanSupplier hasRevisedRules) {
+    this.hasRevisedRules = hasRevisedRules;
+    this.runner = runner;
     this.group = group;
     this.store = store;
     this.sessions = sessions;
@@ -101,7 +142,11 @@ public final class Rounds {
   public @Nullable Round findOpenRound() {
     if (cachedRound == null && roundIndex != NO_ROUND) {
       cachedRound =
-          new Round(roundIndex, applier.listCalls(roundEndNumber, roundLimit), limits.get());
+          new Round(
+              roundIndex,
+              applier.listCalls(roundEndNumber, roundLimit),
+              limits.get(),
+              hasRevisedRules.getAsBoolean());
     }
     return cachedRound;
   }
@@ -158,8 +203,10 @@ public final class Rounds {
     queue.getHeadOutcomes().addAll(outcomes);
   }
 
-  void setHasExtension(boolean hasExtension) {
-    throttles.setHasExtension(hasExtension);
+  /** {@code part} is null unless the active version has an extension. */
+  void setDirectPart(@Nullable StateMachine part) {
+    directPart = part instanceof DeferringStateMachine deferring ? deferring : null;
+    throttles.setHasExtension(part != null);
   }
 
   boolean hasOpenRound() {
@@ -177,7 +224,11 @@ public final class Rounds {
     invalidateRound();
   }
 
-  void addView(LogEntry.ViewCommitted entry) {
+  /** {@code mayEndReplay} is false if no other version can have applied the queued requests. */
+  void addView(LogEntry.ViewCommitted entry, boolean mayEndReplay) {
+    if (!mayEndReplay && hasRevisedRules.getAsBoolean()) {
+      expiry.handleDecision(); // No direct version has confirmed what is queued.
+    }
     if (IntStream.range(0, Thresholds.SLOT_COUNT).noneMatch(entry.view()::isMember)) {
       expiry.handleRestart();
       invalidateRound();
@@ -244,7 +295,32 @@ public final class Rounds {
     }
     unregisteredRequests.clear();
     expireRequests(entry);
-    headRun = new HeadRun(entry, source, () -> openRound(entry));
+    headRun = new HeadRun(entry, call -> takeOrRefuse(source, call), () -> openRound(entry));
+  }
+
+  /** Refuses a substation's call that needs a worker, while validations are throttled. */
+  private @Nullable Effects takeOrRefuse(QueueApplier.EffectsSource source, Call call) {
+    Effects effects = source.takeEffects(call);
+    ClientId sender = call.origin().sender();
+    boolean isRefused =
+        effects == null
+            && call.kind() == Call.Kind.UPDATE
+            && sender != null
+            && sender.role() == Role.SUBSTATION
+            && !expiry.isReplayed(call.number())
+            && refusesValidations(call.origin().timestampMicros());
+    return isRefused ? Effects.createReadOnly(RequestRunner.OVER_BUDGET) : effects;
+  }
+
+  private boolean refusesValidations(long commitMicros) {
+    return hasRevisedRules.getAsBoolean() && throttles.refusesValidations(commitMicros);
+  }
+
+  /** See {@link DeferringStateMachine#applyRejectedUpdate}. */
+  private @Nullable Effects findReplacement(Call call, Effects rejection) {
+    return directPart == null || call.kind() != Call.Kind.UPDATE
+        ? null
+        : runner.computeReplacement(directPart, call, rejection.outcome);
   }
 
   /** Applies what has been started, if anything. Returns false if it has yielded. */
@@ -321,6 +397,9 @@ public final class Rounds {
         for (byte[] encoded : encodedEffects) {
           Call.Kind kind = round.calls().get(effects.size()).kind();
           effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
+          if (effects.getLast().isFaulty && !round.marksFaults()) {
+            throw new MalformedDataException("a rejected " + kind + " has trailing bytes");
+          }
         }
         yield () -> startResult(round, encodedEffects, effects, entry);
       }
@@ -339,20 +418,29 @@ public final class Rounds {
   private void startResult(
       Round round, List<byte[]> encodedEffects, ArrayDeque<Effects> effects, LogEntry entry) {
     long expiredNumber = expireRequests(entry);
+    DecidedEffects decided =
+        new DecidedEffects(call -> call.number() < expiredNumber ? effects.poll() : null);
     headRun =
         new HeadRun(
             entry,
-            call -> call.number() < expiredNumber ? effects.poll() : null,
-            () -> finishResult(round, encodedEffects, effects.size(), entry));
+            decided,
+            () -> finishResult(round, encodedEffects, effects.size(), decided, entry));
   }
 
   private void finishResult(
-      Round round, List<byte[]> encodedEffects, int unappliedCount, LogEntry entry) {
+      Round round,
+      List<byte[]> encodedEffects,
+      int unappliedCount,
+      DecidedEffects decided,
+      LogEntry entry) {
     if (unappliedCount == 0) {
       roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
       expiry.resetMargin();
-    } else {
+    } else if (!decided.hasEndedEarly()) {
       expiry.increaseMargin(entry.timestampMicros());
+    }
+    if (decided.faultyCall != null) {
+      throttles.chargeFault(decided.faultyCall, false, entry.timestampMicros());
     }
     List<byte[]> appliedEffects = encodedEffects.subList(0, encodedEffects.size() - unappliedCount);
     decisionListeners.forEach(observer -> observer.onResultApplied(round, appliedEffects));
@@ -387,16 +475,35 @@ public final class Rounds {
     }
     Call rejected = round.calls().get(0);
     invalidationCount++;
-    headRun =
-        new HeadRun(
-            entry,
-            call ->
-                call.number() == rejected.number() ? Effects.createRejection(TIMEOUT_REASON) : null,
-            () -> finishRejection(rejected, entry));
+    Effects rejection = Effects.createRejection(TIMEOUT_REASON);
+    rejection.isFaulty = true;
+    DecidedEffects decided =
+        new DecidedEffects(call -> call.number() == rejected.number() ? rejection : null);
+    headRun = new HeadRun(entry, decided, () -> finishRejection(rejected, decided, entry));
   }
 
-  private void finishRejection(Call rejected, LogEntry entry) {
-    throttles.chargeTimeout(rejected, entry.timestampMicros());
+  private void finishRejection(Call rejected, DecidedEffects decided, LogEntry entry) {
+    // A message can expire during its call, whose failure must be recorded all the same.
+    Effects replacement =
+        decided.hasEndedEarly()
+            ? null
+            : findReplacement(rejected, Effects.createRejection(TIMEOUT_REASON));
+    if (replacement != null) {
+      runner.applyEffects(
+          rejected,
+          replacement,
+          new Origin(
+              entry.index(),
+              entry.timestampMicros(),
+              epochMicros.getAsLong(),
+              rejected.origin().sender()));
+    }
+
+    if (hasRevisedRules.getAsBoolean()) {
+      throttles.chargeFault(rejected, true, entry.timestampMicros());
+    } else {
+      throttles.chargeTimeout(rejected, entry.timestampMicros());
+    }
     decisionListeners.forEach(observer -> observer.onCallTimedOut(rejected));
   }
 
@@ -420,6 +527,9 @@ public final class Rounds {
   private void openRound(LogEntry entry) {
     if (queue.isEmpty()) {
       expiry.resetMargin();
+    }
+    if (refusesValidations(entry.timestampMicros())) {
+      roundLimit = 1; // Only the queue's head is known to need the worker, and not to be refused.
     }
     roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();
     roundEndNumber = queue.getNextNumber();

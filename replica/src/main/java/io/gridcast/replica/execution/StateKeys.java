@@ -31,6 +31,9 @@ final class StateKeys {
   /** Absent in a group that no placement has assigned. */
   static final byte[] OWNERSHIP = {14, 1};
 
+  /** The time of the last activation of a version. Absent if the group has had none. */
+  static final byte[] ACTIVATION = {14, 2};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the time of its commit, so only a decision changes the answer for it.
  *
  * <p>The sender null stands for all timers that views have set, and for those of an extension.
+ * {@link #VALIDATION_ACCOUNT} stands for all calls that an extension gets from substations.
  */
 final class Throttles implements Encodable {
   private static final long THROTTLE_MICROS = TimeUnit.SECONDS.toMicros(1);
@@ -23,6 +25,9 @@ final class Throttles implements Encodable {
 
   /** A rejection costs the group 2 s, and a sender may use a quarter of the group's time. */
   private static final long TIMEOUT_DEBT_MICROS = TimeUnit.SECONDS.toMicros(8);
+
+  /** The grid application reserves this console for its extension. */
+  private static final ClientId VALIDATION_ACCOUNT = ClientId.ofConsole(Integer.MAX_VALUE);
 
   private static final Throttle NONE = new Throttle(0, Call.NOT_QUEUED, 0);
 
@@ -64,6 +69,11 @@ final class Throttles implements Encodable {
     return commitMicros < throttle.endMicros && callNumber != throttle.exemptNumber;
   }
 
+  /** Returns whether the calls that substations commit at that time must not reach a worker. */
+  boolean refusesValidations(long commitMicros) {
+    return hasExtension && isThrottled(VALIDATION_ACCOUNT, commitMicros);
+  }
+
   void throttleSender(ClientId sender, long exemptNumber, long nowMicros) {
     Throttle previous = throttles.getOrDefault(sender, NONE);
     long endMicros = Math.max(previous.endMicros, nowMicros + THROTTLE_MICROS);
@@ -94,6 +104,20 @@ final class Throttles implements Encodable {
       addTimeoutDebt(null, rejected.number() + 1, nowMicros);
     } else if (rejected.kind() != Call.Kind.VIEW) {
       addTimeoutDebt(rejected.origin().sender(), Call.NOT_QUEUED, nowMicros);
+    }
+  }
+
+  /**
+   * Charges a call that has timed out or was aborted. A substation does not choose the validations
+   * of its claims, so they share an account that refuses no telemetry.
+   */
+  void chargeFault(Call faulty, boolean hasTimedOut, long nowMicros) {
+    ClientId sender = faulty.origin().sender();
+    boolean isTimer = faulty.kind() == Call.Kind.TIMER;
+    if (hasExtension && !isTimer && sender != null && sender.role() == Role.SUBSTATION) {
+      addTimeoutDebt(VALIDATION_ACCOUNT, Call.NOT_QUEUED, nowMicros);
+    } else if (hasTimedOut || (isTimer && (hasExtension || sender == null))) {
+      chargeTimeout(faulty, nowMicros); // Other aborted calls are charged as measured work.
     }
   }
 

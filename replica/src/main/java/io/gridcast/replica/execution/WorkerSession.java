@@ -128,7 +128,7 @@ public final class WorkerSession {
       startActivity(WorkerMessages.Status.CALLING);
       long startNanos = cpuNanos;
       long startSendNanos = meter.getSendNanos();
-      byte[] effects = runCall(calls.get(index));
+      byte[] effects = runCall(calls.get(index), run.marksFaults());
       cpuNanos = threadCpuNanos.getAsLong();
       long workNanos = priceCall(cpuNanos - startNanos) + meter.getSendNanos() - startSendNanos;
       finishCall(new WorkerMessages.Result(effects, workNanos));
@@ -140,9 +140,11 @@ public final class WorkerSession {
     return WorkerMessages.Status.READY;
   }
 
-  private byte[] runCall(Call call) {
+  private byte[] runCall(Call call, boolean marksFaults) {
     try {
-      return state.runCall(application, call).encode();
+      Effects effects = state.runCall(application, call);
+      effects.isFaulty = marksFaults && isDamaged.getAsBoolean() && !effects.outcome.succeeded();
+      return effects.encode();
     } catch (VirtualMachineError e) {
       // Names the call, which spares the group a search for it that costs a worker for each step.
       sendReport(WorkerMessages.Status.CALLING, WorkerMessages.Read.NOTHING);

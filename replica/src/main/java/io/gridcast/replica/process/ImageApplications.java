@@ -2,6 +2,7 @@ package io.gridcast.replica.process;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Worker;
 import io.gridcast.replica.process.worker.SharedWorkers;
@@ -64,6 +65,17 @@ final class ImageApplications implements Applications {
   public VersionRules getRules(Digest version) {
     checkVersion(version);
     return Objects.requireNonNull(rules.get(version));
+  }
+
+  @Override
+  public Digest getGridDigest(Digest version) {
+    VersionRules versionRules = getRules(version);
+    if (!versionRules.isRevised()) {
+      return StateSummary.GRID_APPLICATION;
+    }
+    return isExtended(version)
+        ? StateSummary.identifyExtension(versionRules.codeVersion())
+        : StateSummary.PLAIN_GRID_APPLICATION;
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Applications;
@@ -121,7 +120,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
     executor.setRevisedRules(rules.isRevised());
     executor
         .getAdoptionState()
-        .setApplication(isVerified ? rules.codeVersion() : StateSummary.GRID_APPLICATION);
+        .setApplication(isVerified ? rules.codeVersion() : applications.getGridDigest(version));
     hasWorker = needsWorker();
     supervisor.setVersion(hasWorker ? version : null);
     supervisor.setNeeded(!isExtended);

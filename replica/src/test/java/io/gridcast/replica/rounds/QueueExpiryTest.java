@@ -8,6 +8,7 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.DeferredCallException;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Event;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queued request never applies after its expiry, unless a replay has queued it. */
 class QueueExpiryTest {
@@ -193,6 +196,33 @@ class QueueExpiryTest {
     member.decideAllRounds();
 
     assertThat(member.listOutcomes().subList(1, 3)).allMatch(text -> text.contains("expired"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartWithoutAReplayExpiresAnExtensionsFirstCall(boolean isColdStart) {
+    member.setDirectPart(
+        new StateMachine() {
+          @Override
+          public byte[] applyUpdate(Message message, Transaction transaction) {
+            throw new DeferredCallException();
+          }
+
+          @Override
+          public byte[] answerQuery(Message message, StateReader state) {
+            throw new DeferredCallException();
+          }
+        });
+    member.executor.setMayEndReplay(false);
+    commitUpdate(SENDER, "a", 3_000_000);
+    commitUpdate(OTHER, "b", 3_000_000);
+
+    member.nowMicros = 20_000_000;
+    member.epochMicros = isColdStart ? member.nowMicros : 0;
+    member.commitView(0, GroupLimits.DEFAULT);
+    member.decideAllRounds();
+
+    assertThat(member.listOutcomes()).containsExactly("EXPIRED", "EXPIRED");
   }
 
   /** The log of a direct version has no records, and a replay ends with a view of no members. */

@@ -50,7 +50,7 @@ final class DecisionObserver implements Rounds.DecisionListener {
           replica.reportTimer(call.toTimer(), result, false);
         }
       } else if (call.kind() != Call.Kind.FOLLOW) {
-        reportMessage(call, result, hasEvent(effects));
+        reportMessage(call, result, outcome.succeeded() && hasEvent(effects));
       }
     }
   }

@@ -1,0 +1,32 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.base.Decoder;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Reads what the rows of a backup tell about its application. */
+public final class SnapshotRows {
+  private SnapshotRows() {}
+
+  /** Returns the time of the group's last recorded activation of a version, or 0. */
+  public static long readActivationMicros(SnapshotValidator.Rows rows) {
+    AtomicLong activationMicros = new AtomicLong();
+    rows.forEachRow(
+        StateKeys.ACTIVATION,
+        Arrays.copyOf(StateKeys.ACTIVATION, StateKeys.ACTIVATION.length + 1),
+        (key, value) -> activationMicros.set(Decoder.decode(value, Decoder::getLong)));
+    return activationMicros.get();
+  }
+
+  /** Returns whether the application has a row with {@code fromKey <= key < toKey}. */
+  public static boolean hasApplicationRow(
+      SnapshotValidator.Rows rows, byte[] fromKey, byte[] toKey) {
+    AtomicBoolean hasRow = new AtomicBoolean();
+    rows.forEachRow(
+        StateKeys.getApplicationKey(fromKey),
+        StateKeys.getApplicationKey(toKey),
+        (key, value) -> hasRow.set(true));
+    return hasRow.get();
+  }
+}
