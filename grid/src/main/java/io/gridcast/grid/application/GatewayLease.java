@@ -246,9 +246,13 @@ final class GatewayLease {
     }
   }
 
-  /** Renewals move the timer twice in a lease's duration, so a live gateway's never fires. */
+  /**
+   * Renewals move the timer twice in a lease's duration, so a live gateway's never fires. One that
+   * is long overdue has been removed, since its call was rejected.
+   */
   private boolean needsTimerAtExpiry() {
     return timerMicros == 0
+        || timerMicros < timestampMicros - GatewayLeaseState.DURATION_MICROS
         || timerMicros > expiryMicros
         || (timerMicros > timestampMicros
             && expiryMicros - timerMicros > GatewayLeaseState.DURATION_MICROS / 2);

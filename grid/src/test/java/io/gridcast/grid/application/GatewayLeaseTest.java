@@ -61,6 +61,17 @@ class GatewayLeaseTest {
   }
 
   @Test
+  void leaseHasATimerAlthoughAnEarlierTimersCallWasRejected() {
+    updateLease(Action.RELEASE, HOLDER);
+    group.rejectDueTimers();
+    group.advanceTime(60_000_000);
+
+    long remainingMicros = updateLease(Action.ACQUIRE, STANDBY).remainingMicros();
+
+    assertThat(group.hasTimerDueBy(group.advanceTime(remainingMicros))).isTrue();
+  }
+
+  @Test
   void successorMakesOnlyThePointsThatItPublishesTopical() {
     publishPoint(2, HOLDER);
     group.advanceTime(45_000_000);

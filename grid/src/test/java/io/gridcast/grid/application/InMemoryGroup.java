@@ -127,6 +127,11 @@ public final class InMemoryGroup implements Transaction {
     return timers.values().stream().anyMatch(timer -> timer.dueMicros() <= timeMicros);
   }
 
+  /** Removes the due timers, as a replica does when their calls are rejected. */
+  synchronized void rejectDueTimers() {
+    timers.values().removeIf(timer -> timer.dueMicros() <= timestampMicros);
+  }
+
   /** Fires the timers that are due now, but not those that their calls set. Returns their count. */
   public synchronized int fireDueTimers() {
     List<DueTimer> dueTimers =
