@@ -12,6 +12,7 @@ import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.worker.budget.BudgetedApplication;
 import io.gridcast.worker.budget.CallBudget;
@@ -107,6 +108,15 @@ class CallBudgetTest {
 
     assertThat(abortLocations).containsExactly("index=1 sender=substation-1 cause=" + cause);
     assertThat(application.isDamaged()).isTrue();
+  }
+
+  /**
+   * It takes under a second, but reads its input several times as often as the budget has steps.
+   */
+  @Test
+  @ExpectedFailure("jdk-call-stalls-group")
+  void rejectsABacktrackingRegularExpressionByItsSteps() throws Exception {
+    assertThat(runCase("backtracking")).isEqualTo("rejected: " + STEP_REJECTION);
   }
 
   /** An inherited default would silently replace the application's own method. */
