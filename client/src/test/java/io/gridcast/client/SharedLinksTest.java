@@ -62,6 +62,7 @@ class SharedLinksTest implements Network {
     @Override
     public void onFrame(Link link, byte[] frame, long nowNanos) {
       frames.get(link).add(frame);
+      link.markGenuineHello();
     }
 
     @Override
@@ -214,6 +215,39 @@ class SharedLinksTest implements Network {
 
     assertThat(replica.links).hasSizeBetween(1000, 1010);
     assertThat(client.closedLinks).hasSize(1);
+  }
+
+  @Test
+  void emptyBudgetRefusesOnlyNewChannelsUntilItRefills() {
+    List<Link> admitted = openChannels(2);
+
+    while (client.closedLinks.isEmpty()) {
+      SharedLinks.GroupNetwork network = createNetwork(2);
+      Link channel = openChannel(network);
+      network.close();
+      channel.close();
+    }
+
+    assertThat(client.closedLinks).doesNotContainAnyElementsOf(admitted);
+    runFor(SECOND);
+    assertThat(openChannel(createNetwork(2))).isNotIn(client.closedLinks);
+    assertThat(dialedLinks).hasSize(1);
+  }
+
+  @Test
+  void redialsOfARefusedGroupDoNotAffectOtherGroups() {
+    List<Link> admitted = openChannels(2);
+
+    replica.isAuthorizing = false;
+    for (int count = 0; count < 100 && !dialedLinks.get(0).isClosed; count++) {
+      openChannel(createNetwork(2));
+      replica.links.get(replica.links.size() - 1).close();
+      runFor(300 * MILLI);
+    }
+    replica.isAuthorizing = true;
+    Link added = openChannel(createNetwork(3));
+
+    assertThat(client.closedLinks).doesNotContainAnyElementsOf(admitted).doesNotContain(added);
   }
 
   @Override

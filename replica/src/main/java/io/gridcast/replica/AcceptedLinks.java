@@ -129,12 +129,14 @@ final class AcceptedLinks {
             && credential.client().role() == Role.ADMINISTRATOR;
     boolean isRouted = isPinned || isRoutedHere(credential.group());
     if (!isRouted || !clients.adoptLink(link, credential, isPinned, nowNanos)) {
+      if (!credential.key().equals(link.getRemoteKey()) || !authenticator.isIssued(credential)) {
+        return false;
+      }
+      link.markGenuineHello();
       // A client with a newer placement dials again, until this replica has caught up.
       if (isRouted
           || hello.placementVersion() > placement.version()
-          || placement.findShardOfGroup(credential.group()) == null
-          || !credential.key().equals(link.getRemoteKey())
-          || !authenticator.isIssued(credential)) {
+          || placement.findShardOfGroup(credential.group()) == null) {
         return false;
       }
       // Closing a socket with unread input resets it, which could discard the placement.

@@ -53,6 +53,12 @@ public interface Link {
    */
   default void useSparseHeartbeats() {}
 
+  /**
+   * States that the hello has a genuine credential, although it is not admitted. A client repeats
+   * such a hello until its group is served, which must not count against its other groups.
+   */
+  default void markGenuineHello() {}
+
   /** Closes the link. Its listener gets no further call, not even {@code onClose}. */
   void close();
 }

@@ -42,6 +42,7 @@ final class Channel implements Link {
 
   private int maxFrameBytes = Limits.MAX_HELLO_BYTES;
   private boolean isAuthorized;
+  private boolean hasGenuineHello;
   private boolean isReading = true;
   private boolean isKnownToPeer;
   private boolean hasOpened;
@@ -78,6 +79,11 @@ final class Channel implements Link {
     maxFrameBytes = value;
     isAuthorized = true;
     parent.markAuthorized();
+  }
+
+  @Override
+  public void markGenuineHello() {
+    hasGenuineHello = true;
   }
 
   @Override
@@ -155,8 +161,8 @@ final class Channel implements Link {
     return frame;
   }
 
-  boolean isAuthorized() {
-    return isAuthorized;
+  boolean hasGenuineHello() {
+    return isAuthorized || hasGenuineHello;
   }
 
   /** Returns the costs of the input that the listener has not been given. */

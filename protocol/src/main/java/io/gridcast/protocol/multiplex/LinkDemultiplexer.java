@@ -20,15 +20,40 @@ public final class LinkDemultiplexer implements LinkListener {
 
   private static final int CHANNEL_BURST = 2 * Placement.MAX_GROUPS;
 
-  /** A refused hello may have cost a signature check, whereas a valid credential is cached. */
-  private static final int REFUSED_CHANNEL_COST = CHANNELS_PER_SECOND;
+  /** A forged hello has cost a signature check, and no correct client sends one. */
+  private static final int FORGED_HELLOS_PER_SECOND = 1;
+
+  private static final int FORGED_HELLO_BURST = 20;
+
+  /** Covers a link whose channels all redial, each with its backoff. */
+  private static final int REFUSALS_PER_SECOND = 2 * CHANNEL_BURST;
+
+  private static final int REFUSAL_BURST = 3 * CHANNEL_BURST;
+
+  /** Closes only its own channel, without reading the hello. The client dials it again. */
+  private static final LinkListener REFUSING_LISTENER =
+      new LinkListener() {
+        @Override
+        public void onOpen(Link channel, long nowNanos) {}
+
+        @Override
+        public void onFrame(Link channel, byte[] frame, long nowNanos) {
+          channel.markGenuineHello(); // It has cost no check.
+          channel.close();
+        }
+
+        @Override
+        public void onClose(Link channel, long nowNanos) {}
+      };
+
+  private record KeyBudget(TokenBucket channels, TokenBucket forgeries) {}
 
   private final LinkListener listener;
   private final MultiplexScheduler scheduler;
   private final Map<Link, MultiplexedLink> links = new HashMap<>();
 
   /** It has only keys that the listener has authorized. */
-  private final Map<VerificationKey, TokenBucket> channelBudgets = new HashMap<>();
+  private final Map<VerificationKey, KeyBudget> channelBudgets = new HashMap<>();
 
   public LinkDemultiplexer(LinkListener listener, Network network, Runnable pollRequester) {
     this.listener = listener;
@@ -53,7 +78,8 @@ public final class LinkDemultiplexer implements LinkListener {
       multiplexed.onFrame(link, frame, nowNanos);
     } else if (ChannelFrame.hasPreface(frame)) {
       listener.onClose(link, nowNanos);
-      multiplexed = MultiplexedLink.acceptLink(scheduler, link, new ChannelAcceptor(), nowNanos);
+      multiplexed =
+          MultiplexedLink.acceptLink(scheduler, link, new ChannelAcceptor(nowNanos), nowNanos);
       links.put(link, multiplexed);
       multiplexed.onFrame(link, ChannelFrame.removePreface(frame), nowNanos);
     } else {
@@ -74,25 +100,41 @@ public final class LinkDemultiplexer implements LinkListener {
   }
 
   private final class ChannelAcceptor implements MultiplexedLink.Acceptor {
+    private final TokenBucket refusalBudget;
+
+    ChannelAcceptor(long nowNanos) {
+      refusalBudget = new TokenBucket(REFUSALS_PER_SECOND, REFUSAL_BURST, nowNanos);
+    }
+
     @Override
     public @Nullable LinkListener admitChannel(MultiplexedLink link, long nowNanos) {
       if (!link.isAuthorized()) {
         return link.hasChannels() ? null : listener;
       }
-      return getBudget(link, nowNanos).tryTake(1, nowNanos) ? listener : null;
+      KeyBudget budget = getBudget(link, nowNanos);
+      if (!budget.forgeries().tryTake(0, nowNanos)) {
+        return null;
+      }
+      if (budget.channels().tryTake(1, nowNanos)) {
+        return listener;
+      }
+      return refusalBudget.tryTake(1, nowNanos) ? REFUSING_LISTENER : null;
     }
 
     @Override
     public void onChannelRefused(MultiplexedLink link, long nowNanos) {
       if (link.isAuthorized()) {
-        getBudget(link, nowNanos).take(REFUSED_CHANNEL_COST, nowNanos);
+        getBudget(link, nowNanos).forgeries().take(1, nowNanos);
       }
     }
 
-    private TokenBucket getBudget(MultiplexedLink link, long nowNanos) {
+    private KeyBudget getBudget(MultiplexedLink link, long nowNanos) {
       return channelBudgets.computeIfAbsent(
           link.getLink().getRemoteKey(),
-          key -> new TokenBucket(CHANNELS_PER_SECOND, CHANNEL_BURST, nowNanos));
+          key ->
+              new KeyBudget(
+                  new TokenBucket(CHANNELS_PER_SECOND, CHANNEL_BURST, nowNanos),
+                  new TokenBucket(FORGED_HELLOS_PER_SECOND, FORGED_HELLO_BURST, nowNanos)));
     }
   }
 }

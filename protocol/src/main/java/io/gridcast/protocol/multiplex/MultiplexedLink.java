@@ -41,7 +41,7 @@ public final class MultiplexedLink implements LinkListener {
     /** Returns the listener of a new channel, or null to close the whole link. */
     @Nullable LinkListener admitChannel(MultiplexedLink link, long nowNanos);
 
-    /** The first frame of a channel has not authorized it. */
+    /** The first frame of a channel has no genuine credential. */
     void onChannelRefused(MultiplexedLink link, long nowNanos);
   }
 
@@ -138,7 +138,7 @@ public final class MultiplexedLink implements LinkListener {
           channels.remove(channel.id, channel);
         }
       }
-      if (acceptor != null && isNewChannel && !channel.isAuthorized()) {
+      if (acceptor != null && isNewChannel && !channel.hasGenuineHello()) {
         acceptor.onChannelRefused(this, nowNanos);
       }
     } catch (MalformedDataException e) {
