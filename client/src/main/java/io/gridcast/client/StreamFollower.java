@@ -91,7 +91,12 @@ final class StreamFollower {
     this.confirmedSequence = cursor.nextSequence();
     this.filter = listener.getFilter();
     this.filterId = filter.computeId();
-    this.maxPreviousMicros = cursor.maxPreviousMicros();
+    // A cursor at a gap has the time before the gap. The dropped events up to its entry are
+    // genuine.
+    this.maxPreviousMicros =
+        cursor.maxPreviousMicros() == StreamCursor.NO_TIMESTAMP
+            ? StreamCursor.NO_TIMESTAMP
+            : Math.max(cursor.maxPreviousMicros(), cursor.lastEntry().timestampMicros());
   }
 
   /** Delivers no further event before the previous one was read again. A restart must follow. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Fork;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,20 @@ class NumberCursorTest extends LoopbackFixture {
     commitEvents(4);
 
     assertThatThrownBy(resumeAt(saved)::join).hasCauseInstanceOf(InvalidCursorException.class);
+  }
+
+  /** 2 hostile members and a lagging one can supply an event that the others have dropped. */
+  @Test
+  void cursorAfterGapIsValidIfItsLastDroppedEventArrives() throws InterruptedException {
+    commitEvents(3);
+    runInGroup(() -> group.firstSequence = 4);
+    subscribe(StreamStart.at(1));
+    StreamCursor saved = waitForCursor(4);
+
+    runInGroup(() -> group.firstSequence = 1);
+    commitEvents(1);
+
+    assertThat(resumeAt(saved)).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(4L);
   }
 
   @Test
