@@ -125,7 +125,11 @@ final class ControlRoutes {
     String reason = Values.parseText("reason", JsonFields.getText(body, "reason"));
     TagSet.Receipt receipt =
         applyUpdate(
-            new TagSet(exchange.getSubstation(), exchange.getPoint(), reason, parseOperator(body)));
+            new TagSet(
+                exchange.getSubstation(),
+                Values.checkTagPoint(exchange.getPoint()),
+                reason,
+                parseOperator(body)));
     ObjectNode json = calls.createObject(exchange.getSubstation()).put("tag", receipt.tagNumber());
     json.put("stopped_count", receipt.refusedCount()).put("claimed_count", receipt.claimedCount());
     receipt.claimedCommandNumbers().forEach(json.putArray("claimed_commands")::add);

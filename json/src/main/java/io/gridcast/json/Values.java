@@ -108,6 +108,15 @@ public final class Values {
     return PointId.parse(checkDecoded("point", text));
   }
 
+  /** Refuses a list of numbers. It is a valid name, whose tag would protect none of them. */
+  public static PointId checkTagPoint(PointId point) {
+    if (point.toString().matches("[0-9]+(\\s*[,;\\s]\\s*[0-9]+)+")) {
+      throw new IllegalArgumentException(
+          "point=" + quoteText(point.toString()) + " is a list; set one tag for each point");
+    }
+    return point;
+  }
+
   /** Parses a name or a reason, which must not be empty. */
   public static String parseText(String option, String text) {
     String cleaned = cleanText(checkDecoded(option, text));

@@ -180,6 +180,9 @@ public final class ControlCommand extends GridSubcommand {
         return result.get();
       }
       String refusal = read.value().map(CommandState::refusal).orElse("");
+      if (!refusal.isEmpty()) { // It is never granted, and its claim would store this result.
+        return new CommandResult(receipt.commandNumber(), CommandResult.Status.FAILED, refusal);
+      }
       // A claimed command may still be in progress at its expiry.
       boolean claimed = read.value().map(CommandState::claimed).orElse(false);
       if (read.position().timestampMicros()
@@ -190,8 +193,7 @@ public final class ControlCommand extends GridSubcommand {
             "timed out: it has expired, and substation-"
                 + substation
                 + (claimed ? " claimed it but" : "")
-                + " reported no result"
-                + (refusal.isEmpty() ? "" : "; it was stopped: " + refusal));
+                + " reported no result");
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }

@@ -43,7 +43,7 @@ public final class TagCommand {
           connection.applyUpdate(
               new TagSet(
                   target.substation(),
-                  target.point(),
+                  Values.checkTagPoint(target.point()),
                   Values.parseText("--reason", reason),
                   target.operator()));
       getOutput()
