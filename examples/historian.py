@@ -32,6 +32,8 @@ def store_events(url, token, database):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # No proxy gets the token.
     with opener.open(request, timeout=30) as response:
         for message_id, events in read_messages(response):
+            for failure in (event for event in events if event["type"] == "failure"):
+                print(f"group {failure['group']} is no longer recorded: {failure['reason']}", file=sys.stderr)
             with database:  # One transaction, so a restart neither misses nor repeats an event.
                 rows = [(json.dumps(event),) for event in events]
                 database.executemany("INSERT INTO events VALUES (?)", rows)

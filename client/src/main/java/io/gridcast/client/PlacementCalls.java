@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link PlacementExchange} over TLS, and blocks. It is not for applications. */
@@ -29,6 +30,18 @@ public final class PlacementCalls {
       @Nullable Placement offer,
       Duration timeout,
       Predicate<List<PlacementExchange>> isDone) {
+    return exchangePlacements(
+        bundle, accesses, offer, timeout, isDone, (exchanges, index) -> Long.MIN_VALUE);
+  }
+
+  /** {@code dialTime} returns from when the exchange at an index may dial, given all of them. */
+  static List<PlacementExchange> exchangePlacements(
+      ClientBundle bundle,
+      List<GroupAccess> accesses,
+      @Nullable Placement offer,
+      Duration timeout,
+      Predicate<List<PlacementExchange>> isDone,
+      ToLongBiFunction<List<PlacementExchange>, Integer> dialTime) {
     TlsContext tls = new TlsContext(Identity.parsePrivateKey(bundle.privateKey()));
     long deadlineNanos = BootClock.getNanos() + timeout.toNanos();
     try (EventLoop loop = EventLoop.start("placement")) {
@@ -51,9 +64,15 @@ public final class PlacementCalls {
               handle.getLoop().close();
               return Long.MAX_VALUE;
             }
-            return exchanges.stream()
-                .mapToLong(exchange -> exchange.poll(nowNanos))
-                .reduce(deadlineNanos, Math::min);
+            long pollNanos = deadlineNanos;
+            for (int index = 0; index < exchanges.size(); index++) {
+              long dialNanos = dialTime.applyAsLong(exchanges, index);
+              pollNanos =
+                  Math.min(
+                      pollNanos,
+                      nowNanos < dialNanos ? dialNanos : exchanges.get(index).poll(nowNanos));
+            }
+            return pollNanos;
           });
       loop.getTermination().join();
       return exchanges;

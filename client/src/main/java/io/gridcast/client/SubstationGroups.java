@@ -1,53 +1,159 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Role;
+import io.gridcast.base.BootClock;
+import io.gridcast.protocol.Placement;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** The group of each substation, including those that were given one when they were added. */
 public final class SubstationGroups {
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
+  /** A cell's other shards are asked once its first has not answered for this long. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
+
   private final ClientBundle bundle;
   private final Map<Integer, Integer> assignedGroups = new ConcurrentHashMap<>();
+
+  /** The bundle's groups whose cells have not answered yet. */
+  private final Set<Integer> unansweredGroups = ConcurrentHashMap.newKeySet();
+
+  /** The groups of the placements. */
+  private final Set<Integer> placedGroups = ConcurrentHashMap.newKeySet();
+
+  /** {@code Long.MAX_VALUE} while a refresh runs. */
+  private final AtomicLong refreshAtNanos = new AtomicLong(Long.MIN_VALUE);
 
   /** Knows only what {@code bundle} implies, until {@link #fetchAssignments}. Thread-safe. */
   public SubstationGroups(ClientBundle bundle) {
     this.bundle = bundle;
+    if (bundle.getClient().role() != Role.SUBSTATION) {
+      bundle.groups().forEach(access -> unansweredGroups.add(access.getGroup()));
+    }
   }
 
   /**
    * Asks the cells of the bundle's groups, and blocks for at most {@code timeout}. A cell that does
-   * not answer contributes nothing. That is safe, since a group refuses another's substation.
+   * not answer contributes nothing; see {@link #isGroupKnown}.
    */
   public SubstationGroups fetchAssignments(Duration timeout) {
     if (bundle.getClient().role() == Role.SUBSTATION) {
       return this;
     }
-    List<GroupAccess> cells = new ArrayList<>();
+    List<GroupAccess> targets = new ArrayList<>();
+    List<GroupAccess> others = new ArrayList<>();
+    Set<List<InetSocketAddress>> addresses = new HashSet<>();
     for (GroupAccess access : bundle.groups()) {
-      if (cells.stream().noneMatch(access::isInCellOf)) {
-        cells.add(access);
+      if (addresses.add(access.descriptor().addresses())) {
+        (targets.stream().anyMatch(access::isInCellOf) ? others : targets).add(access);
       }
     }
-
-    PlacementCalls.exchangePlacements(
+    List<GroupAccess> cells = List.copyOf(targets);
+    targets.addAll(others);
+    long hedgeNanos = BootClock.getNanos() + Math.min(HEDGE_DELAY.toNanos(), timeout.toNanos() / 4);
+    List<PlacementExchange> exchanges =
+        PlacementCalls.exchangePlacements(
             bundle,
-            cells,
+            targets,
             null,
             timeout,
-            all -> all.stream().allMatch(each -> each.isComplete() || each.isUnreachable()))
-        .stream()
-        .flatMap(exchange -> Stream.ofNullable(exchange.findNewest()))
-        .flatMap(placement -> placement.substations().stream())
-        .forEach(assigned -> assignedGroups.put(assigned.substation(), assigned.group()));
+            all -> cells.stream().allMatch(cell -> isSettled(listExchanges(cell, targets, all))),
+            (all, index) ->
+                index < cells.size()
+                    ? Long.MIN_VALUE
+                    : selectDialNanos(listExchanges(targets.get(index), targets, all), hedgeNanos));
+    for (int index = 0; index < targets.size(); index++) {
+      Placement placement = exchanges.get(index).findNewest();
+      if (placement != null) {
+        addPlacement(targets.get(index), placement);
+      }
+    }
+    Duration interval = unansweredGroups.isEmpty() ? REFRESH_INTERVAL : RETRY_INTERVAL;
+    refreshAtNanos.set(BootClock.getNanos() + interval.toNanos());
     return this;
   }
 
-  /** Returns the group that holds {@code substation}, whether or not the client may use it. */
+  /** Fetches the assignments in the background if that is due. It does not block. */
+  public void refreshAssignments() {
+    long dueNanos = refreshAtNanos.get();
+    if (BootClock.getNanos() >= dueNanos
+        && refreshAtNanos.compareAndSet(dueNanos, Long.MAX_VALUE)) {
+      Thread thread = new Thread(this::runRefresh, "gridcast-assignments");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  /**
+   * Returns the group that holds {@code substation}, whether or not the client may use it. Unless
+   * {@link #isGroupKnown}, it is a guess. That is safe for a message, which another group refuses.
+   */
   public int getGroup(int substation) {
     return assignedGroups.getOrDefault(substation, bundle.getSubstationGroup(substation));
+  }
+
+  /** Returns whether a cell has named the group of {@code substation}, which is then final. */
+  public boolean isAssigned(int substation) {
+    return assignedGroups.containsKey(substation);
+  }
+
+  /** Returns whether {@code substation} is assigned, or each cell has answered that it is not. */
+  public boolean isGroupKnown(int substation) {
+    return unansweredGroups.isEmpty() || isAssigned(substation);
+  }
+
+  /** Returns the deployment's groups that the bundle lacks, as far as they are known. */
+  public List<Integer> listMissingGroups() {
+    Set<Integer> groups = new TreeSet<>(placedGroups);
+    IntStream.range(0, bundle.groupCount()).forEach(groups::add);
+    bundle.groups().forEach(access -> groups.remove(access.getGroup()));
+    return List.copyOf(groups);
+  }
+
+  private void runRefresh() {
+    try {
+      fetchAssignments(REFRESH_INTERVAL);
+    } finally {
+      refreshAtNanos.compareAndSet(Long.MAX_VALUE, BootClock.getNanos() + RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  private void addPlacement(GroupAccess cell, Placement placement) {
+    placement.substations().forEach(each -> assignedGroups.put(each.substation(), each.group()));
+    placement.shards().forEach(shard -> placedGroups.addAll(shard.groups()));
+    bundle.groups().stream()
+        .filter(cell::isInCellOf)
+        .forEach(access -> unansweredGroups.remove(access.getGroup()));
+  }
+
+  private static List<PlacementExchange> listExchanges(
+      GroupAccess cell, List<GroupAccess> targets, List<PlacementExchange> exchanges) {
+    return IntStream.range(0, targets.size())
+        .filter(index -> cell.isInCellOf(targets.get(index)))
+        .mapToObj(exchanges::get)
+        .toList();
+  }
+
+  private static boolean isSettled(List<PlacementExchange> cellExchanges) {
+    return cellExchanges.stream().anyMatch(PlacementExchange::isComplete)
+        || cellExchanges.stream().allMatch(PlacementExchange::isUnreachable);
+  }
+
+  private static long selectDialNanos(List<PlacementExchange> cellExchanges, long hedgeNanos) {
+    if (cellExchanges.get(0).isComplete()) {
+      return Long.MAX_VALUE;
+    }
+    return cellExchanges.get(0).isUnreachable() ? Long.MIN_VALUE : hedgeNanos;
   }
 }

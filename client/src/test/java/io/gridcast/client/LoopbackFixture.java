@@ -6,6 +6,7 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.multiplex.LinkDemultiplexer;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
@@ -39,7 +40,8 @@ abstract class LoopbackFixture {
     List<LinkDemultiplexer> demultiplexers = new ArrayList<>();
     for (ScriptedReplica replica : group.replicas) {
       TlsNetwork network = new TlsNetwork(groupHandle, new TlsContext(replica.identity), List.of());
-      LinkDemultiplexer listener = new LinkDemultiplexer(replica, network, groupHandle::wake);
+      LinkDemultiplexer listener =
+          new LinkDemultiplexer(createListener(replica), network, groupHandle::wake);
       demultiplexers.add(listener);
       addresses.add(
           network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), listener));
@@ -55,6 +57,10 @@ abstract class LoopbackFixture {
             1,
             ScriptedGroup.HEDGE_NANOS,
             List.of(group.createAccess(addresses)));
+  }
+
+  LinkListener createListener(ScriptedReplica replica) {
+    return replica;
   }
 
   @AfterEach

@@ -18,6 +18,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** A model of a group's wormholes and replicated state. An applied operation echoes its payload. */
 final class ScriptedGroup {
@@ -49,6 +51,10 @@ final class ScriptedGroup {
   final Credential credential =
       Credential.issue(wormhole, 0, ClientId.ofConsole(0), 1, clientIdentity.getKey());
   final ScriptedReplica[] replicas = new ScriptedReplica[Thresholds.SLOT_COUNT];
+
+  /** For a test with several clients at a time. */
+  final Map<Link, ScriptedReplica> linkListeners = new HashMap<>();
+
   final List<Operation> appliedOperations = new ArrayList<>();
   final Map<Digest, ReplicaFrame.Reply> replies = new HashMap<>();
   final Map<Long, Long> nextSequences = new HashMap<>();
@@ -231,7 +237,7 @@ final class ScriptedGroup {
 
   void emitEvent(Event.Kind kind, long expiryMicros, byte[] payload) {
     events.add(createEvent(events.size() + 1, kind, expiryMicros, payload));
-    Arrays.stream(replicas).forEach(ScriptedReplica::sendEvents);
+    streamListeners().forEach(ScriptedReplica::sendEvents);
   }
 
   void emitEvents(int count) {
@@ -271,7 +277,11 @@ final class ScriptedGroup {
     if (!isRevoked && !isEvicted) {
       replies.put(signed.digest(), reply);
     }
-    Arrays.stream(replicas).forEach(replica -> replica.send(reply));
+    streamListeners().forEach(replica -> replica.send(reply));
+  }
+
+  private Stream<ScriptedReplica> streamListeners() {
+    return Stream.concat(Arrays.stream(replicas), linkListeners.values().stream());
   }
 
   private Outcome applyOperation(Operation operation) {

@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
 /** One incarnation of a {@link ScriptedGroup}. It is correct until a test sets its fields. */
 final class ScriptedReplica implements LinkListener {
 
-  final Identity identity = Identity.generate();
+  final Identity identity;
   final List<ClientFrame> receivedFrames = new ArrayList<>();
 
   /** Rewrites each frame that it sends after the placement and the origin; null suppresses it. */
@@ -50,6 +50,12 @@ final class ScriptedReplica implements LinkListener {
   private int digestThreshold;
 
   ScriptedReplica(ScriptedGroup group, int slot) {
+    this(group, slot, Identity.generate());
+  }
+
+  /** Serves one of several links of the incarnation with {@code identity}. */
+  ScriptedReplica(ScriptedGroup group, int slot, Identity identity) {
+    this.identity = identity;
     this.group = group;
     this.slot = slot;
   }

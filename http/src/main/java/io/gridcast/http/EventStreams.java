@@ -1,6 +1,7 @@
 package io.gridcast.http;
 
 import io.gridcast.api.Role;
+import io.gridcast.base.BootClock;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.client.FleetSelection;
@@ -12,8 +13,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.http.HttpStatus;
 
@@ -31,10 +30,13 @@ final class EventStreams {
   /** The pause after a message limits ids to 4 MB/s: 1.5 ms for 300 groups. */
   private static final long PAUSE_NANOS_PER_ID_CHAR = 250;
 
+  /** Common HTTP libraries refuse a line or a message of more than 64 KiB. */
+  private static final int MAX_DATA_CHARS = 32 * 1024;
+
   private static final byte[] HEARTBEAT = ":\n\n".getBytes(StandardCharsets.US_ASCII);
 
   private final FleetClient fleet;
-  private final Semaphore permits = new Semaphore(MAX_STREAMS);
+  private final StreamPermits permits = new StreamPermits(MAX_STREAMS, BootClock::getNanos);
 
   EventStreams(FleetClient fleet) {
     this.fleet = fleet;
@@ -58,26 +60,29 @@ final class EventStreams {
     String lastId = exchange.findHeader("Last-Event-ID");
     FleetCursor start =
         lastId == null || lastId.isEmpty() ? FleetCursor.START : FleetCursor.parse(lastId);
+    Runnable closer = exchange::abortConnection;
     // A client that has just left holds its permit until its second heartbeat.
-    if (!permits.tryAcquire(3 * HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS)) {
+    if (!permits.tryAcquire(closer, 3 * HEARTBEAT_MILLIS)) {
       throw new Refusal(
           HttpStatus.TOO_MANY_REQUESTS_429, MAX_STREAMS + " streams are already open");
     }
-    try (FleetLines lines = new FleetLines(fleet, selection, start);
-        OutputStream body = exchange.openBody(HttpStatus.OK_200, "text/event-stream")) {
-      body.write(HEARTBEAT);
-      while (!lines.isExhausted()) {
-        FleetLines.Batch batch = lines.pollBatch(HEARTBEAT_MILLIS);
-        if (batch == null) {
-          body.write(HEARTBEAT);
-        } else {
-          String id = batch.cursor().toString();
-          body.write(formatMessage(id, batch.lines()).getBytes(StandardCharsets.UTF_8));
-          LockSupport.parkNanos(PAUSE_NANOS_PER_ID_CHAR * id.length());
+    try (FleetLines lines = new FleetLines(fleet, selection, start)) {
+      lines.awaitStart(HEARTBEAT_MILLIS); // So that a revoked bundle gets an error status.
+      exchange.setHeader("X-Accel-Buffering", "no"); // Otherwise nginx waits for a full buffer.
+      try (OutputStream body = exchange.openBody(HttpStatus.OK_200, "text/event-stream")) {
+        // A client that resumed without an id would miss the events in between unawares.
+        writeMessage(body, start, "");
+        while (!lines.isExhausted()) {
+          FleetLines.Batch batch = lines.pollBatch(HEARTBEAT_MILLIS);
+          if (batch == null) {
+            body.write(HEARTBEAT);
+          } else {
+            writeBatch(body, batch);
+          }
         }
       }
     } finally {
-      permits.release();
+      permits.releasePermit(closer);
     }
   }
 
@@ -107,12 +112,29 @@ final class EventStreams {
     return selection;
   }
 
-  /** A message without data changes the client's last id, and dispatches no event. */
-  private static String formatMessage(String id, List<FleetLines.Line> lines) {
-    StringBuilder message = new StringBuilder("id: ").append(id);
-    for (int index = 0; index < lines.size(); index++) {
-      message.append(index == 0 ? "\ndata: [" : ",").append(lines.get(index).text());
+  /** Formats each message directly before its write, since the previous one may have blocked. */
+  private static void writeBatch(OutputStream body, FleetLines.Batch batch) throws IOException {
+    List<FleetLines.Line> lines = batch.lines();
+    StringBuilder data = new StringBuilder();
+    for (int index = 0; index < lines.size(); ) {
+      String text = lines.get(index).getText();
+      if (!data.isEmpty() && data.length() + text.length() > MAX_DATA_CHARS) {
+        writeMessage(body, lines.get(index - 1).getCursor(), data.toString());
+        data.setLength(0);
+      } else {
+        data.append(data.isEmpty() ? "" : ",").append(text);
+        index++;
+      }
     }
-    return message.append(lines.isEmpty() ? "\n\n" : "]\n\n").toString();
+    writeMessage(body, batch.cursor(), data.toString());
+  }
+
+  /** A message without data changes the client's last id, and dispatches no event. */
+  private static void writeMessage(OutputStream body, FleetCursor cursor, String data)
+      throws IOException {
+    String id = cursor.toString();
+    String message = "id: " + id + (data.isEmpty() ? "" : "\ndata: [" + data + "]") + "\n\n";
+    body.write(message.getBytes(StandardCharsets.UTF_8));
+    LockSupport.parkNanos(PAUSE_NANOS_PER_ID_CHAR * id.length());
   }
 }

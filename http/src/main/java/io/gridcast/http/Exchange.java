@@ -18,6 +18,7 @@ import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Fields;
@@ -30,16 +31,21 @@ final class Exchange {
 
   private final Request request;
   private final Response response;
+  private final EndPoint endPoint;
   private final Map<String, String> pathParameters;
   private final Fields query;
   private final byte[] body;
 
-  Exchange(Request request, Response response, Route route, Map<String, String> pathParameters)
-      throws IOException {
+  Exchange(Request request, Response response, Route route, Map<String, String> pathParameters) {
     this.request = request;
     this.response = response;
     this.pathParameters = pathParameters;
-    body = Content.Source.asInputStream(request).readNBytes(MAX_BODY_BYTES + 1);
+    endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+    try {
+      body = Content.Source.asInputStream(request).readNBytes(MAX_BODY_BYTES + 1);
+    } catch (IOException e) {
+      throw new Refusal(HttpStatus.BAD_REQUEST_400, "the body is truncated or malformed");
+    }
     if (body.length > MAX_BODY_BYTES) {
       throw new Refusal(
           HttpStatus.PAYLOAD_TOO_LARGE_413, "the body exceeds maxBodyBytes=" + MAX_BODY_BYTES);
@@ -127,8 +133,22 @@ final class Exchange {
   }
 
   void sendJson(JsonNode json) throws IOException {
+    sendJson(HttpStatus.OK_200, json);
+  }
+
+  void sendJson(int status, JsonNode json) throws IOException {
+    response.setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
     Content.Sink.write(response, true, encodeJson(json));
+  }
+
+  void setHeader(String name, String value) {
+    response.getHeaders().put(name, value);
+  }
+
+  /** Fails the current write, or else the next one. Thread-safe. */
+  void abortConnection() {
+    endPoint.close();
   }
 
   /** Begins a response of unknown length. Each write to the result is sent at once. */

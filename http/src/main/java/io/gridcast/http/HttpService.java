@@ -57,7 +57,9 @@ public final class HttpService implements AutoCloseable {
     connector.setAcceptQueueSize(MAX_CONNECTIONS);
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
-    server.setHandler(new Router(token, listRoutes(fleet)));
+    AnonymousConnections anonymous = new AnonymousConnections(MAX_CONNECTIONS);
+    connector.addEventListener(anonymous);
+    server.setHandler(new Router(token, anonymous, listRoutes(fleet)));
     server.setErrorHandler(Router::handleError);
     try {
       server.start();
@@ -72,6 +74,7 @@ public final class HttpService implements AutoCloseable {
               + Objects.requireNonNullElse(e.getCause(), e),
           e);
     }
+    anonymous.closeOverdueConnections(connector.getScheduler());
     fleet.listGroups().forEach(fleet::getGridClient);
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
@@ -88,13 +89,26 @@ final class ListRoutes {
   private void listGroups(Exchange exchange) throws IOException {
     ObjectNode json = JsonText.createObject().put("client", fleet.getClientId().toString());
     ArrayNode entries = json.putArray("entries");
-    for (int group : fleet.listGroups()) {
-      entries
-          .addObject()
-          .put("group", group)
-          .put("reachable", fleet.getGridClient(group).getGroupClient().getStatus().isReady());
+    Map<Integer, CompletableFuture<Void>> probes = new TreeMap<>();
+    fleet.listGroups().forEach(group -> probes.put(group, fleet.probeGroup(group)));
+    List<Integer> failedGroups = new ArrayList<>();
+    probes.forEach(
+        (group, probe) -> {
+          Throwable failure = probe.handle((answer, cause) -> cause).join();
+          ObjectNode entry = entries.addObject().put("group", group);
+          entry.put("reachable", failure == null);
+          if (failure != null) {
+            entry.put("reason", Refusal.fromFailure(failure).getMessage());
+            failedGroups.add(group);
+          }
+        });
+    if (failedGroups.isEmpty()) {
+      exchange.sendJson(json);
+    } else {
+      int status = HttpStatus.SERVICE_UNAVAILABLE_503;
+      exchange.sendJson(
+          status, json.put("status", status).put("error", "unreachable groups=" + failedGroups));
     }
-    exchange.sendJson(json);
   }
 
   private <T extends Encodable> void sendLists(

@@ -6,6 +6,7 @@ import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.RequestTimeoutException;
 import io.gridcast.client.RevokedException;
+import io.gridcast.client.SubscriptionDeniedException;
 import io.gridcast.json.JsonText;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -49,7 +50,7 @@ final class Refusal extends RuntimeException {
     if (failure instanceof IllegalArgumentException) {
       return HttpStatus.BAD_REQUEST_400;
     }
-    if (failure instanceof RevokedException) {
+    if (failure instanceof RevokedException || failure instanceof SubscriptionDeniedException) {
       return HttpStatus.FORBIDDEN_403;
     }
     if (failure instanceof RejectedException rejection && !rejection.isTemporary()) {

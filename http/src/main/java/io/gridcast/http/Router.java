@@ -17,9 +17,11 @@ import org.eclipse.jetty.util.Callback;
 /** Authenticates each request, and passes it to its route on a thread that may block. */
 final class Router extends Handler.Abstract {
   private final BearerToken token;
+  private final AnonymousConnections anonymous;
   private final List<Route> routes;
 
-  Router(BearerToken token, List<Route> routes) {
+  Router(BearerToken token, AnonymousConnections anonymous, List<Route> routes) {
+    this.anonymous = anonymous;
     this.token = token;
     this.routes = routes;
   }
@@ -66,6 +68,7 @@ final class Router extends Handler.Abstract {
           HttpStatus.UNAUTHORIZED_401,
           "expected the header 'Authorization: Bearer TOKEN', with the token file's content");
     }
+    anonymous.markAuthenticated(request.getConnectionMetaData().getConnection());
     String path = request.getHttpURI().getPath();
     String[] segments = path.split("/", -1);
     List<String> allowedMethods = new ArrayList<>();

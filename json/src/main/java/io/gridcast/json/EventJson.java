@@ -51,7 +51,10 @@ public final class EventJson {
           : json.put("substation", sender.index());
     }
     if (event instanceof FleetEvent.Point point) {
-      return GridJson.putSubstationPoint(json.put("type", "point"), point.point());
+      GridJson.putSubstationPoint(json.put("type", "point"), point.point());
+      return point.hasDeadline()
+          ? json.put("evidence", "snapshot").put("topical_for_ms", point.topicalMillis())
+          : json;
     }
     if (event instanceof FleetEvent.ViewChange change) {
       return putView(json, change.event(), change.view());

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A fleet subscription as lines of JSON, which one thread takes in batches. */
@@ -18,20 +20,43 @@ public final class FleetLines implements AutoCloseable {
   private static final int MAX_BATCH_CHARS = 1 << 20;
   private static final int MAX_BATCH_LINES = 4096;
 
-  /** One event's JSON without a line break, and the position after it. */
-  public record Line(String text, FleetCursor cursor) {}
+  /** One event, and the position after it. */
+  public final class Line {
+    private final FleetEvent event;
+    private final FleetCursor cursor;
+    private final String text;
+
+    private Line(FleetEvent event, FleetCursor cursor) {
+      this.event = event;
+      this.cursor = cursor;
+      text = formatEvent(event);
+    }
+
+    /** Returns the JSON without a line break. Write it at once, since the event may expire. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged event is returned as it is.
+    public String getText() {
+      FleetEvent current = revalidator.apply(event);
+      return current == event ? text : formatEvent(current);
+    }
+
+    public FleetCursor getCursor() {
+      return cursor;
+    }
+  }
 
   /** It has no lines if only the position has moved. {@code cursor} follows all of them. */
   public record Batch(List<Line> lines, FleetCursor cursor) {}
 
   private final Subscription subscription;
   private final CompletableFuture<Void> termination;
+  private volatile UnaryOperator<FleetEvent> revalidator = UnaryOperator.identity();
 
   // Guarded by this.
   private List<Line> lines = new ArrayList<>();
   private int charCount;
   private @Nullable FleetCursor newCursor;
   private boolean hasEnded;
+  private boolean hasStarted;
 
   /** Subscribes; see {@link FleetClient#subscribe}. */
   public FleetLines(FleetClient fleet, FleetSelection selection, FleetCursor start) {
@@ -41,10 +66,13 @@ public final class FleetLines implements AutoCloseable {
             start,
             new FleetListener() {
               @Override
+              public void onSubscribe(UnaryOperator<FleetEvent> value) {
+                revalidator = value;
+              }
+
+              @Override
               public void onEvent(FleetEvent event, FleetCursor cursor) {
-                addLine(
-                    JsonText.formatJson(EventJson.putFleetEvent(JsonText.createObject(), event)),
-                    cursor);
+                addLine(new Line(event, cursor), cursor);
               }
 
               @Override
@@ -53,6 +81,24 @@ public final class FleetLines implements AutoCloseable {
               }
             });
     termination = subscription.getTermination().whenComplete((result, failure) -> markEnded());
+  }
+
+  /**
+   * Waits at most {@code timeoutMillis} for anything but the failure of a group.
+   *
+   * @throws CompletionException if all groups have failed instead
+   */
+  public void awaitStart(long timeoutMillis) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    synchronized (this) {
+      while (!hasStarted && !hasEnded && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+      if (hasStarted || !hasEnded) {
+        return;
+      }
+    }
+    termination.join();
   }
 
   /** Returns null after {@code timeoutMillis} without news, or once it {@link #isExhausted}. */
@@ -88,12 +134,16 @@ public final class FleetLines implements AutoCloseable {
     subscription.close();
   }
 
+  private static String formatEvent(FleetEvent event) {
+    return JsonText.formatJson(EventJson.putFleetEvent(JsonText.createObject(), event));
+  }
+
   private synchronized void markEnded() {
     hasEnded = true;
     notifyAll();
   }
 
-  private synchronized void addLine(@Nullable String text, FleetCursor cursor) {
+  private synchronized void addLine(@Nullable Line line, FleetCursor cursor) {
     try {
       while (!hasEnded && (charCount >= MAX_BATCH_CHARS || lines.size() >= MAX_BATCH_LINES)) {
         wait();
@@ -105,10 +155,11 @@ public final class FleetLines implements AutoCloseable {
     if (hasEnded) {
       return;
     }
-    if (text != null) {
-      lines.add(new Line(text, cursor));
-      charCount += text.length();
+    if (line != null) {
+      lines.add(line);
+      charCount += line.text.length();
     }
+    hasStarted |= line == null || !(line.event instanceof FleetEvent.Failure);
     newCursor = cursor;
     notifyAll();
   }

@@ -98,6 +98,14 @@ final class ClientOptions {
     }
   }
 
+  /**
+   * Like {@link #loadListBundle()}, but a substation's group, which may be a guess, is no limit.
+   */
+  ClientBundle loadFleetBundle() throws IOException {
+    ClientBundle reduced = loadListBundle();
+    return group == null ? loadBundle(getConsole()) : reduced;
+  }
+
   /** Like {@link #loadListBundle()}, with only {@code groups} unless that is empty. */
   ClientBundle loadListBundle(Set<Integer> groups) throws IOException {
     ClientBundle bundle = loadListBundle();
@@ -180,11 +188,27 @@ final class ClientOptions {
 
   private Connection openConnection(ClientBundle bundle) throws IOException {
     SendOptions options = getSendOptions();
-    int defaultGroup =
-        substation == null
-            ? bundle.groups().get(0).getGroup()
-            : fetchSubstationGroups(bundle).getGroup(substation);
-    if (group != null && substation != null && group != defaultGroup) {
+    Connection connection = new Connection(bundle, selectGroup(bundle), options);
+    try {
+      provisionTarget(connection);
+      return connection;
+    } catch (IOException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private int selectGroup(ClientBundle bundle) {
+    if (substation == null) {
+      return group == null ? bundle.groups().get(0).getGroup() : group;
+    }
+    SubstationGroups assignments = fetchSubstationGroups(bundle);
+    int defaultGroup = assignments.getGroup(substation);
+    if (group == null) {
+      return defaultGroup;
+    }
+    // A guess must not contradict --group, which refuses a substation that is not its own.
+    if (group != defaultGroup && assignments.isGroupKnown(substation)) {
       throw new IllegalArgumentException(
           "substation-"
               + substation
@@ -193,14 +217,7 @@ final class ClientOptions {
               + ", not in --group="
               + group);
     }
-    Connection connection = new Connection(bundle, group == null ? defaultGroup : group, options);
-    try {
-      provisionTarget(connection);
-      return connection;
-    } catch (IOException | RuntimeException e) {
-      connection.close();
-      throw e;
-    }
+    return group;
   }
 
   /** In a development deployment, a substation that a console names is provisioned on first use. */

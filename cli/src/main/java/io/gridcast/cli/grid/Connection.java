@@ -13,6 +13,7 @@ import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.json.Values;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +49,26 @@ final class Connection implements AutoCloseable {
   }
 
   boolean isKnownSubstation(int substation) throws IOException {
+    return findRejection(substation).isEmpty();
+  }
+
+  /** Throws if the group says that it lacks {@code substation}. Another application cannot. */
+  void requireSubstation(int substation) throws IOException {
+    Optional<RejectedException> rejection = findRejection(substation);
+    if (rejection.isPresent() && rejection.get().getReason().contains("is not provisioned")) {
+      throw new IOException(describeFailure(rejection.get()));
+    }
+  }
+
+  private Optional<RejectedException> findRejection(int substation) throws IOException {
     return awaitResult(
         grid.readCommand(substation, 0)
-            .thenApply(state -> true)
+            .thenApply(state -> Optional.<RejectedException>empty())
             .exceptionallyCompose(
                 failure ->
                     failure.getCause() instanceof RejectedException rejection
                             && !rejection.isTemporary()
-                        ? CompletableFuture.completedFuture(false)
+                        ? CompletableFuture.completedFuture(Optional.of(rejection))
                         : CompletableFuture.failedFuture(failure)));
   }
 

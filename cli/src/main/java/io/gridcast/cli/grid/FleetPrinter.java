@@ -98,10 +98,10 @@ final class FleetPrinter implements WatchShutdown.Printer {
     while (index < lines.size() && remainingCount > 0 && !isStopped) {
       StringBuilder text = new StringBuilder(WatchShutdown.MAX_ATOMIC_WRITE_BYTES);
       do {
-        text.append(lines.get(index++).text()).append('\n');
+        text.append(lines.get(index++).getText()).append('\n');
       } while (--remainingCount > 0
           && index < lines.size()
-          && text.length() + lines.get(index).text().length()
+          && text.length() + lines.get(index).getText().length()
               < WatchShutdown.MAX_ATOMIC_WRITE_BYTES);
       longLineEnd =
           new CountDownLatch(text.length() > WatchShutdown.MAX_ATOMIC_WRITE_BYTES ? 1 : 0);
@@ -111,7 +111,7 @@ final class FleetPrinter implements WatchShutdown.Printer {
       } finally {
         longLineEnd.countDown();
       }
-      unsavedCursor = lines.get(index - 1).cursor();
+      unsavedCursor = lines.get(index - 1).getCursor();
     }
     if (index == lines.size()) {
       unsavedCursor = batch.cursor();

@@ -24,7 +24,7 @@ abstract class ListCommand<T extends Encodable> extends GridSubcommand {
   public Integer call() throws IOException {
     ClientBundle bundle = client.loadListBundle();
     new ListPrinter(this)
-        .printLists(bundle, createQuery(client.getListRange(bundle)), this::formatEntry);
+        .printAllLists(bundle, createQuery(client.getListRange(bundle)), this::formatEntry);
     return 0;
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.api.Role;
 import io.gridcast.base.Encodable;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
@@ -36,6 +37,28 @@ final class ListPrinter {
 
   ListPrinter(GridSubcommand command) {
     this.command = command;
+  }
+
+  /** Like {@link #printLists}, and names the deployment's groups that {@code bundle} lacks. */
+  <T extends Encodable> void printAllLists(
+      ClientBundle bundle, GridQuery.RangeQuery<T> query, BiFunction<Integer, T, String> formatter)
+      throws IOException {
+    if (command.client.hasTarget(bundle) || bundle.getClient().role() == Role.SUBSTATION) {
+      printLists(bundle, query, formatter);
+      return;
+    }
+    CompletableFuture<SubstationGroups> assignments =
+        CompletableFuture.supplyAsync(() -> command.client.fetchSubstationGroups(bundle));
+    printLists(bundle, query, formatter);
+    List<Integer> missingGroups = assignments.join().listMissingGroups();
+    if (!missingGroups.isEmpty()) {
+      command.printNotice(
+          "the list omits groups="
+              + missingGroups
+              + ", which the bundle of "
+              + bundle.getClient()
+              + " lacks");
+    }
   }
 
   /** {@code formatter} returns the line of a group's entry. */

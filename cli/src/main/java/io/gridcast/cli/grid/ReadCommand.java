@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +87,14 @@ public final class ReadCommand extends GridSubcommand {
     }
     PointFilter filter =
         new PointFilter(List.of(), point == null ? List.of() : listSpellings(point));
-    ClientBundle bundle = client.loadListBundle(SelectionParser.parseGroups(groupNames));
-    new ListPrinter(this)
-        .printLists(
-            bundle,
-            new GridQuery.ScanPoints(client.getListRange(bundle), filter),
-            this::formatFleetPoint);
+    Set<Integer> groups = SelectionParser.parseGroups(groupNames);
+    ClientBundle bundle = client.loadListBundle(groups);
+    GridQuery.ScanPoints query = new GridQuery.ScanPoints(client.getListRange(bundle), filter);
+    if (groups.isEmpty()) {
+      new ListPrinter(this).printAllLists(bundle, query, this::formatFleetPoint);
+    } else {
+      new ListPrinter(this).printLists(bundle, query, this::formatFleetPoint);
+    }
   }
 
   private String formatFleetPoint(int group, SubstationPoint entry) {

@@ -10,7 +10,6 @@ import io.gridcast.monitoring.http.ListenAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -23,7 +22,7 @@ import picocli.CommandLine.Option;
     })
 public final class ServeCommand extends GridSubcommand {
   private static final int DEFAULT_PORT = 7390;
-  private static final Duration ASSIGNMENT_INTERVAL = Duration.ofSeconds(10);
+  private static final long POLL_INTERVAL_MILLIS = 500;
 
   @Option(
       names = "--listen",
@@ -66,8 +65,8 @@ public final class ServeCommand extends GridSubcommand {
           InetSocketAddress.createUnresolved(address.getHostString(), service.getPort());
       printNotice("serving " + bundle.getClient() + " at " + ListenAddress.toUri(bound, "/v1"));
       while (true) { // A substation that is added later can be in any group.
-        Thread.sleep(ASSIGNMENT_INTERVAL.toMillis());
-        substationGroups.fetchAssignments(ASSIGNMENT_INTERVAL);
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+        substationGroups.refreshAssignments();
       }
     }
   }

@@ -111,6 +111,10 @@ public final class WatchCommand extends GridSubcommand {
         cursor.checkReplaceable();
       }
       waitUntilReady(connection);
+      Integer substation = client.findTargetSubstation(connection);
+      if (substation != null) {
+        connection.requireSubstation(substation); // No group refuses a filter.
+      }
       // Between an outbox's pending events lie those that were acknowledged.
       long firstGapSequence =
           stream == StreamId.OUTBOX && position == StreamStart.OLDEST
@@ -153,7 +157,7 @@ public final class WatchCommand extends GridSubcommand {
     FleetSelection selection =
         SelectionParser.parseSelection(streamName, groups, substations, points, hasSnapshot, start);
     new FleetPrinter(this, cursorPath, maxLineCount == null ? Long.MAX_VALUE : maxLineCount)
-        .followGroups(client.loadListBundle(), selection);
+        .followGroups(client.loadFleetBundle(), selection);
   }
 
   private void awaitTermination(Connection connection, CompletableFuture<Void> termination)

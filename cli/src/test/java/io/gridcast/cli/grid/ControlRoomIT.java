@@ -2,14 +2,18 @@ package io.gridcast.cli.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.host.LocalCell;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +27,7 @@ class ControlRoomIT {
   void consolesShareTagsAndAlarms() throws Exception {
     try (LocalCell cell = LocalCell.startNew(directory.resolve("cell"), 2, Duration.ofMinutes(2))) {
       checkTagsThroughGateway();
+      checkStoppedCommand();
       checkAlarmList();
       checkReadOnlyConsole();
       checkFailedGroup(cell);
@@ -53,9 +58,34 @@ class ControlRoomIT {
       runCommand(0, "tag clear --substation 1 2020 --reason crew");
       runCommand(0, "command --substation 1 2020 on --wait --expiry 60");
       assertThat(outstation.getErrors()).containsOnlyOnce("execute:");
+      checkHttpExample();
     }
     assertThat(runCommand(0, "read --substation 1 --history").getLines().get(0))
         .contains("\"operator\":\"ana\"");
+  }
+
+  private void checkHttpExample() throws Exception {
+    Matcher example =
+        Pattern.compile("api substations/1/commands .* -d '(.*)'")
+            .matcher(Files.readString(Path.of("../docs/reference/http.md")));
+    assertThat(example.find()).isTrue();
+    try (ServeProcess serve = new ServeProcess(directory, "--console=0")) {
+      JsonNode receipt = serve.sendRequest(200, "POST /substations/1/commands", example.group(1));
+      String read = "GET /substations/1/commands/" + receipt.get("command");
+      FleetIT.waitUntil(() -> serve.sendRequest(200, read, "").has("status"));
+      assertThat(serve.sendRequest(200, read, "").get("status").asText()).isEqualTo("succeeded");
+    }
+  }
+
+  private void checkStoppedCommand() throws Exception {
+    assertThat(runCommand(2, "tag set --substation 2 2001,2002 --reason crew").getErrors())
+        .contains("is a list");
+    try (CommandRun command = startCommand("command --substation 2 9 on --expiry 20 --wait")) {
+      FleetIT.waitUntil(() -> !command.getLines().isEmpty());
+      runCommand(0, "tag set --substation 2 9 --reason crew");
+      assertThat(command.expectExitCode(1).getErrors())
+          .contains("status=failed: the point is tagged: crew");
+    }
   }
 
   private void checkAlarmList() throws Exception {

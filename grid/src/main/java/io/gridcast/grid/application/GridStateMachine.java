@@ -130,6 +130,11 @@ public final class GridStateMachine implements StateMachine {
     if (query instanceof GridQuery.ScanPoints scan) {
       return new PointScanner(scan.filter(), message, state).readPage(scan.range()).encode();
     }
+    if (query instanceof GridQuery.ScanSnapshot scan) {
+      return new PointScanner(scan.filter(), message, state)
+          .readSnapshotPage(scan.range())
+          .encode();
+    }
     if (query instanceof GridQuery.ReadFeedback read) {
       return GridResults.encodeOptional(Telemetry.readFeedback(read, message, state));
     }

@@ -7,12 +7,14 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.SnapshotPoint;
 import io.gridcast.grid.message.SubstationPoint;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one {@link GridQuery.ScanPoints}. */
+/** Answers one {@link GridQuery.ScanPoints} or {@link GridQuery.ScanSnapshot}. */
 final class PointScanner {
   private final PointFilter filter;
   private final Message message;
@@ -27,24 +29,51 @@ final class PointScanner {
   }
 
   Page<SubstationPoint> readPage(PointRange range) {
-    return Pages.readEntryPage(Table.POINTS, range, state, this::readRow);
+    return Pages.readEntryPage(
+        Table.POINTS, range, state, stored -> readRow(stored, this::createPoint));
   }
 
-  private List<SubstationPoint> readRow(Map.Entry<byte[], byte[]> stored) {
+  Page<SnapshotPoint> readSnapshotPage(PointRange range) {
+    return Pages.readEntryPage(
+        Table.POINTS, range, state, stored -> readRow(stored, this::createSnapshotPoint));
+  }
+
+  private <T> List<T> readRow(
+      Map.Entry<byte[], byte[]> stored, BiFunction<Integer, PointRow, T> converter) {
     Decoder key = new Decoder(stored.getKey());
     key.getByte();
     int substation = key.getInt();
     PointRow row = PointRow.decode(stored.getValue());
-    if (!filter.acceptsPoint(substation, row.state().point())) {
-      return List.of();
+    return filter.acceptsPoint(substation, row.state().point())
+        ? List.of(converter.apply(substation, row))
+        : List.of();
+  }
+
+  private SubstationPoint createPoint(int substation, PointRow row) {
+    return new SubstationPoint(
+        substation,
+        row.source() == PointRow.Source.PUBLISHER
+            ? row.state()
+            : row.getState(readLease(substation)));
+  }
+
+  private SnapshotPoint createSnapshotPoint(int substation, PointRow row) {
+    if (row.source() == PointRow.Source.PUBLISHER || !row.isCoveredBy(readLease(substation))) {
+      return new SnapshotPoint(createPoint(substation, row));
     }
-    if (row.source() == PointRow.Source.PUBLISHER) {
-      return List.of(new SubstationPoint(substation, row.state()));
-    }
+    long remainingMicros = readLease(substation).getTopicalMicros();
+    long ageMicros = message.timestampMicros() - row.state().timestampMicros();
+    return new SnapshotPoint(
+        new SubstationPoint(substation, row.state()),
+        true,
+        remainingMicros == 0 ? 0 : (ageMicros + remainingMicros) / 1000);
+  }
+
+  private GatewayLease readLease(int substation) {
     if (lease == null || leaseSubstation != substation) {
       lease = new GatewayLease(state, substation, message);
       leaseSubstation = substation;
     }
-    return List.of(new SubstationPoint(substation, row.getState(lease)));
+    return lease;
   }
 }

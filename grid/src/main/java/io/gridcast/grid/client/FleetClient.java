@@ -15,11 +15,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
@@ -33,6 +32,7 @@ public final class FleetClient implements AutoCloseable {
   private final ClientBundle bundle;
   private final SendOptions options;
   private final SubstationGroups substationGroups;
+  private final Map<Integer, GroupProbe> probes = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final Map<Integer, Connection> connections = new HashMap<>();
@@ -79,6 +79,16 @@ public final class FleetClient implements AutoCloseable {
     return getGridClient(getSubstationGroup(substation));
   }
 
+  /** Returns a future that fails unless {@code group} answers this client within 2 s. */
+  public CompletableFuture<Void> probeGroup(int group) {
+    CompletableFuture<Void> answer =
+        getProbe(group).pollRead(getGridClient(group).getGroupClient());
+    CompletableFuture.delayedExecutor(Reachability.GRACE_NANOS, TimeUnit.NANOSECONDS)
+        .execute(
+            () -> answer.completeExceptionally(new TimeoutException(Reachability.SILENCE_REASON)));
+    return answer;
+  }
+
   /**
    * Reads a list in all groups at once, and returns each one's future by its number. An unreachable
    * group fails its own future, and delays no other.
@@ -123,7 +133,8 @@ public final class FleetClient implements AutoCloseable {
 
   /**
    * Follows the selected groups from {@code cursor}, on connections of its own. It ends when all of
-   * them have failed. The runtime's listeners must be allowed to block, as they are by default.
+   * them have failed. The runtime's listeners must be allowed to block, as they are by default. A
+   * filter on substations narrows the groups only if the cells have named theirs.
    *
    * @throws IllegalArgumentException if the cursor is of another deployment or stream, or the
    *     bundle lacks a selected group
@@ -131,11 +142,14 @@ public final class FleetClient implements AutoCloseable {
   public synchronized Subscription subscribe(
       FleetSelection selection, FleetCursor cursor, FleetListener listener) {
     cursor.checkStream(bundle.groups().get(0).getDeploymentId(), getClientId(), selection.stream());
-    List<GridClient> groups = selectGroups(selection).stream().map(this::connectGroup).toList();
-    FleetSubscription subscription = new FleetSubscription(groups, selection, cursor, listener);
+    Collection<Integer> groups = selection.groups().isEmpty() ? listGroups() : selection.groups();
+    groups.forEach(bundle::getGroup);
+    GroupSelector selector =
+        new GroupSelector(groups, selection.filter().substations(), substationGroups);
+    FleetSubscription subscription = new FleetSubscription(this, selection, selector, listener);
     subscriptions.removeIf(FleetSubscription::isClosed);
     subscriptions.add(subscription);
-    subscription.startFollowing();
+    subscription.startFollowing(cursor);
     return subscription;
   }
 
@@ -148,26 +162,10 @@ public final class FleetClient implements AutoCloseable {
   }
 
   private int getSubstationGroup(int substation) {
-    return substationGroups.getGroup(substation);
-  }
-
-  private Set<Integer> selectGroups(FleetSelection selection) {
-    Collection<Integer> named = selection.groups().isEmpty() ? listGroups() : selection.groups();
-    named.forEach(bundle::getGroup);
-    Set<Integer> groups = new TreeSet<>();
-    for (int substation : selection.filter().substations()) {
-      int group = getSubstationGroup(substation);
-      if (!named.contains(group)) {
-        throw new IllegalArgumentException(
-            "substation-"
-                + substation
-                + " is in group="
-                + group
-                + ", which the selection or the bundle lacks");
-      }
-      groups.add(group);
-    }
-    return groups.isEmpty() ? new TreeSet<>(named) : groups;
+    // The only group is a better guess, and refuses a substation that is not its own.
+    return bundle.groups().size() == 1 && !substationGroups.isGroupKnown(substation)
+        ? bundle.groups().get(0).getGroup()
+        : substationGroups.getGroup(substation);
   }
 
   private synchronized Connection getConnection(int group) {
@@ -178,7 +176,11 @@ public final class FleetClient implements AutoCloseable {
                 connectGroup(group), BootClock.getNanos() + options.timeout().toNanos()));
   }
 
-  private GridClient connectGroup(int group) {
+  GroupProbe getProbe(int group) {
+    return probes.computeIfAbsent(group, unused -> new GroupProbe());
+  }
+
+  synchronized GridClient connectGroup(int group) {
     if (isClosed) {
       throw new IllegalStateException("the FleetClient is closed");
     }

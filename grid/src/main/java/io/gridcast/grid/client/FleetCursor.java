@@ -56,6 +56,12 @@ public final class FleetCursor {
     return FleetCursorFormat.formatCursor(snapshotId, positions);
   }
 
+  /** Any other cursor is from a subscription, even if no group had started by then. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isStart() {
+    return this == START;
+  }
+
   @Nullable GroupPosition findPosition(int group) {
     return positions.stream()
         .filter(position -> position.stream().group() == group)
@@ -77,7 +83,7 @@ public final class FleetCursor {
   /** A snapshot for another filter may lack points, so each group then takes a new one. */
   FleetCursor withSnapshotId(long id) {
     PointRange unlisted = id == NO_SNAPSHOT ? null : PointRange.ALL;
-    return id == snapshotId
+    return id == snapshotId && !isStart()
         ? this
         : new FleetCursor(
             id,

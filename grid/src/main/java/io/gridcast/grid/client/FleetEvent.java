@@ -14,13 +14,24 @@ public sealed interface FleetEvent {
   /** A view, at its position in the group stream. */
   record ViewChange(int group, Event event, View view) implements FleetEvent {}
 
-  /** A point of the snapshot. Exactly its later changes follow. */
-  record Point(int group, SubstationPoint point) implements FleetEvent {}
+  /**
+   * A point of the snapshot. Exactly its later changes follow. With {@code hasDeadline}, it is
+   * topical until {@code topicalMillis} after its timestamp, or until a later heartbeat's deadline.
+   */
+  record Point(int group, SubstationPoint point, boolean hasDeadline, long topicalMillis)
+      implements FleetEvent {
+    public Point(int group, SubstationPoint point) {
+      this(group, point, false, 0);
+    }
+  }
 
   /** All of the group's points have been given. */
   record SnapshotEnd(int group) implements FleetEvent {}
 
-  /** The stream dropped these events before they were read. A snapshot is then taken again. */
+  /**
+   * The stream dropped these events before they were read. A snapshot is then taken again. If a
+   * saved cursor lacks the group, it covers all earlier events, since any of them may be missed.
+   */
   record Gap(int group, long firstMissing, long nextSequence) implements FleetEvent {}
 
   /**

@@ -1,7 +1,16 @@
 package io.gridcast.grid.client;
 
+import java.util.function.UnaryOperator;
+
 /** Receives the events of many groups, one call at a time. If it throws, the subscription ends. */
 public interface FleetListener {
+  /**
+   * The first call. A listener that queues events passes each through {@code revalidator} directly
+   * before it acts on it, which marks a change that may have expired meanwhile. That is
+   * thread-safe.
+   */
+  default void onSubscribe(UnaryOperator<FleetEvent> revalidator) {}
+
   /** {@code cursor} is the position of all groups after {@code event}. */
   void onEvent(FleetEvent event, FleetCursor cursor);
 

@@ -11,7 +11,8 @@ import java.util.Set;
  *     OUTBOX}, whose events are not acknowledged
  * @param groups empty for all groups of the bundle that {@code filter} can concern
  * @param hasSnapshot whether each point's state precedes its changes
- * @param startsAtOldest whether a group that the cursor lacks starts at its oldest retained event
+ * @param startsAtOldest whether a group that the cursor lacks starts at its oldest retained event.
+ *     Otherwise it starts now, with a snapshot or, if the cursor is a saved one, with a gap.
  */
 public record FleetSelection(
     StreamId stream,

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -28,10 +29,19 @@ final class FleetSubscription implements Subscription {
 
   private record Item(@Nullable FleetEvent event, @Nullable GroupPosition position) {}
 
+  private record Member(GroupClient client, Reachability reachability, GroupProbe probe) {}
+
+  private final FleetClient fleet;
+  private final FleetSelection selection;
+  private final GroupSelector selector;
   private final FleetListener listener;
   private final StreamFilter filter;
-  private final Map<GroupClient, Reachability> clients = new ConcurrentHashMap<>();
-  private final List<GroupFollower> followers = new ArrayList<>();
+  private final Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
+
+  /** By group. One that has failed stays, since its events may still be queued. */
+  private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+
+  private final Set<Integer> failedGroups = ConcurrentHashMap.newKeySet();
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile boolean isClosed;
@@ -43,39 +53,52 @@ final class FleetSubscription implements Subscription {
   /** Only the dispatch thread changes it. */
   private FleetCursor cursor;
 
-  /** Takes ownership of {@code groups}. */
   FleetSubscription(
-      List<GridClient> groups,
-      FleetSelection selection,
-      FleetCursor start,
-      FleetListener listener) {
+      FleetClient fleet, FleetSelection selection, GroupSelector selector, FleetListener listener) {
+    this.fleet = fleet;
+    this.selection = selection;
+    this.selector = selector;
     this.listener = listener;
     filter = StreamFilters.createFilter(selection.filter());
+    cursor = FleetCursor.START;
+  }
+
+  void startFollowing(FleetCursor start) {
     cursor =
         start.withSnapshotId(
             selection.hasSnapshot() ? (filter.computeId() | 1) : FleetCursor.NO_SNAPSHOT);
-    Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
-    for (GridClient grid : groups) {
-      GroupClient client = grid.getGroupClient();
-      long deadlineNanos = BootClock.getNanos() + grid.getSendOptions().timeout().toNanos();
-      clients.put(client, new Reachability(client, deadlineNanos));
-      SnapshotReader snapshot = new SnapshotReader(grid, selection.filter(), readAheadPermits);
-      followers.add(
-          new GroupFollower(
-              this, client, selection, snapshot, cursor.findPosition(client.getGroup())));
-    }
-  }
-
-  void startFollowing() {
-    Thread thread = new Thread(this::runDispatch, "gridcast-fleet-listener");
-    thread.setDaemon(true);
-    thread.start();
+    // The subscription that gave the cursor may have ended before this group had started.
+    GroupFollower.Start first =
+        start.isStart() ? GroupFollower.Start.NOW : GroupFollower.Start.NOW_WITH_GAP;
     try {
+      List<GroupFollower> followers =
+          selector.selectInitialGroups().stream().map(group -> addGroup(group, first)).toList();
+      Thread thread = new Thread(this::runDispatch, "gridcast-fleet-listener");
+      thread.setDaemon(true);
+      thread.start();
       followers.forEach(GroupFollower::startFollowing);
     } catch (RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  /** {@code first} applies unless the selection has a snapshot, or starts at the oldest event. */
+  private GroupFollower addGroup(int group, GroupFollower.Start first) {
+    GridClient grid = fleet.connectGroup(group);
+    GroupClient client = grid.getGroupClient();
+    long deadlineNanos = BootClock.getNanos() + grid.getSendOptions().timeout().toNanos();
+    GroupProbe probe = fleet.getProbe(group);
+    members.put(group, new Member(client, new Reachability(client, deadlineNanos), probe));
+    GroupFollower.Start unlessOldest = selection.hasSnapshot() ? GroupFollower.Start.NOW : first;
+    return new GroupFollower(
+        this,
+        client,
+        selection,
+        new SnapshotReader(grid, selection.filter(), readAheadPermits),
+        probe,
+        selection.startsAtOldest() ? GroupFollower.Start.OLDEST : unlessOldest,
+        cursor.findPosition(group));
   }
 
   @Override
@@ -86,7 +109,7 @@ final class FleetSubscription implements Subscription {
   @Override
   public void close() {
     isClosed = true;
-    clients.keySet().forEach(GroupClient::close);
+    members.values().forEach(member -> member.client().close());
     queue.offer(new Item(null, null)); // Wakes the dispatch thread.
   }
 
@@ -113,7 +136,7 @@ final class FleetSubscription implements Subscription {
   }
 
   void failGroup(GroupClient client, Throwable cause) {
-    clients.remove(client);
+    failedGroups.add(client.getGroup());
     client.close();
     lastFailure = cause;
     emitEvent(new FleetEvent.Failure(client.getGroup(), String.valueOf(cause.getMessage())), null);
@@ -122,6 +145,7 @@ final class FleetSubscription implements Subscription {
   private void runDispatch() {
     Throwable failure;
     try {
+      listener.onSubscribe(this::revalidateEvent);
       dispatchItems();
       failure = isClosed ? null : lastFailure;
     } catch (Throwable e) { // The listener's failure ends this subscription and nothing else.
@@ -145,7 +169,7 @@ final class FleetSubscription implements Subscription {
     List<Item> items = new ArrayList<>();
     Set<Integer> unreachableGroups = new HashSet<>();
     long pollAtNanos = BootClock.getNanos();
-    for (int failedCount = 0; !isClosed && failedCount < followers.size(); items.clear()) {
+    for (int failedCount = 0; !isClosed && failedCount < members.size(); items.clear()) {
       Item first = queue.poll(Reachability.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       if (first != null) {
         items.add(first);
@@ -156,6 +180,7 @@ final class FleetSubscription implements Subscription {
         failedCount += items.get(index).event() instanceof FleetEvent.Failure ? 1 : 0;
       }
       if (!isClosed && BootClock.getNanos() >= pollAtNanos) {
+        followAssignments();
         reportReachability(unreachableGroups);
         pollAtNanos =
             BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(Reachability.POLL_INTERVAL_MILLIS);
@@ -170,15 +195,47 @@ final class FleetSubscription implements Subscription {
     if (item.event() == null) {
       listener.onProgress(cursor);
     } else {
-      listener.onEvent(item.event(), cursor);
+      listener.onEvent(revalidateEvent(item.event()), cursor);
     }
   }
 
+  /** The event may have waited in a queue, also through a pause or the start of an epoch. */
+  private FleetEvent revalidateEvent(FleetEvent event) {
+    return event instanceof FleetEvent.Change change
+            && !change.isExpired()
+            && Objects.requireNonNull(members.get(change.group()))
+                .client()
+                .mayHaveExpired(change.event().timestampMicros(), change.event().expiryMicros())
+        ? new FleetEvent.Change(change.group(), change.event(), true)
+        : event;
+  }
+
+  /**
+   * Adds the group of a selected substation that was added after the start, with all its events.
+   */
+  private void followAssignments() {
+    selector
+        .pollKnownGroups()
+        .forEach(
+            (group, substation) -> {
+              if (!selector.allowedGroups().contains(group)) {
+                if (failedGroups.add(group)) {
+                  String reason = GroupSelector.describeExclusion(group, substation);
+                  listener.onEvent(new FleetEvent.Failure(group, reason), cursor);
+                }
+              } else if (!members.containsKey(group)) {
+                addGroup(group, GroupFollower.Start.OLDEST).startFollowing();
+              }
+            });
+  }
+
   private void reportReachability(Set<Integer> unreachableGroups) {
-    clients.forEach(
-        (client, reachability) -> {
-          int group = client.getGroup();
-          String reason = reachability.pollReason();
+    members.forEach(
+        (group, member) -> {
+          if (failedGroups.contains(group)) {
+            return;
+          }
+          String reason = member.reachability().pollReason(member.probe());
           if (reason != null && unreachableGroups.add(group)) {
             listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
           } else if (reason == null && unreachableGroups.remove(group)) {

@@ -7,6 +7,7 @@ import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.SnapshotPoint;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamFilter;
@@ -20,11 +21,20 @@ import org.jspecify.annotations.Nullable;
  * exact position in the stream, so the progress of a snapshot is a single point.
  */
 final class GroupFollower implements EventListener {
+  /** Where a group without a saved position starts. */
+  enum Start {
+    NOW,
+    NOW_WITH_GAP,
+    OLDEST
+  }
+
   private final FleetSubscription owner;
   private final GroupClient client;
   private final int group;
   private final FleetSelection selection;
   private final SnapshotReader snapshot;
+  private final GroupProbe probe;
+  private final Start first;
 
   // Only the calls of the group's listener use these, and those come one at a time.
   private @Nullable GroupPosition position;
@@ -36,7 +46,11 @@ final class GroupFollower implements EventListener {
       GroupClient client,
       FleetSelection selection,
       SnapshotReader snapshot,
+      GroupProbe probe,
+      Start first,
       @Nullable GroupPosition saved) {
+    this.probe = probe;
+    this.first = first;
     this.owner = owner;
     this.client = client;
     this.group = client.getGroup();
@@ -46,8 +60,8 @@ final class GroupFollower implements EventListener {
   }
 
   void startFollowing() {
-    StreamStart first = selection.startsAtOldest() ? StreamStart.OLDEST : StreamStart.NOW;
-    subscribeAt(position == null ? first : StreamStart.at(position.stream()));
+    StreamStart unsaved = first == Start.OLDEST ? StreamStart.OLDEST : StreamStart.NOW;
+    subscribeAt(position == null ? unsaved : StreamStart.at(position.stream()));
   }
 
   @Override
@@ -62,8 +76,9 @@ final class GroupFollower implements EventListener {
       return;
     }
     reachedSequence = start.nextSequence();
+    boolean hasGap = position == null && first == Start.NOW_WITH_GAP && reachedSequence > 1;
     emitEvent(
-        null,
+        hasGap ? new FleetEvent.Gap(group, 1, reachedSequence) : null,
         position == null
             ? createPosition(start, selection.hasSnapshot())
             : position.withStream(start));
@@ -141,6 +156,7 @@ final class GroupFollower implements EventListener {
   }
 
   private void advancePast(Event event, @Nullable FleetEvent output) {
+    probe.recordActivity();
     reachedSequence = event.sequence() + 1;
     emitEvent(output, getPosition().withStream(getPosition().stream().advancePast(event)));
     emitPages();
@@ -148,14 +164,17 @@ final class GroupFollower implements EventListener {
 
   private void emitPages() {
     for (PointRange unlisted = getPosition().unlisted(); unlisted != null; ) {
-      Page<SubstationPoint> page = snapshot.pollPage(unlisted, reachedSequence);
+      Page<SnapshotPoint> page = snapshot.pollPage(unlisted, reachedSequence);
       if (page == null) {
         return;
       }
-      for (SubstationPoint point : page.entries()) {
+      for (SnapshotPoint entry : page.entries()) {
+        SubstationPoint point = entry.point();
         PointRange rest =
             new PointRange(point.substation(), point.state().point(), Integer.MAX_VALUE);
-        emitEvent(new FleetEvent.Point(group, point), getPosition().withUnlisted(rest));
+        emitEvent(
+            new FleetEvent.Point(group, point, entry.hasDeadline(), entry.topicalMillis()),
+            getPosition().withUnlisted(rest));
       }
       unlisted = page.remainder();
       emitEvent(

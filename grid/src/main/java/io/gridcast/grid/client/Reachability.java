@@ -12,7 +12,9 @@ final class Reachability {
   static final long POLL_INTERVAL_MILLIS = 250;
 
   /** Outlasts a reconnection and an election of the wormholes. */
-  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  static final String SILENCE_REASON = "the group has not answered for 2 s";
 
   private final GroupClient client;
   private final long connectDeadlineNanos;
@@ -23,6 +25,17 @@ final class Reachability {
   Reachability(GroupClient client, long connectDeadlineNanos) {
     this.client = client;
     this.connectDeadlineNanos = connectDeadlineNanos;
+  }
+
+  /** Like {@link #pollReason()}, and also requires that {@code probe} gets answers. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The probe records the outcome.
+  @Nullable String pollReason(GroupProbe probe) {
+    String reason = pollReason();
+    if (reason != null || !wasReady) {
+      return reason;
+    }
+    probe.pollRead(client);
+    return probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
   }
 
   /** Returns why the group is unreachable, or null if it does not count as that. */

@@ -1,12 +1,14 @@
 package io.gridcast.grid.client;
 
+import io.gridcast.base.Encodable;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.LocatedResult;
+import io.gridcast.client.RejectedException;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointRange;
-import io.gridcast.grid.message.SubstationPoint;
+import io.gridcast.grid.message.SnapshotPoint;
 import io.gridcast.protocol.StreamId;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotReader {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private record LocatedPage(Page<SubstationPoint> page, long nextSequence) {}
+  private record LocatedPage(Page<SnapshotPoint> page, long nextSequence) {}
 
   private final GridClient grid;
   private final PointFilter filter;
@@ -40,7 +43,7 @@ final class SnapshotReader {
   }
 
   /** Returns the first page of {@code unlisted}, or null if it is after {@code reachedSequence}. */
-  @Nullable Page<SubstationPoint> pollPage(PointRange unlisted, long reachedSequence) {
+  @Nullable Page<SnapshotPoint> pollPage(PointRange unlisted, long reachedSequence) {
     if (pages.isEmpty()) {
       PointRange remainder = readPage(unlisted);
       // A busy stream trails the state by up to 150 ms, which each page would otherwise wait.
@@ -64,7 +67,7 @@ final class SnapshotReader {
     }
   }
 
-  private Page<SubstationPoint> removePage() {
+  private Page<SnapshotPoint> removePage() {
     if (pages.size() > 1) {
       readAheadPermits.release();
     }
@@ -73,13 +76,32 @@ final class SnapshotReader {
 
   /** Adds a page, and returns its remainder. */
   private @Nullable PointRange readPage(PointRange range) {
-    GridQuery.ScanPoints query =
-        new GridQuery.ScanPoints(Objects.requireNonNullElse(narrowRange(range), range), filter);
-    LocatedResult located = queryUntilAnswered(query.encode());
-    Page<SubstationPoint> page = query.decodeResult(located.result().value());
+    LocatedPage located = queryPage(Objects.requireNonNullElse(narrowRange(range), range));
+    Page<SnapshotPoint> page = located.page();
     PointRange remainder = page.remainder() == null ? null : narrowRange(page.remainder());
     pages.add(new LocatedPage(new Page<>(page.entries(), remainder), located.nextSequence()));
     return remainder;
+  }
+
+  private LocatedPage queryPage(PointRange range) {
+    try {
+      return queryPage(new GridQuery.ScanSnapshot(range, filter), point -> point);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof RejectedException)) {
+        throw e;
+      }
+      // The group may still run the application of release 0.4.0.
+      return queryPage(new GridQuery.ScanPoints(range, filter), SnapshotPoint::new);
+    }
+  }
+
+  private <T extends Encodable> LocatedPage queryPage(
+      GridQuery.RangeQuery<T> query, Function<T, SnapshotPoint> converter) {
+    LocatedResult located = queryUntilAnswered(query.encode());
+    Page<T> page = query.decodeResult(located.result().value());
+    return new LocatedPage(
+        new Page<>(page.entries().stream().map(converter).toList(), page.remainder()),
+        located.nextSequence());
   }
 
   /** Returns {@code range} from its first selected substation on, or null if it has none. */

@@ -182,6 +182,24 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Like {@link ScanPoints}, for a follower that applies the group stream's later events. */
+  record ScanSnapshot(PointRange range, PointFilter filter) implements RangeQuery<SnapshotPoint> {
+    @Override
+    public ScanSnapshot withRange(PointRange newRange) {
+      return new ScanSnapshot(newRange, filter);
+    }
+
+    @Override
+    public Page<SnapshotPoint> decodeResult(byte[] bytes) {
+      return Page.decode(bytes, SnapshotPoint::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.SCAN_SNAPSHOT.writeHeader(encoder).put(range).put(filter);
+    }
+  }
+
   /** Lists tags by substation, point and number. */
   record ListTags(PointRange range) implements RangeQuery<Tag> {
     @Override
@@ -260,6 +278,8 @@ public sealed interface GridQuery<R> extends Encodable {
               substation, PointId.readFrom(decoder), decoder.getCounter(), decoder.getCounter());
       case SCAN_POINTS ->
           new ScanPoints(PointRange.readBody(substation, decoder), PointFilter.readFrom(decoder));
+      case SCAN_SNAPSHOT ->
+          new ScanSnapshot(PointRange.readBody(substation, decoder), PointFilter.readFrom(decoder));
       case LIST_TAGS -> new ListTags(PointRange.readBody(substation, decoder));
       case LIST_ALARMS ->
           new ListAlarms(PointRange.readBody(substation, decoder), decoder.getBoolean());

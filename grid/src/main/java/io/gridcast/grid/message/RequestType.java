@@ -34,7 +34,8 @@ enum RequestType {
   READ_ALARM,
   SCAN_POINTS,
   KEYED_COMMAND,
-  RECORD_BATCH;
+  RECORD_BATCH,
+  SCAN_SNAPSHOT;
 
   private static final RequestType[] VALUES = values();
 

@@ -9,6 +9,7 @@ import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CommandKeysTest {
@@ -18,6 +19,22 @@ class CommandKeysTest {
           3, PointId.ofNumber(7), Command.Action.DIRECT_OPERATE, Command.Type.SET_POINT, 1.0);
 
   private final InMemoryGroup group = new InMemoryGroup();
+
+  @Test
+  @ExpectedFailure("delayed-command-follows-its-refusal")
+  void delayedAttemptGetsTheRefusalOfItsRepetition() {
+    InMemoryGroup tagged = new InMemoryGroup();
+    ClientId console = ClientId.ofConsole(0);
+    PointId point = PointId.ofNumber(2001);
+    KeyedCommand keyed =
+        new KeyedCommand(
+            "a", new Command(1, point, Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
+    tagged.applyUpdate(console, new TagSet(1, point, "crew", ""));
+    assertThatThrownBy(() -> tagged.applyUpdate(console, keyed)).hasMessageContaining("crew");
+    tagged.applyUpdate(console, new TagClear(1, point, 0, "crew", ""));
+
+    assertThatThrownBy(() -> tagged.applyUpdate(console, keyed)).hasMessageContaining("crew");
+  }
 
   @Test
   void appliesOneCommandForEachKeyOfAConsole() {

@@ -1,0 +1,137 @@
+package io.gridcast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.grid.CommandRun;
+import io.gridcast.grid.client.FleetClient;
+import io.gridcast.grid.client.FleetCursor;
+import io.gridcast.grid.client.FleetEvent;
+import io.gridcast.grid.client.FleetSelection;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.Page;
+import io.gridcast.grid.message.PointFilter;
+import io.gridcast.grid.message.SubstationPoint;
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Outcome;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A console and a substation whose default group is 0, but which is in group 1. */
+class AssignedSubstationTest extends FleetFixture {
+  private static final int SUBSTATION = 4000;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+
+  private final BlockingQueue<FleetEvent> events = new LinkedBlockingQueue<>();
+
+  /** Its lists are empty, and like that of release 0.4.0 it has no query for a snapshot. */
+  @BeforeEach
+  void installApplication() {
+    runInGroup(
+        () ->
+            group.application =
+                operation -> {
+                  GridQuery<?> query = GridQuery.decode(operation.payload());
+                  if (query instanceof GridQuery.ReadCommand) {
+                    return new Outcome(false, "it is not provisioned here".getBytes(UTF_8));
+                  }
+                  return query instanceof GridQuery.ScanSnapshot
+                      ? new Outcome(false, "malformed message".getBytes(UTF_8))
+                      : new Outcome(true, new Page<SubstationPoint>(List.of(), null).encode());
+                });
+  }
+
+  @Test
+  void filterFollowsEveryGroupWhileTheAssignmentsAreUnknown() throws Exception {
+    answersPlacementQueries = false;
+
+    followSubstation(createFleet(fleetBundle));
+
+    assertThat(List.of(takeElement(events), takeElement(events)))
+        .containsExactlyInAnyOrder(new FleetEvent.SnapshotEnd(0), new FleetEvent.SnapshotEnd(1));
+  }
+
+  @Test
+  void filterFollowsASubstationThatIsAddedLater() throws Exception {
+    SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+    followSubstation(
+        addResource(new FleetClient(runtime, fleetBundle, SendOptions.DEFAULT, groups)));
+    assertThat(takeElement(events)).isEqualTo(new FleetEvent.SnapshotEnd(0));
+
+    assignSubstation(SUBSTATION, 1);
+    groups.fetchAssignments(FETCH_TIMEOUT);
+
+    assertThat(takeElement(events)).isEqualTo(new FleetEvent.SnapshotEnd(1));
+  }
+
+  @Test
+  void filterReportsASubstationOfAGroupThatTheBundleLacks() throws Exception {
+    assignSubstation(SUBSTATION, 1);
+
+    followSubstation(createFleet(createBundle(bundle.getGroup(0))));
+
+    assertThat(List.of(takeElement(events), takeElement(events)))
+        .anyMatch(event -> event instanceof FleetEvent.Failure && event.group() == 1);
+  }
+
+  @Test
+  void anotherShardAnswersWhileTheFirstIsSilent() throws IOException {
+    assignSubstation(SUBSTATION, 1);
+    ServerSocket silent = addResource(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+    GroupDescriptor real = bundle.getGroup(0).descriptor();
+    GroupDescriptor stalled =
+        new GroupDescriptor(
+            0,
+            Collections.nCopies(7, (InetSocketAddress) silent.getLocalSocketAddress()),
+            real.wormholeKeys(),
+            real.authorityKey());
+    ClientBundle split =
+        createBundle(new GroupAccess(group.credential, stalled), fleetBundle.getGroup(1));
+
+    assertThat(new SubstationGroups(split).fetchAssignments(FETCH_TIMEOUT).getGroup(SUBSTATION))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void explicitGroupOverridesAGuess() throws Exception {
+    answersPlacementQueries = false;
+
+    new CommandRun("tag list --substation 4000 --group 1 --bundle", writeBundle(fleetBundle))
+        .expectExitCode(0);
+  }
+
+  @Test
+  void watchOfOneGroupRefusesASubstationThatTheGroupLacks() throws Exception {
+    addResource(new CommandRun("watch --substation 4000 --bundle", writeBundle(fleetBundle)))
+        .waitForNotice("is not provisioned")
+        .expectExitCode(2);
+  }
+
+  @Test
+  void listNamesAnAddedGroupThatTheBundleLacks() throws Exception {
+    new CommandRun("alarm list --timeout 40 --bundle", writeBundle(bundle))
+        .expectExitCode(0)
+        .waitForNotice("omits groups=[1]");
+  }
+
+  private void followSubstation(FleetClient fleet) {
+    fleet.subscribe(
+        FleetSelection.SNAPSHOT_AND_CHANGES.withFilter(
+            new PointFilter(List.of(SUBSTATION), List.of())),
+        FleetCursor.START,
+        (event, cursor) -> {
+          if (event instanceof FleetEvent.SnapshotEnd || event instanceof FleetEvent.Failure) {
+            events.add(event);
+          }
+        });
+  }
+}
