@@ -52,7 +52,7 @@ class AssignedSubstationTest extends FleetFixture {
 
   @Test
   void filterFollowsEveryGroupWhileTheAssignmentsAreUnknown() throws Exception {
-    answersPlacementQueries = false;
+    answeringSlotCount = 0;
 
     followSubstation(createFleet(fleetBundle));
 
@@ -102,8 +102,20 @@ class AssignedSubstationTest extends FleetFixture {
   }
 
   @Test
+  void twoReachableAddressesImproveTheGuess() {
+    assignSubstation(SUBSTATION, 1);
+    answeringSlotCount = 2;
+
+    SubstationGroups groups =
+        new SubstationGroups(fleetBundle).fetchAssignments(Duration.ofSeconds(4));
+
+    assertThat(groups.getGroup(SUBSTATION)).isEqualTo(1);
+    assertThat(groups.isGroupKnown(SUBSTATION)).isFalse();
+  }
+
+  @Test
   void explicitGroupOverridesAGuess() throws Exception {
-    answersPlacementQueries = false;
+    answeringSlotCount = 0;
 
     new CommandRun("tag list --substation 4000 --group 1 --bundle", writeBundle(fleetBundle))
         .expectExitCode(0);

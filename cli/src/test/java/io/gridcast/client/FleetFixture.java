@@ -43,7 +43,9 @@ abstract class FleetFixture extends LoopbackFixture {
   /** Has both groups. */
   ClientBundle fleetBundle;
 
-  volatile boolean answersPlacementQueries = true;
+  /** The slots below it answer placement queries. */
+  volatile int answeringSlotCount = 7;
+
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private HttpService service;
 
@@ -84,7 +86,7 @@ abstract class FleetFixture extends LoopbackFixture {
       public void onFrame(Link link, byte[] frame, long nowNanos) {
         if (!(Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.PlacementQuery)) {
           group.linkListeners.get(link).onFrame(link, frame, nowNanos);
-        } else if (answersPlacementQueries) {
+        } else if (slot < answeringSlotCount) {
           link.send(new PlacementStatus(group.placement.version(), group.placement).encode());
         }
       }

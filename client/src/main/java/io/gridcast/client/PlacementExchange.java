@@ -14,6 +14,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -91,6 +92,11 @@ public final class PlacementExchange implements LinkListener {
         .filter(candidate -> hasCorrectAnswer(answer -> isAtLeast(candidate, answer.placement())))
         .reduce((first, second) -> second.supersedes(first) ? second : first)
         .orElse(null);
+  }
+
+  /** Returns the signed placements of all answers, for which no correct replica need vouch. */
+  List<Placement> listUnconfirmed() {
+    return answers.values().stream().map(PlacementStatus::placement).distinct().toList();
   }
 
   public void close() {

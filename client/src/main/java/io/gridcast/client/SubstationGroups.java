@@ -26,6 +26,9 @@ public final class SubstationGroups {
   private final ClientBundle bundle;
   private final Map<Integer, Integer> assignedGroups = new ConcurrentHashMap<>();
 
+  /** From fewer than 3 answers, which is all that a bundle with outdated addresses may get. */
+  private final Map<Integer, Integer> guessedGroups = new ConcurrentHashMap<>();
+
   /** The bundle's groups whose cells have not answered yet. */
   private final Set<Integer> unansweredGroups = ConcurrentHashMap.newKeySet();
 
@@ -77,6 +80,10 @@ public final class SubstationGroups {
       Placement placement = exchanges.get(index).findNewest();
       if (placement != null) {
         addPlacement(targets.get(index), placement);
+      } else {
+        exchanges.get(index).listUnconfirmed().stream()
+            .flatMap(unconfirmed -> unconfirmed.substations().stream())
+            .forEach(each -> guessedGroups.put(each.substation(), each.group()));
       }
     }
     Duration interval = unansweredGroups.isEmpty() ? REFRESH_INTERVAL : RETRY_INTERVAL;
@@ -100,7 +107,12 @@ public final class SubstationGroups {
    * {@link #isGroupKnown}, it is a guess. That is safe for a message, which another group refuses.
    */
   public int getGroup(int substation) {
-    return assignedGroups.getOrDefault(substation, bundle.getSubstationGroup(substation));
+    int defaultGroup = bundle.getSubstationGroup(substation);
+    return assignedGroups.getOrDefault(
+        substation,
+        unansweredGroups.isEmpty()
+            ? defaultGroup
+            : guessedGroups.getOrDefault(substation, defaultGroup));
   }
 
   /** Returns whether a cell has named the group of {@code substation}, which is then final. */
