@@ -131,7 +131,7 @@ abstract class FleetFixture extends LoopbackFixture {
   HttpURLConnection createRequest(String path) throws IOException {
     Path tokenFile = directory.resolve("token");
     if (service == null) {
-      InetSocketAddress address = new InetSocketAddress("127.0.0.1", 0);
+      InetSocketAddress address = InetSocketAddress.createUnresolved("127.0.0.1", 0);
       service =
           addResource(
               new HttpService(createFleet(bundle), address, BearerToken.readOrCreate(tokenFile)));

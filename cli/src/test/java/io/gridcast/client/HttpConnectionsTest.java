@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,8 @@ class HttpConnectionsTest extends FleetFixture {
   }
 
   private Socket sendText(HttpURLConnection target, String text) throws IOException {
-    Socket socket = addResource(new Socket(target.getURL().getHost(), target.getURL().getPort()));
+    Socket socket =
+        addResource(new Socket(InetAddress.getLoopbackAddress(), target.getURL().getPort()));
     socket.getOutputStream().write(text.getBytes(US_ASCII));
     return socket;
   }
