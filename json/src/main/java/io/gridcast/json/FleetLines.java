@@ -1,5 +1,6 @@
 package io.gridcast.json;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.FleetCursor;
@@ -89,10 +90,10 @@ public final class FleetLines implements AutoCloseable {
    * @throws CompletionException if all groups have failed instead
    */
   public void awaitStart(long timeoutMillis) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    long deadlineNanos = BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     synchronized (this) {
-      while (!hasStarted && !hasEnded && deadlineNanos - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      while (!hasStarted && !hasEnded && deadlineNanos - BootClock.getNanos() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - BootClock.getNanos());
       }
       if (hasStarted || !hasEnded) {
         return;
