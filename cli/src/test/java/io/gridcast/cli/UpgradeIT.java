@@ -77,7 +77,10 @@ class UpgradeIT {
       dev.waitUntilReady();
       Map<String, List<String>> outputs = new HashMap<>();
       for (int substation = 0; substation < 3; substation++) {
-        outputs.put("read --json --substation " + substation, readExpected("points-" + substation));
+        List<String> points = readExpected("points-" + substation);
+        outputs.put(
+            "read --json --substation " + substation,
+            fixture == ReleaseFixture.V0_1_0 ? markNumberedPointsNotTopical(points) : points);
         outputs.put(
             "read --history --substation " + substation, readExpected("history-" + substation));
       }
@@ -130,10 +133,7 @@ class UpgradeIT {
 
   /** Its points are no longer topical, since its lease has ended. */
   private void assertGatewayDataIsKept() throws Exception {
-    List<String> points =
-        readExpected("points-5").stream()
-            .map(line -> line.replace("\"quality\":[]", "\"quality\":[\"not_topical\"]"))
-            .toList();
+    List<String> points = markNumberedPointsNotTopical(readExpected("points-5"));
     // That release printed a constant here. Now only a heartbeat makes points topical.
     List<String> events =
         readExpected("gateway-group").stream()
@@ -290,6 +290,14 @@ class UpgradeIT {
       assertThat(json.readTree(lines.get(index)).properties())
           .containsAll(json.readTree(expectedLines.get(index)).properties());
     }
+  }
+
+  private static List<String> markNumberedPointsNotTopical(List<String> lines) {
+    return lines.stream()
+        .map(
+            line ->
+                line.replaceFirst("^(\\{\"point\":\\d.*\"quality\":)\\[]", "$1[\"not_topical\"]"))
+        .toList();
   }
 
   private List<String> readExpected(String name) throws IOException {

@@ -25,7 +25,7 @@ final class GridMigration {
   private static final long CONNECTION_ID = 1;
 
   // The first byte of a row's key.
-  private static final int POINTS_TABLE = 0;
+  static final int POINTS_TABLE = 0;
   static final int LEASES_TABLE = 8;
   private static final int REPORTS_TABLE = 9;
   static final List<Integer> CHANGED_TABLES = List.of(POINTS_TABLE, LEASES_TABLE, REPORTS_TABLE);
@@ -66,6 +66,16 @@ final class GridMigration {
     };
   }
 
+  /**
+   * Converts a point row of release 0.1.0, whose gateway published like any program and did not
+   * mark its points when it stopped. So each numbered point is not topical until its next update.
+   */
+  static byte[] migrateFirstReleasePointRow(byte[] value) {
+    PointState state = Decoder.decode(value, PointState::readFrom);
+    // Connection 0 precedes every gateway's.
+    return state.point().hasNumber() ? createPointRow(state, UNVERIFIED_READING, 0) : value;
+  }
+
   /** Returns the new payload of an update that the group stream retains. */
   static byte[] migrateStreamUpdate(byte[] payload) {
     Decoder decoder = GridFormat.checkVersion(new Decoder(payload));
@@ -89,14 +99,19 @@ final class GridMigration {
       return value;
     }
     boolean isInvalidated = state.quality().hasFlag(Quality.Flag.NOT_TOPICAL);
-    Encoder row = new Encoder(2 * value.length).put(state);
-    row.putByte(isInvalidated ? UNVERIFIED_READING : VERIFIED_READING).putBoolean(false);
+    return createPointRow(
+        state, isInvalidated ? UNVERIFIED_READING : VERIFIED_READING, CONNECTION_ID);
+  }
+
+  private static byte[] createPointRow(PointState state, int source, long connectionId) {
+    Encoder row = new Encoder(128).put(state);
+    row.putByte(source).putBoolean(false);
     // Each stop of a released gateway set this flag, so it is rarely the outstation's.
     Quality quality = state.quality().withoutFlag(Quality.Flag.NOT_TOPICAL);
-    row.putInt(1).putLong(CONNECTION_ID).putInt(0).putLong(Double.doubleToLongBits(state.value()));
+    row.putInt(1).putLong(connectionId).putInt(0).putLong(Double.doubleToLongBits(state.value()));
     row.putByte(quality.bits()).putEnum(state.type());
     // An interrogation has erased the highest tag, so each report is labelled until settling.
-    long untaggedConnectionId = CONNECTION_ID;
+    long untaggedConnectionId = connectionId;
     return row.putBoolean(false).putLong(0).putLong(untaggedConnectionId).toBytes();
   }
 

@@ -157,7 +157,7 @@ final class HostUpgrade {
               shard.id(),
               start.lastView(),
               new Checkpoint(start.lastIndex(), Objects.requireNonNull(roots.get(shard.id()))),
-              applications.getConvertedVersion(shard.groups().get(0))));
+              applications.getShardVersion(shard)));
     }
     Image image = applications.getConvertedImage();
     String rolloutFailure = applications.describeUnfinishedRollout();

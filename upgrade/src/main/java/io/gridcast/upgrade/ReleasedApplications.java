@@ -87,6 +87,13 @@ final class ReleasedApplications {
     return Objects.requireNonNull(convertedVersions.get(getCode(group).lastVersion));
   }
 
+  /** A shard without groups gets the version that a new shard would. */
+  Digest getShardVersion(Placement.Shard shard) {
+    return shard.groups().isEmpty()
+        ? convertedImage.manifest().getTargetApplication()
+        : getConvertedVersion(shard.groups().get(0));
+  }
+
   /** A shard has one active version, and only a pin may activate another in any of its groups. */
   void checkCommonVersion(Placement.Shard shard) {
     if (shard.groups().stream().map(this::getConvertedVersion).distinct().count() > 1) {

@@ -91,8 +91,10 @@ record ShardConverter(HostBundle bundle, List<ReleasedHost> hosts, UpgradeOption
         bundle.getReplicasDirectory(),
         rows.values().stream().mapToLong(MigratedRows::treeBytes).sum());
     Map<Integer, Path> groupDirectories = new TreeMap<>();
+    Map<Integer, Path> shardDirectories = new TreeMap<>();
     for (Placement.Shard shard : bundle.getShards()) {
       Path directory = hosts.get(0).stageReplica(shard);
+      shardDirectories.put(shard.id(), directory);
       shard.groups().forEach(group -> groupDirectories.put(group, directory));
     }
     Map<Integer, Digest> groupRoots =
@@ -113,8 +115,8 @@ record ShardConverter(HostBundle bundle, List<ReleasedHost> hosts, UpgradeOption
           shard.groups().stream()
               .map(group -> requireNonNull(rows.get(group)).limits())
               .reduce(ShardConverter::mergeLimits)
-              .orElseThrow();
-      Path directory = requireNonNull(groupDirectories.get(roots.firstKey()));
+              .orElse(GroupLimits.DEFAULT); // A move has emptied the shard.
+      Path directory = requireNonNull(shardDirectories.get(shard.id()));
       shardRoots.put(
           shard.id(),
           new ShardManifest(roots, ShardState.encodeInitial(limits))

@@ -66,7 +66,8 @@ public final class StateMigration {
     if (metadata != null) {
       new StateMigration(store, flushIfFull).convertRows(new Decoder(metadata));
       if (convertsGrid) {
-        new StateMigration(store, flushIfFull).convertGridData();
+        new StateMigration(store, flushIfFull)
+            .convertGridData(metadata[0] == Release.V0_1_0.formatVersion);
       }
     }
     StateImporter importer = new StateImporter(store);
@@ -88,9 +89,11 @@ public final class StateMigration {
     return !state.scan(fromKey, getPrefixEnd(fromKey), 1).isEmpty();
   }
 
-  private void convertGridData() {
+  private void convertGridData(boolean isFirstRelease) {
     for (int table : GridMigration.CHANGED_TABLES) {
-      visitRows(new byte[] {APPLICATION, (byte) table}, this::convertGridRow);
+      visitRows(
+          new byte[] {APPLICATION, (byte) table},
+          (key, value) -> convertGridRow(key, value, isFirstRelease));
     }
     visitRows(new Encoder(7).putByte(EVENT).put(StreamKey.GROUP).toBytes(), this::convertGridPage);
     visitRows(
@@ -112,8 +115,11 @@ public final class StateMigration {
     return new Encoder(64).putByte(APPLICATION).putFixedBytes(applicationKey).toBytes();
   }
 
-  private void convertGridRow(byte[] key, byte[] value) {
-    byte[] newValue = GridMigration.migrateRow(Arrays.copyOfRange(key, 1, key.length), value);
+  private void convertGridRow(byte[] key, byte[] value, boolean isFirstRelease) {
+    byte[] newValue =
+        isFirstRelease && key[1] == GridMigration.POINTS_TABLE
+            ? GridMigration.migrateFirstReleasePointRow(value)
+            : GridMigration.migrateRow(Arrays.copyOfRange(key, 1, key.length), value);
     if (!Arrays.equals(newValue, value)) {
       importer.replaceApplicationRow(key, value, newValue);
     }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.PlacementFile;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.files.FileTrees;
@@ -33,6 +36,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the upgrade requires and keeps when it puts several groups into one shard. */
@@ -85,6 +89,36 @@ class ShardUpgradeTest {
     assertThat(replica.resolve(RosterExporter.getFileName(0))).hasBinaryContent(expectedRoster);
     assertThat(readManifest(replica).metadata())
         .isEqualTo(ShardState.encodeInitial(GroupLimits.DEFAULT));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void convertsACellWhosePlacementHasAnEmptyShardAndAnAddedGroup(GroupAssignment.Phase phase)
+      throws Exception {
+    Path cell = ReleaseFixture.V0_3_0.unpackDirectory(directory, "permits");
+    for (String name : List.of("deployment.toml", "hosts/host-0/inventory.toml")) {
+      Files.writeString(cell.resolve(name), InventoryFile.format(Inventory.createLocal(2, 7400)));
+    }
+    Placement placement =
+        Deployment.open(cell)
+            .writePlacements(2)
+            .getHostBundle("host-0")
+            .getPlacement()
+            .withAssignment(new GroupAssignment(2, 2, 0, 0, GroupAssignment.Phase.COMPLETE))
+            .withAssignment(new GroupAssignment(1, 3, 1, 0, phase))
+            .signVersion(
+                Identity.parsePrivateKey(Files.readString(cell.resolve("authority.key"))), 3);
+    for (String name : List.of("cells/0", "hosts/host-0")) {
+      PlacementFile.writePlacement(cell.resolve(name), placement);
+    }
+
+    upgradeFirstHost(cell);
+
+    HostBundle host = HostBundle.open(cell.resolve("hosts/host-0"));
+    for (Placement.Shard shard : placement.shards()) {
+      assertThat(readManifest(host.getReplicaDirectory(shard.id(), 0)).groupRoots().keySet())
+          .containsExactlyElementsOf(shard.groups());
+    }
   }
 
   @Test

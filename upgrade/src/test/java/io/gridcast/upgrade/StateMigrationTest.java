@@ -8,9 +8,14 @@ import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.application.GridStateMachine;
+import io.gridcast.grid.application.InMemoryGroup;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
@@ -25,6 +30,7 @@ import io.gridcast.wormhole.api.VerificationKey;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,9 +88,37 @@ class StateMigrationTest {
     assertThat(executor.getSessions().isRevoked(createCredential(2))).isFalse();
     assertThat(rows.subMap(new byte[] {6}, new byte[] {7}).keySet())
         .as("the roster's rows")
-        .containsExactly(ClientIds.write(new Encoder(6).putByte(6), movedClient).toBytes());
+        .containsExactly(createRosterKey(SUBSTATION), createRosterKey(movedClient));
+    assertThat(rows.get(createRosterKey(SUBSTATION)))
+        .as("the entry that is not provisioned at generation=2")
+        .isEqualTo(new Encoder(9).putLong(2).putBoolean(false).toBytes());
     assertThat(rows.get(new byte[] {5, 1})).isSameAs(alarm);
     assertThat(flushCount).hasValueGreaterThan(3);
+  }
+
+  @Test
+  void numberedPointsOfTheFirstReleaseAreNotTopicalUntilTheirNextUpdate() {
+    rows.put(new byte[] {0}, new Encoder(41).putByte(2).putLong(77).put(Digest.ZERO).toBytes());
+    PointId breaker = PointId.ofNumber(2001);
+    for (PointId point : List.of(breaker, PointId.parse("frequency"))) {
+      rows.put(
+          new Encoder(32).putByte(5).putByte(0).putInt(4).put(point).toBytes(),
+          new PointState(point, 1, Quality.GOOD, 0, 1, 1, PointType.UNSPECIFIED).encode());
+    }
+
+    StateMigration.migrateState(store, GroupOrigin.INITIAL, true, () -> {});
+
+    InMemoryGroup group = new InMemoryGroup();
+    rows.subMap(new byte[] {5}, new byte[] {6})
+        .forEach((key, value) -> group.put(Arrays.copyOfRange(key, 1, key.length), value));
+    GridQuery.ListPoints query = new GridQuery.ListPoints(4, null);
+    assertThat(group.answerQuery(SUBSTATION, query))
+        .map(state -> state.point() + "=" + state.value() + " " + state.quality().getFlags())
+        .containsExactly("2001=1.0 [NOT_TOPICAL]", "frequency=1.0 []");
+    group.applyUpdate(SUBSTATION, new PointUpdate(breaker, 0));
+    assertThat(group.answerQuery(SUBSTATION, query))
+        .extracting(PointState::quality)
+        .containsOnly(Quality.GOOD);
   }
 
   /** The fixtures' inventories have the default limits, which a wrong offset would not yield. */
@@ -133,6 +167,10 @@ class StateMigrationTest {
           new Encoder(15).putByte(4).put(key).putLong(sequence).toBytes(),
           ClientIds.write(page, SUBSTATION).putBytes(payload).toBytes());
     }
+  }
+
+  private static byte[] createRosterKey(ClientId client) {
+    return ClientIds.write(new Encoder(6).putByte(6), client).toBytes();
   }
 
   private Executor resumeExecutor() {

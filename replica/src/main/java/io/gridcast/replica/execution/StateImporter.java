@@ -28,9 +28,14 @@ public final class StateImporter {
   /**
    * Writes a client's {@code row}, which lists no reply, and deletes its stored replies. A session
    * proves that the client was provisioned, which the administrator's directory may not show.
+   * Release 0.1.0 recorded a revocation in this row alone.
    */
   public void importClient(ClientId client, byte[] row) {
     ClientRecord record = ClientRecord.readFrom(new Decoder(row));
+    RosterEntry revocation = new RosterEntry(client, record.minGeneration, false);
+    if (record.minGeneration > 0 && roster.lacksEntry(revocation)) {
+      roster.putEntry(revocation, true);
+    }
     for (ClientRecord.Session session : record.sessions) {
       RosterEntry entry = new RosterEntry(client, session.generation, true);
       if (session.generation >= record.minGeneration && roster.lacksEntry(entry)) {
