@@ -2,6 +2,7 @@ package io.gridcast.provisioning.bundle;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
@@ -44,9 +45,19 @@ public final class RosterStore {
 
   /**
    * Returns the authentic updates. A damaged file is skipped, since every host has its own copy.
+   * Those of revoked signers come first, since a group refuses them after that revocation.
    */
   public List<RosterUpdate> readUpdates() throws IOException {
-    return readFiles().stream().filter(this::isAuthentic).toList();
+    List<RosterUpdate> updates = readFiles().stream().filter(this::isAuthentic).toList();
+    Map<ClientId, RosterEntry> entries = mergeEntries(updates);
+    return updates.stream()
+        .sorted(
+            Comparator.comparingLong(
+                update ->
+                    isSignerRevoked(update, entries)
+                        ? getCredential(update).generation()
+                        : Long.MAX_VALUE))
+        .toList();
   }
 
   public List<Path> listFiles() throws IOException {
@@ -56,25 +67,26 @@ public final class RosterStore {
   }
 
   /**
-   * Keeps those of {@code updates} that add an entry, or sign one under a newer authority key, up
-   * to the first forged one.
+   * Keeps those of {@code updates} that add an entry, or sign one again under a newer authority key
+   * or in place of a revoked signer, up to the first forged one.
    */
   public void addUpdates(List<RosterUpdate> updates) throws IOException {
     List<RosterUpdate> stored = readFiles();
+    Map<ClientId, RosterEntry> allEntries = mergeEntries(stored);
     Map<Integer, Map<ClientId, RosterEntry>> entriesByAuthority = new HashMap<>();
     for (RosterUpdate update : updates) {
-      if (!descriptor
-          .rotatedKeys()
-          .acceptsIssuer(update.getSignedRequest().request().credential())) {
+      if (!descriptor.rotatedKeys().acceptsIssuer(getCredential(update))
+          || isSignerRevoked(update, allEntries)) {
         continue;
       }
       Map<ClientId, RosterEntry> entries =
           entriesByAuthority.computeIfAbsent(
-              getAuthorityNumber(update),
+              getCredential(update).authorityNumber(),
               number ->
                   mergeEntries(
                       stored.stream()
-                          .filter(other -> getAuthorityNumber(other) >= number)
+                          .filter(other -> getCredential(other).authorityNumber() >= number)
+                          .filter(other -> !isSignerRevoked(other, allEntries))
                           .toList()));
       if (update.getEntries().stream()
           .anyMatch(entry -> entry.supersedes(entries.get(entry.client())))) {
@@ -82,7 +94,9 @@ public final class RosterStore {
           return;
         }
         writeUpdate(update);
-        update.getEntries().forEach(entry -> entry.mergeInto(entries));
+        stored.add(update);
+        update.getEntries().forEach(entry -> entry.mergeInto(allEntries));
+        entriesByAuthority.clear();
       }
     }
   }
@@ -102,8 +116,14 @@ public final class RosterStore {
     return mergeEntries(readFiles());
   }
 
-  private static int getAuthorityNumber(RosterUpdate update) {
-    return update.getSignedRequest().request().credential().authorityNumber();
+  private static Credential getCredential(RosterUpdate update) {
+    return update.getSignedRequest().request().credential();
+  }
+
+  private static boolean isSignerRevoked(RosterUpdate update, Map<ClientId, RosterEntry> entries) {
+    Credential credential = getCredential(update);
+    RosterEntry entry = entries.get(credential.client());
+    return entry != null && credential.generation() < entry.generation();
   }
 
   private static Map<ClientId, RosterEntry> mergeEntries(List<RosterUpdate> updates) {
