@@ -100,10 +100,13 @@ class GrowthIT {
       fleet = oldFleet;
       assertThat(gridcast.getOutput("group", "add", "--dir", fleet))
           .isEqualTo("added group=2 shard=0");
+      Path oneCellFleet = scratch.resolve("one-cell-fleet");
+      FileTrees.copyTree(fleet, oneCellFleet);
       addCell();
       assertThat(gridcast.getOutput("group", "add", "--dir", fleet, "--cell", 1))
           .isEqualTo("added group=3 shard=2");
       addSubstations();
+      assertRefusedWithoutAddedCell(oneCellFleet);
 
       load.cancel(false);
       sender.submit(() -> {}).get();
@@ -189,6 +192,19 @@ class GrowthIT {
                   "read", "--dir", fleet, "--console", 1, "--substation", substation, "point"))
           .isEqualTo(Integer.toString(substation));
     }
+  }
+
+  private void assertRefusedWithoutAddedCell(Path copy) throws Exception {
+    assertRefused("lacks cell=1", "group", "add", "--dir", copy);
+    assertRefused("lacks cell=1", "client", "add", "--dir", copy, "--substation", 8);
+    assertRefused("lacks cell=1", "client", "rotate", "--dir", copy, "--all");
+    assertRefused("lacks cell=1", "client", "revoke", "--dir", copy, "--console", 2);
+    assertRefused("lacks cell=1", "key", "rotate", "--dir", copy, "--authority");
+    assertRefused("lacks cell=1", "init", scratch.resolve("inventory.toml"), "--dir", copy);
+    Path backup = scratch.resolve("partial-backup");
+    assertRefused("lacks cell=1", "backup", "--dir", copy, "--out", backup);
+    Path bundle = copy.resolve("clients/administrator-0.bundle");
+    assertRefused("added cells", "backup", "--dir", bundle, "--out", backup);
   }
 
   private void restoreIntoOneCell() throws Exception {

@@ -1,6 +1,7 @@
 package io.gridcast.http;
 
 import io.gridcast.json.Values;
+import io.gridcast.wormhole.api.DataFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -72,5 +73,6 @@ public final class BearerToken {
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
+    DataFile.syncDirectory(directory);
   }
 }

@@ -3,11 +3,16 @@ package io.gridcast.cli.operations;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.provisioning.backup.Backup;
+import io.gridcast.provisioning.backup.BackupCoverage;
+import io.gridcast.provisioning.bundle.CellPlacements;
+import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
@@ -39,8 +44,8 @@ public final class BackupCommand extends OperatorCommand {
   private List<Integer> requestedGroups = new ArrayList<>();
 
   @Override
-  public Integer call() throws IOException {
-    ClientBundle administrator = directory.getClientBundle(Provisioner.ADMINISTRATOR);
+  public Integer call() throws IOException, InterruptedException {
+    ClientBundle administrator = fetchAdministratorBundle();
     Set<Integer> groups = new TreeSet<>(requestedGroups);
     if (groups.isEmpty()) {
       administrator.groups().forEach(access -> groups.add(access.getGroup()));
@@ -50,5 +55,34 @@ public final class BackupCommand extends OperatorCommand {
         "backed up groups=%d state_bytes=%d fetched_bytes=%d digest=%s",
         groups.size(), backup.stateBytes(), backup.fetchedBytes(), backup.index().computeDigest());
     return 0;
+  }
+
+  /** Returns a bundle with all selected groups. It changes the directory only if that lacks one. */
+  private ClientBundle fetchAdministratorBundle() throws IOException, InterruptedException {
+    ClientBundle bundle = directory.getClientBundle(Provisioner.ADMINISTRATOR);
+    Optional<String> missing = findMissingGroups(bundle);
+    if (missing.isEmpty()) {
+      return bundle;
+    }
+    if (!Deployment.isDeployment(directory.getDirectory())) {
+      throw new IOException(
+          ("bundle=%s lacks %s; run `gridcast client list` in the administrator's directory, and"
+                  + " copy clients/administrator-0.bundle again")
+              .formatted(directory.getDirectory(), missing.get()));
+    }
+    DirectoryLock lock = directory.lockDeployment(this::printNote);
+    try (lock) {
+      return CellPlacements.fetchPlacements(directory.openDeployment())
+          .getClientBundle(Provisioner.ADMINISTRATOR);
+    }
+  }
+
+  private Optional<String> findMissingGroups(ClientBundle bundle) throws IOException {
+    if (requestedGroups.isEmpty()) {
+      return BackupCoverage.findMissingGroups(bundle);
+    }
+    Set<Integer> groups = new TreeSet<>(requestedGroups);
+    bundle.groups().forEach(access -> groups.remove(access.getGroup()));
+    return groups.isEmpty() ? Optional.empty() : Optional.of("groups=" + groups);
   }
 }

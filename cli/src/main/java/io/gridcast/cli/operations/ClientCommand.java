@@ -3,9 +3,11 @@ package io.gridcast.cli.operations;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.bundle.RosterMarkers;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.growth.GroupAdder;
@@ -50,7 +52,7 @@ public final class ClientCommand {
       name = "add",
       description = {
         "Issue a client's bundle with a new key, and print its path.",
-        "An earlier bundle is revoked first. A console that only gains --groups keeps its key. Needs the ordinary network."
+        "An earlier bundle is revoked first. With --groups, a console keeps its key. Needs the ordinary network."
       })
   static final class Add extends OperatorCommand {
     @Mixin private DeploymentOption directory = new DeploymentOption();
@@ -82,11 +84,28 @@ public final class ClientCommand {
     public Integer call() throws IOException, InterruptedException {
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
-        addClient(
+        Provisioner provisioner = openProvisioner(directory.openDeployment());
+        Deployment assigned =
             GroupAdder.assignSubstation(
-                directory.openDeployment(), clientOption.getClient(), requestedGroups));
+                provisioner.getDeployment(), clientOption.getClient(), requestedGroups);
+        addClient(
+            assigned.equals(provisioner.getDeployment()) ? provisioner : openProvisioner(assigned));
       }
       return 0;
+    }
+
+    private Provisioner openProvisioner(Deployment deployment) throws IOException {
+      return isOffline ? Provisioner.open(deployment) : Provisioner.connect(deployment);
+    }
+
+    /** Returns whether a valid bundle keeps its key. A repeat of the command must not revoke it. */
+    private boolean keepsKey(Provisioner provisioner, ClientId client) throws IOException {
+      return client.role() == Role.CONSOLE
+          && !requestedGroups.isEmpty()
+          && !provisioner.isRevocationPending(client)
+          && (requestedReadOnly == null
+              || requestedReadOnly
+                  == new ClientList(provisioner.getDeployment()).isReadOnly(client));
     }
 
     /**
@@ -96,8 +115,7 @@ public final class ClientCommand {
       try {
         provisioner.fetchEntries(client);
       } catch (IOException e) {
-        Set<Integer> groups = provisioner.listProvisionedGroups(client);
-        if (groups.isEmpty() || !groups.containsAll(requestedGroups)) {
+        if (provisioner.listProvisionedGroups(client).isEmpty() || keepsKey(provisioner, client)) {
           throw new IOException(
               "no bundle was issued, since "
                   + e.getMessage()
@@ -107,19 +125,18 @@ public final class ClientCommand {
       }
     }
 
-    private void addClient(Deployment deployment) throws IOException {
+    private void addClient(Provisioner provisioner) throws IOException {
+      Deployment deployment = provisioner.getDeployment();
       ClientRegistry registry = deployment.getClientRegistry();
       ClientId client = clientOption.getClient();
 
-      boolean wasReadOnly = registry.isReadOnly(client);
-      boolean isReadOnly = requestedReadOnly == null ? wasReadOnly : requestedReadOnly;
-      if (isReadOnly && client.role() != Role.CONSOLE) {
-        throw new ConfigurationException("--read-only is for consoles");
+      if (Boolean.TRUE.equals(requestedReadOnly) && !RosterMarkers.canBeReadOnly(client)) {
+        throw new ConfigurationException(
+            "--read-only is for consoles with a number below " + RosterMarkers.CONSOLE_INDEX_LIMIT);
       }
       for (int group : requestedGroups) {
         deployment.getGroupDescriptor(group); // Refuses an unknown group before any change.
       }
-      Provisioner provisioner = Provisioner.open(deployment);
       Set<Integer> recordedGroups = provisioner.listLatestGroups(client);
       if (!isOffline) {
         fetchEntries(provisioner, client);
@@ -138,11 +155,13 @@ public final class ClientCommand {
         groups.addAll(
             recordedGroups.isEmpty() ? provisioner.listDefaultGroups(client) : recordedGroups);
       }
-      boolean replacesKey =
-          !provisionedGroups.isEmpty()
-              && (provisionedGroups.containsAll(requestedGroups) || isReadOnly != wasReadOnly);
+      boolean isReadOnly =
+          requestedReadOnly == null
+              ? new ClientList(deployment).isReadOnly(client)
+              : requestedReadOnly;
+      boolean keepsKey = !provisionedGroups.isEmpty() && keepsKey(provisioner, client);
       Set<Integer> announcedGroups = new TreeSet<>();
-      if (replacesKey || provisioner.isRevocationPending(client)) {
+      if ((!provisionedGroups.isEmpty() && !keepsKey) || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
         printNote("the earlier bundle of " + client + " is revoked");
       } else if (provisionedGroups.isEmpty()) {
@@ -153,7 +172,12 @@ public final class ClientCommand {
                     + " there, or first run the command without --groups for a new key")
                 .formatted(registry.getBundleFile(client), client));
       }
-      registry.setReadOnly(client, isReadOnly);
+      if (keepsKey) {
+        registry.setReadOnly(client, isReadOnly);
+        printNote(client + " keeps its key; without --groups, the command revokes and replaces it");
+      } else {
+        provisioner.recordReadOnly(client, isReadOnly, groups);
+      }
       deployment.issueClientBundle(client, List.copyOf(groups));
       announcedGroups.addAll(groups);
       if (isOffline) {
@@ -183,7 +207,7 @@ public final class ClientCommand {
       ClientId client = clientOption.getClient();
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
-        Set<Integer> groups = Provisioner.open(directory.openDeployment()).revokeClient(client);
+        Set<Integer> groups = Provisioner.connect(directory.openDeployment()).revokeClient(client);
         printLine(client + " is revoked in groups=" + groups);
       }
       return 0;

@@ -37,8 +37,8 @@ final class ClientListCommand extends OperatorCommand {
   public Integer call() throws IOException, InterruptedException {
     DirectoryLock lock = directory.lockDeployment(this::printNote);
     try (lock) {
-      Deployment deployment = directory.openDeployment();
-      Provisioner provisioner = Provisioner.open(deployment);
+      Provisioner provisioner = Provisioner.connect(directory.openDeployment());
+      Deployment deployment = provisioner.getDeployment();
       int exitCode = 0;
       try {
         provisioner.synchronizeRosters();

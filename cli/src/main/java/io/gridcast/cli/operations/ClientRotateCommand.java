@@ -39,8 +39,8 @@ final class ClientRotateCommand extends OperatorCommand {
   public Integer call() throws IOException, InterruptedException {
     DirectoryLock lock = directory.lockDeployment(this::printNote);
     try (lock) {
-      Deployment deployment = directory.openDeployment();
-      Provisioner provisioner = Provisioner.open(deployment);
+      Provisioner provisioner = Provisioner.connect(directory.openDeployment());
+      Deployment deployment = provisioner.getDeployment();
       ClientId named = selection.client == null ? null : selection.client.getClient();
       if (named == null) {
         provisioner.synchronizeRosters();
@@ -49,13 +49,16 @@ final class ClientRotateCommand extends OperatorCommand {
       }
 
       ClientList clients = new ClientList(deployment);
-      for (ClientId client : named == null ? clients.listClients() : List.of(named)) {
-        if (named != null
-            || !(clients.getGenerations(client).isEmpty()
-                || provisioner.isRevocationPending(client))) {
-          clients.rotateBundle(client);
-          printLine(deployment.getClientRegistry().getBundleFile(client).toString());
-        }
+      List<ClientId> selected =
+          named != null
+              ? List.of(named)
+              : clients.listClients().stream()
+                  .filter(client -> !clients.getGenerations(client).isEmpty())
+                  .filter(client -> !provisioner.isRevocationPending(client))
+                  .toList();
+      provisioner.rotateClients(selected);
+      for (ClientId client : selected) {
+        printLine(deployment.getClientRegistry().getBundleFile(client).toString());
       }
     }
     return 0;

@@ -40,7 +40,7 @@ public final class InitCommand extends OperatorCommand {
 
   @Option(
       names = "--offline",
-      description = "Do not ask the groups whether they already have the inventory's new clients.")
+      description = "Do not ask the running cells for the changes that this directory lacks.")
   private boolean isOffline;
 
   @Override
@@ -54,7 +54,7 @@ public final class InitCommand extends OperatorCommand {
     try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
       if (!isOffline && Deployment.isDeployment(directory)) {
-        fetchNewClients(Deployment.open(directory), inventory);
+        fetchChanges(Deployment.open(directory), inventory);
       }
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
       List<Integer> runningCells = fetchChangedCells(directory, inventory);
@@ -98,20 +98,33 @@ public final class InitCommand extends OperatorCommand {
     return cells;
   }
 
+  /** The directory may be an old copy, but `init` must also work before the hosts are installed. */
+  private void fetchChanges(Deployment stored, Inventory inventory) throws IOException {
+    if (stored.isDevelopment()) {
+      return;
+    }
+    Provisioner provisioner = Provisioner.connect(stored);
+    provisioner.fetchAvailableRosters(
+        cause -> printNote("assuming that the directory is current, since " + cause));
+    fetchNewClients(provisioner, inventory);
+  }
+
   /**
    * The directory may be a backup, whose bundle for a client in service the groups would refuse.
    */
-  private static void fetchNewClients(Deployment existing, Inventory inventory) throws IOException {
+  private static void fetchNewClients(Provisioner provisioner, Inventory inventory)
+      throws IOException {
+    Deployment existing = provisioner.getDeployment();
     Set<ClientId> newClients = new HashSet<>(inventory.getClients());
     existing.getInventory().getClients().forEach(newClients::remove);
     new ClientList(existing).listClients().forEach(newClients::remove);
     Set<Integer> groups = new TreeSet<>();
     newClients.forEach(client -> groups.addAll(existing.getInventory().listPossibleGroups(client)));
-    if (groups.isEmpty() || existing.isDevelopment()) {
+    if (groups.isEmpty()) {
       return;
     }
     try {
-      Provisioner.open(existing).fetchRosters(groups);
+      provisioner.fetchRosters(groups);
     } catch (IOException e) {
       throw new IOException(
           "the inventory has new clients, and "

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Replaces the authority's key in two steps, between which the clients get new bundles. Each step
@@ -36,7 +37,16 @@ public final class AuthorityRotation {
     Path file = directory.resolve(Deployment.AUTHORITY_FILE);
     Path nextFile = directory.resolve(Deployment.NEXT_AUTHORITY_FILE);
     GroupDescriptor descriptor = deployment.getGroupDescriptor(0);
-    Deployment.readAuthority(directory, descriptor);
+    Provisioner.open(deployment).synchronizeRosters();
+    ClientList clients = new ClientList(deployment);
+    // Above every valid key's generation, whatever the clock said when that was issued.
+    long firstGeneration =
+        clients.getNextGeneration(
+            Stream.concat(
+                    Stream.of(Provisioner.ADMINISTRATOR),
+                    clients.listClients().stream()
+                        .filter(client -> !clients.getGenerations(client).isEmpty()))
+                .toList());
     if (!Files.exists(nextFile) && !descriptor.rotatedKeys().acceptsEarlierAuthority()) {
       if (descriptor.rotatedKeys().getAuthorityNumber() == Credential.MAX_AUTHORITY_NUMBER) {
         throw new ConfigurationException(
@@ -56,7 +66,7 @@ public final class AuthorityRotation {
       } else {
         CellKeys extended =
             keys.addAuthorityKey(
-                Deployment.readAuthority(directory, current), nextKey, System.currentTimeMillis());
+                Deployment.readAuthority(directory, current), nextKey, firstGeneration);
         placements.publishPlacement(placements.getPlacement().withKeys(extended));
       }
     }
@@ -89,7 +99,7 @@ public final class AuthorityRotation {
     }
 
     if (clients.getGeneration(Provisioner.ADMINISTRATOR) < firstGeneration) {
-      clients.rotateBundle(Provisioner.ADMINISTRATOR);
+      provisioner.rotateClients(List.of(Provisioner.ADMINISTRATOR));
       provisioner.synchronizeRosters(); // The hosts need the rosters under the new key.
     }
     signRosters(deployment);

@@ -9,6 +9,7 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.files.InheritedOwnership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,13 +37,12 @@ public final class CellPlacements {
    * Takes the newer placements of all cells, since the directory may be a backup, and returns the
    * reopened deployment.
    *
-   * @throws IOException if a cell does not answer
+   * @throws IOException if a cell does not answer, or the directory lacks one
    */
   public static Deployment fetchPlacements(Deployment deployment) throws IOException {
-    for (int cell = 0; cell < deployment.getInventory().getCellCount(); cell++) {
-      new CellPlacements(deployment, cell).fetchPlacement();
-    }
-    return Deployment.open(deployment.getDirectory());
+    Provisioner provisioner = Provisioner.connect(deployment);
+    provisioner.checkAllCells();
+    return provisioner.getDeployment();
   }
 
   public Placement getPlacement() {
@@ -56,24 +56,45 @@ public final class CellPlacements {
 
   /** Returns the running cell's placement, and stores it unless the directory's supersedes it. */
   public Placement fetchPlacement() throws IOException {
-    List<PlacementExchange> exchanges =
-        exchangePlacements(cellBundle.getShardIds(), null, FETCH_TIMEOUT);
+    Placement fetched =
+        selectNewest(exchangePlacements(cellBundle.getShardIds(), null, FETCH_TIMEOUT));
+    if (!getPlacement().supersedes(fetched) && !getPlacement().equals(fetched)) {
+      storePlacement(fetched);
+      copyToHostBundles();
+    }
+    return fetched;
+  }
+
+  /** Stores the running cell's placement in a directory that precedes the upgrade, and has none. */
+  void fetchFirstPlacement() throws IOException {
+    ClientBundle administrator = deployment.getClientBundle(Provisioner.ADMINISTRATOR);
+    GroupAccess access =
+        administrator.getGroup(deployment.getInventory().getCellGroups(cell).get(0));
+    Placement fetched =
+        selectNewest(
+            PlacementCalls.exchangePlacements(
+                administrator,
+                List.of(access),
+                null,
+                FETCH_TIMEOUT,
+                all -> all.get(0).isComplete()));
+    InheritedOwnership.createDirectories(
+        Deployment.getCellDirectory(deployment.getDirectory(), cell));
+    storePlacement(fetched);
+    copyToHostBundles();
+  }
+
+  private Placement selectNewest(List<PlacementExchange> exchanges) throws IOException {
     if (exchanges.stream().noneMatch(PlacementExchange::isComplete)) {
       throw new IOException(
           "cell="
               + cell
               + " did not send its placement; check `gridcast status` and the ordinary network");
     }
-    Placement fetched =
-        exchanges.stream()
-            .flatMap(exchange -> Stream.ofNullable(exchange.findNewest()))
-            .reduce((first, second) -> second.supersedes(first) ? second : first)
-            .orElseThrow();
-    if (!getPlacement().supersedes(fetched) && !getPlacement().equals(fetched)) {
-      storePlacement(fetched);
-      copyToHostBundles();
-    }
-    return fetched;
+    return exchanges.stream()
+        .flatMap(exchange -> Stream.ofNullable(exchange.findNewest()))
+        .reduce((first, second) -> second.supersedes(first) ? second : first)
+        .orElseThrow();
   }
 
   /** Signs {@code content} as the next version, and returns once all shards have committed it. */

@@ -3,18 +3,23 @@ package io.gridcast.provisioning.bundle;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.ConfigurationException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The administrator's copy of all groups' rosters, by client, as it was when it was read. */
 public final class ClientList {
@@ -53,7 +58,7 @@ public final class ClientList {
   public long getGeneration(ClientId client) {
     Map<Integer, Long> generations = getGenerations(client);
     return generations.isEmpty()
-        ? getEntries(client).values().stream().mapToLong(RosterEntry::generation).max().orElse(0)
+        ? getRosterGeneration(client)
         : Collections.min(generations.values());
   }
 
@@ -82,10 +87,45 @@ public final class ClientList {
   }
 
   /**
-   * Writes a bundle with a new key and a higher generation, and changes no roster. A group takes
-   * the generation from the bundle's first request.
+   * Returns whether the next bundle of {@code client} is read-only. Another copy of the directory
+   * may have changed that, and a directory of an earlier release has no marker.
    */
-  public void rotateBundle(ClientId client) throws IOException {
+  public boolean isReadOnly(ClientId client) throws IOException {
+    ClientRegistry registry = deployment.getClientRegistry();
+    RosterEntry marker =
+        RosterMarkers.canBeReadOnly(client)
+            ? findMarker(RosterMarkers.getReadOnlyId(client))
+            : null;
+    return (marker == null || getBundleGeneration(client) > marker.generation())
+        ? registry.isReadOnly(client)
+        : marker.isProvisioned();
+  }
+
+  /**
+   * Returns a generation above all that {@code clients} are known to have been issued. It is also
+   * at least the time in milliseconds, which covers a bundle that another copy of the directory has
+   * issued without the network.
+   */
+  long getNextGeneration(Collection<ClientId> clients) throws IOException {
+    long generation = getRosterGeneration(RosterMarkers.ISSUED_GENERATION);
+    for (Placement placement : deployment.getInventory().placements().values()) {
+      for (CellKeys.Succession succession : placement.keys().successions()) {
+        generation = Math.max(generation, succession.firstGeneration());
+      }
+    }
+    for (ClientId client : clients) {
+      generation = Math.max(generation, getRosterGeneration(client));
+      generation = Math.max(generation, getBundleGeneration(client));
+    }
+    return Math.max(System.currentTimeMillis(), generation + 1);
+  }
+
+  /**
+   * Returns the groups of the rotated bundle of {@code client}.
+   *
+   * @throws ConfigurationException if it has no valid bundle to replace
+   */
+  Collection<Integer> listRotatedGroups(ClientId client) {
     Collection<Integer> groups =
         client.role() == Role.ADMINISTRATOR
             ? deployment.getInventory().getClientGroups(client)
@@ -94,19 +134,98 @@ public final class ClientList {
       throw new ConfigurationException(
           client + " is revoked or unknown; `gridcast client add` issues a bundle");
     }
-    ClientRegistry registry = deployment.getClientRegistry();
-    long generation =
-        Math.max(
-            Provisioner.getNextGeneration(getEntries(client).values()),
-            registry.findBundle(client).map(ClientList::getHighestGeneration).orElse(0L) + 1);
-    Map<GroupDescriptor, Long> generations = new LinkedHashMap<>();
-    for (int group : groups) {
-      generations.put(deployment.getGroupDescriptor(group), generation);
-    }
-    registry.issueBundle(client, Identity.generate(), generations);
+    return groups;
   }
 
-  private static long getHighestGeneration(ClientBundle bundle) {
+  /**
+   * Chooses the generation for a rotation of {@code clients}, and records it in the directory's
+   * rosters by markers, which revoke nothing.
+   */
+  long recordRotation(Collection<ClientId> clients) throws IOException {
+    long generation = getNextGeneration(clients);
+    Map<Integer, List<RosterEntry>> markers = new TreeMap<>();
+    RosterEntry issued = new RosterEntry(RosterMarkers.ISSUED_GENERATION, generation, true);
+    for (ClientId client : clients) {
+      for (int group : listRotatedGroups(client)) {
+        List<RosterEntry> groupMarkers =
+            markers.computeIfAbsent(group, key -> new ArrayList<>(List.of(issued)));
+        if (client.role() == Role.CONSOLE) {
+          groupMarkers.add(
+              new RosterEntry(
+                  RosterMarkers.getRotationStartId(client), getRosterGeneration(client) + 1, true));
+          groupMarkers.add(
+              new RosterEntry(RosterMarkers.getRotationEndId(client), generation, true));
+        }
+      }
+    }
+    for (Map.Entry<Integer, List<RosterEntry>> entry : markers.entrySet()) {
+      deployment.addRosterEntries(entry.getKey(), entry.getValue());
+    }
+    return generation;
+  }
+
+  /**
+   * Writes a bundle with a new key and the {@code generation} from {@link #recordRotation}. A group
+   * takes the generation from the bundle's first request.
+   */
+  void rotateBundle(ClientId client, long generation) throws IOException {
+    Map<GroupDescriptor, Long> generations = new LinkedHashMap<>();
+    for (int group : listRotatedGroups(client)) {
+      generations.put(deployment.getGroupDescriptor(group), generation);
+    }
+    ClientRegistry registry = deployment.getClientRegistry();
+    boolean isReadOnly = isReadOnly(client);
+    registry.setReadOnly(client, isReadOnly);
+    registry.issueBundle(client, Identity.generate(), generations, isReadOnly);
+  }
+
+  /**
+   * Returns, by group, the entries that revoke the earlier key of {@code console} once any group
+   * has seen its rotated bundle. A higher generation alone is no proof of a new key: a group that
+   * was withdrawn and added again also has one.
+   */
+  Map<Integer, RosterEntry> listRotationEntries(ClientId console) {
+    long generation = getGenerations(console).values().stream().reduce(0L, Math::max);
+    long startGeneration = getRosterGeneration(RosterMarkers.getRotationStartId(console));
+    Map<Integer, RosterEntry> raisedEntries = new TreeMap<>();
+    if (startGeneration > 0
+        && generation >= startGeneration
+        && generation <= getRosterGeneration(RosterMarkers.getRotationEndId(console))) {
+      getEntries(console)
+          .forEach(
+              (group, entry) ->
+                  raisedEntries.put(
+                      group, new RosterEntry(console, generation, entry.isProvisioned())));
+    }
+    return raisedEntries;
+  }
+
+  Set<Integer> listOccupiedCells() {
+    return RosterMarkers.listOccupiedCells(
+        entries.values().stream().flatMap(byGroup -> byGroup.values().stream()).toList());
+  }
+
+  private @Nullable RosterEntry findMarker(ClientId id) {
+    return getEntries(id).values().stream()
+        .filter(entry -> entry.generation() > 0)
+        .reduce((first, second) -> second.supersedes(first) ? second : first)
+        .orElse(null);
+  }
+
+  /** Returns the highest generation in any group, of a client or a marker. */
+  private long getRosterGeneration(ClientId client) {
+    return getEntries(client).values().stream().mapToLong(RosterEntry::generation).max().orElse(0);
+  }
+
+  private long getBundleGeneration(ClientId client) throws IOException {
+    return deployment
+        .getClientRegistry()
+        .findBundle(client)
+        .map(ClientList::getHighestGeneration)
+        .orElse(0L);
+  }
+
+  static long getHighestGeneration(ClientBundle bundle) {
     return bundle.groups().stream()
         .mapToLong(access -> access.credential().generation())
         .max()

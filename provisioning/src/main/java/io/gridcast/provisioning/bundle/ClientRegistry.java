@@ -127,8 +127,8 @@ public final class ClientRegistry {
   public void setReadOnly(ClientId client, boolean isReadOnly) throws IOException {
     if (isReadOnly) {
       InheritedOwnership.writeFile(getReadOnlyFile(client), "version = " + VERSION + "\n");
-    } else {
-      Files.deleteIfExists(getReadOnlyFile(client));
+    } else if (Files.deleteIfExists(getReadOnlyFile(client))) {
+      FileTrees.syncPath(directory);
     }
   }
 
@@ -170,13 +170,15 @@ public final class ClientRegistry {
             .filter(bundle -> !isRevoked(bundle))
             .map(bundle -> Identity.parsePrivateKey(bundle.privateKey()))
             .orElseGet(Identity::generate);
-    return issueBundle(client, identity, generations);
+    return issueBundle(client, identity, generations, isReadOnly(client));
   }
 
   synchronized ClientBundle issueBundle(
-      ClientId client, Identity identity, Map<GroupDescriptor, Long> generations)
+      ClientId client,
+      Identity identity,
+      Map<GroupDescriptor, Long> generations,
+      boolean isReadOnly)
       throws IOException {
-    boolean isReadOnly = isReadOnly(client);
     List<GroupAccess> groups = new ArrayList<>();
     for (Map.Entry<GroupDescriptor, Long> entry : generations.entrySet()) {
       GroupDescriptor descriptor = entry.getKey();
@@ -200,6 +202,7 @@ public final class ClientRegistry {
     if (!InheritedOwnership.needsOwnerChange(directory)
         || !Files.getOwner(directory).equals(Files.getOwner(authorityFile))) {
       bundle.write(file);
+      FileTrees.syncPath(directory);
       return;
     }
     Path temporaryFile = Files.createTempFile("gridcast", BUNDLE_SUFFIX);

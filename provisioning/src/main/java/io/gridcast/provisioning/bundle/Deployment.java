@@ -273,14 +273,14 @@ public final class Deployment {
     }
   }
 
-  /** Returns whether the bundle here is the one that the groups of {@code client} accept. */
+  /** Returns whether the bundle here is valid in all groups of {@code client}. */
   public boolean hasCurrentBundle(ClientId client) throws IOException {
     Map<Integer, Long> generations = getBundleGenerations(client);
     boolean isProvisioned = false;
     for (int group : inventory.listPossibleGroups(client)) {
       RosterEntry entry = getRosterStore(group).readEntries().get(client);
       if (entry != null && entry.isProvisioned()) {
-        if (generations.getOrDefault(group, -1L) != entry.generation()) {
+        if (generations.getOrDefault(group, -1L) < entry.generation()) {
           return false;
         }
         isProvisioned = true;
@@ -328,9 +328,12 @@ public final class Deployment {
   ClientBundle writeClientBundle(ClientId client, List<Integer> groups) throws IOException {
     Map<GroupDescriptor, Long> generations = new LinkedHashMap<>();
     Map<Integer, Long> issuedGenerations = getBundleGenerations(client);
+    long keyGeneration =
+        issuedGenerations.values().stream()
+            .min(Long::compare)
+            .orElse(clients.getMinimumGeneration(client));
     for (int group : groups) {
-      long minimumGeneration =
-          issuedGenerations.getOrDefault(group, clients.getMinimumGeneration(client));
+      long minimumGeneration = issuedGenerations.getOrDefault(group, keyGeneration);
       RosterEntry entry = getRosterStore(group).readEntries().get(client);
       generations.put(
           getGroupDescriptor(group),

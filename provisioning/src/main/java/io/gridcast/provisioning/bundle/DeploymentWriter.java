@@ -210,6 +210,17 @@ final class DeploymentWriter {
                     .formatted(shardCount, cell, inventory.shardsPerCell()));
       }
     }
+    for (HostSpec stored :
+        InventoryFile.read(directory.resolve(Deployment.INVENTORY_FILE)).hosts()) {
+      String address = previous.getHost(stored.name()).address();
+      if (!address.equals(stored.address())
+          && inventory.getHost(stored.name()).address().equals(stored.address())) {
+        throw new ConfigurationException(
+            prefix
+                + "in which another copy has given host=%s address=%s; put that address into the inventory"
+                    .formatted(stored.name(), address));
+      }
+    }
     Path keptJar = directory.resolve(Deployment.APPLICATION_FILE);
     if (!development
         && applicationJar != null

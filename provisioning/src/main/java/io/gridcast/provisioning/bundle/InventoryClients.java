@@ -27,12 +27,14 @@ import java.util.stream.IntStream;
 final class InventoryClients {
   private final Deployment deployment;
   private final ClientRegistry registry;
+  private final ClientList clients;
   private final Consumer<String> log;
   private final List<Map<ClientId, RosterEntry>> rosters = new ArrayList<>();
 
   InventoryClients(Deployment deployment, Consumer<String> log) throws IOException {
     this.deployment = deployment;
     this.registry = deployment.getClientRegistry();
+    this.clients = new ClientList(deployment);
     this.log = log;
     for (int group = 0; group < deployment.getInventory().groupCount(); group++) {
       rosters.add(deployment.getRosterStore(group).readEntries());
@@ -111,7 +113,7 @@ final class InventoryClients {
     if (entries.stream().anyMatch(RosterEntry::isProvisioned)
         || (!entries.isEmpty() && Withdrawal.findWithdrawal(deployment, client).isEmpty())) {
       List<Integer> groups = List.copyOf(new Provisioner(deployment).listLatestGroups(client));
-      registry.recordRevocation(client, Provisioner.getNextGeneration(entries));
+      registry.recordRevocation(client, clients.getNextGeneration(List.of(client)));
       new Withdrawal(groups, false).writeFile(deployment, client);
       log.accept(
           client
@@ -129,7 +131,7 @@ final class InventoryClients {
       boolean isLost = previousGroups.contains(group) && !nextGroups.contains(group);
       if (isLost && entry != null && entry.isProvisioned()) {
         revocations.put(
-            group, new RosterEntry(client, Provisioner.getNextGeneration(List.of(entry)), false));
+            group, new RosterEntry(client, clients.getNextGeneration(List.of(client)), false));
       }
     }
     Provisioner provisioner = new Provisioner(deployment);
@@ -137,10 +139,14 @@ final class InventoryClients {
         .filter(group -> !previousGroups.contains(group))
         .forEach(groups::add);
     boolean isPending = provisioner.isRevocationPending(client);
-    if (!isPending && deployment.hasCurrentBundle(client)) {
-      deployment.issueClientBundle(client, List.copyOf(groups));
-    } else {
+    if (isPending || !deployment.hasCurrentBundle(client)) {
       new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
+    } else if (registry.findBundle(client).filter(clients::awaitsFirstUse).isPresent()) {
+      // Roster entries would revoke the bundle that is in service.
+      new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
+      deployment.writeClientBundle(client, List.copyOf(groups));
+    } else {
+      deployment.issueClientBundle(client, List.copyOf(groups));
     }
     for (Map.Entry<Integer, RosterEntry> revocation : revocations.entrySet()) {
       deployment.addRosterEntries(revocation.getKey(), List.of(revocation.getValue()));

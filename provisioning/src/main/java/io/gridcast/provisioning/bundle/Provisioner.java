@@ -6,8 +6,10 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,8 +22,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Adds and revokes clients, both in the administrator's directory and in the running groups. */
 public final class Provisioner {
@@ -32,6 +34,7 @@ public final class Provisioner {
       SendOptions.DEFAULT.withExpiry(SendOptions.DEFAULT.timeout());
 
   private final Deployment deployment;
+  private final FetchedPlacements placements;
 
   /** Why each group failed. An instance serves one command, which waits for a group only once. */
   private final Map<Integer, String> failureCauses = new TreeMap<>();
@@ -45,12 +48,85 @@ public final class Provisioner {
   }
 
   Provisioner(Deployment deployment) {
-    this.deployment = deployment;
+    this(new FetchedPlacements(deployment, Map.of()));
   }
 
+  private Provisioner(FetchedPlacements placements) {
+    this.deployment = placements.deployment();
+    this.placements = placements;
+  }
+
+  /** Trusts the placements in the directory. A command that is online uses {@link #connect}. */
   public static Provisioner open(Deployment deployment) throws IOException {
     deployment.writeRosters(); // The directory may be that of an earlier release.
     return new Provisioner(deployment);
+  }
+
+  /**
+   * Fetches the placements of all cells, since {@code stored} may be an old copy. A cell that does
+   * not answer fails the later calls that depend on it, after they have done what they can.
+   *
+   * @throws ConfigurationException if the directory precedes a new authority key
+   */
+  public static Provisioner connect(Deployment stored) throws IOException {
+    FetchedPlacements placements = FetchedPlacements.fetchPlacements(stored);
+    placements.deployment().writeRosters();
+    return new Provisioner(placements);
+  }
+
+  /** Returns the deployment with the fetched placements. */
+  public Deployment getDeployment() {
+    return deployment;
+  }
+
+  /** Throws unless the directory has all cells, and each has sent its placement. */
+  void checkAllCells() throws IOException {
+    Inventory inventory = deployment.getInventory();
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      placements.checkAnswer(cell);
+    }
+    // Every roster has the cells' markers, but a moving group may be paused.
+    Set<Integer> movingGroups =
+        inventory.placements().values().stream()
+            .flatMap(placement -> placement.assignments().stream())
+            .filter(assignment -> assignment.phase() != GroupAssignment.Phase.COMPLETE)
+            .map(GroupAssignment::group)
+            .collect(Collectors.toSet());
+    fetchRosters(
+        List.of(
+            listGroups().stream()
+                .filter(group -> !movingGroups.contains(group))
+                .findFirst()
+                .orElse(0)));
+    placements.checkCoverage();
+  }
+
+  /**
+   * Fetches the rosters of the cells that have answered, for a command that also works while cells
+   * are down, and gives {@code log} the cause of a failure.
+   *
+   * @throws IOException if the directory lacks a cell
+   */
+  public void fetchAvailableRosters(Consumer<String> log) throws IOException {
+    Inventory inventory = deployment.getInventory();
+    try {
+      fetchRosters(
+          listGroups().stream()
+              .filter(group -> !placements.failureCauses().containsKey(inventory.getCell(group)))
+              .toList());
+      placements.checkCoverage();
+    } catch (IOException e) {
+      placements.checkCellCount();
+      log.accept(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Tells all groups that {@code cell} gets groups, so that a copy without it is refused. */
+  public void announceCell(int cell) throws IOException {
+    for (int group : listGroups()) {
+      deployment.addRosterEntries(group, List.of(RosterMarkers.createCellMarker(cell)));
+    }
+    sendRosters(listGroups(), List.of());
   }
 
   /** Returns the groups in which {@code client} has a valid credential. */
@@ -95,18 +171,24 @@ public final class Provisioner {
   }
 
   /**
-   * Copies the groups' entries for {@code client} into this directory, which may be a backup.
+   * Copies the rosters of all groups that {@code client} can have into this directory, which may be
+   * a backup.
    *
-   * @throws IOException if a group did not answer in time; the others' entries are kept
+   * @throws IOException if a group did not answer in time, or the client may have unknown groups;
+   *     the others' entries are kept
    */
   public void fetchEntries(ClientId client) throws IOException {
-    callGroups(
-        deployment.getInventory().listPossibleGroups(client),
-        (group, groupClient) -> groupClient.readRosterEntry(client, OPTIONS),
-        (group, answer) -> deployment.addRosterEntries(group, answer.stream().toList()));
+    List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
+    fetchRosters(groups);
+    if (client.role() == Role.SUBSTATION && findEntries(client).containsKey(groups.get(0))) {
+      // It cannot change its group, so the other cells do not matter.
+      placements.checkAnswer(deployment.getInventory().getCell(groups.get(0)));
+    } else {
+      placements.checkCoverage();
+    }
   }
 
-  /** Like {@link #fetchEntries}, for all clients of {@code groups}. */
+  /** Copies the rosters of {@code groups} into this directory. */
   public void fetchRosters(Collection<Integer> groups) throws IOException {
     callGroups(
         groups,
@@ -119,13 +201,46 @@ public final class Provisioner {
    * revocations that a rotated bundle's first use has caused.
    */
   public void synchronizeRosters() throws IOException {
-    Set<Integer> groups =
-        IntStream.range(0, deployment.getInventory().groupCount())
-            .boxed()
-            .collect(Collectors.toSet());
-    fetchRosters(groups);
+    fetchRosters(listGroups());
     deployment.writeRosters();
+    sendRosters(listGroups(), List.of());
+    placements.checkCoverage();
+  }
+
+  /**
+   * Issues each of {@code clients} a bundle with a new key. The groups learn its generation first,
+   * so that any copy of the directory can revoke it. Fetch the clients' entries before.
+   */
+  public void rotateClients(List<ClientId> clients) throws IOException {
+    deployment.writeRosters(); // Completes the earlier rotations that a group has seen.
+    ClientList list = new ClientList(deployment);
+    long generation = list.recordRotation(clients);
+    Set<Integer> groups = new TreeSet<>();
+    clients.forEach(client -> groups.addAll(list.listRotatedGroups(client)));
     announceRosters(groups);
+    for (ClientId client : clients) {
+      list.rotateBundle(client, generation);
+    }
+  }
+
+  /**
+   * Records whether the key that replaces the revoked one of {@code client} is read-only, in the
+   * directory and in its rosters of {@code groups}.
+   */
+  public void recordReadOnly(ClientId client, boolean isReadOnly, Collection<Integer> groups)
+      throws IOException {
+    ClientRegistry registry = deployment.getClientRegistry();
+    if (RosterMarkers.canBeReadOnly(client)) {
+      RosterEntry marker =
+          new RosterEntry(
+              RosterMarkers.getReadOnlyId(client),
+              registry.getMinimumGeneration(client),
+              isReadOnly);
+      for (int group : groups) {
+        deployment.addRosterEntries(group, List.of(marker));
+      }
+    }
+    registry.setReadOnly(client, isReadOnly);
   }
 
   /**
@@ -163,22 +278,12 @@ public final class Provisioner {
   }
 
   /**
-   * Returns a generation above all of {@code entries}, and at least the time in milliseconds. That
-   * covers a bundle that another copy of the directory has issued without the network.
-   */
-  static long getNextGeneration(Collection<RosterEntry> entries) {
-    return Math.max(
-        System.currentTimeMillis(),
-        entries.stream().mapToLong(RosterEntry::generation).max().orElse(0) + 1);
-  }
-
-  /**
    * Revokes, in this directory, whatever another copy may have issued to {@code client}, and
    * returns the groups that have to be told.
    */
   public List<Integer> supersedeUnknownBundles(ClientId client) throws IOException {
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
-    long generation = getNextGeneration(findEntries(client).values());
+    long generation = getNextGeneration(client);
     recordRevocation(new RosterEntry(client, generation, false), groups);
     return groups;
   }
@@ -190,6 +295,14 @@ public final class Provisioner {
    */
   public void announceRosters(Set<Integer> groups) throws IOException {
     sendRosters(groups, List.of());
+  }
+
+  private List<Integer> listGroups() {
+    return deployment.getInventory().listPossibleGroups(ADMINISTRATOR);
+  }
+
+  private long getNextGeneration(ClientId client) throws IOException {
+    return new ClientList(deployment).getNextGeneration(List.of(client));
   }
 
   /** Returns the client's entry for each group. Unlike its bundle, these are never given away. */
@@ -212,7 +325,7 @@ public final class Provisioner {
               + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
     }
     new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
-    RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);
+    RosterEntry revocation = new RosterEntry(client, getNextGeneration(client), false);
     // A group without an entry would still accept a credential that was issued offline.
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
     sendRosters(groups, List.of(revocation));

@@ -68,6 +68,9 @@ public final class GroupAdder {
       placement = placement.withAssignment(assignment);
     }
     checkFeasible(inventory, cell, placement);
+    if (cell > 0) {
+      Provisioner.open(deployment).announceCell(cell);
+    }
     try {
       placements.publishPlacement(placement);
       Provisioner.open(Deployment.open(deployment.getDirectory())).announceRosters(added.keySet());

@@ -327,7 +327,8 @@ class DeploymentTest {
     ClientId console = ClientId.ofConsole(0);
     Deployment deployment = Deployment.create(directory, INVENTORY, null);
     String oldKey = deployment.getClientBundle(console).privateKey();
-    new ClientList(deployment).rotateBundle(console);
+    ClientList clients = new ClientList(deployment);
+    clients.rotateBundle(console, clients.recordRotation(List.of(console)));
 
     deployment = Deployment.create(directory, INVENTORY, null);
     ClientBundle rotated = deployment.getClientBundle(console);

@@ -1,0 +1,201 @@
+package io.gridcast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.Installation.Run;
+import io.gridcast.cli.grid.CommandRun;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.client.RejectedException;
+import io.gridcast.client.RevokedException;
+import io.gridcast.provisioning.files.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Runs the administrator's commands from copies of the directory that precede an added group, a
+ * move, and the changes of each test.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class OutdatedDirectoryIT {
+  @TempDir static Path scratch;
+  private static Path fleet;
+  private static Path originalFleet;
+  private static Run dev;
+
+  @BeforeAll
+  static void startCell() throws Exception {
+    Installation gridcast = Installation.unpack(scratch);
+    fleet = scratch.resolve("cell");
+    dev =
+        gridcast.startCommand(
+            "dev", "--dir", fleet, "--groups", 2, "--shards", 2, "--rebuild-interval", 0);
+    dev.waitUntilReady();
+    runCommand(0, fleet, "client list");
+    originalFleet = copyDirectory(fleet);
+    runCommand(0, fleet, "group add");
+    gridcast.getOutput("group", "move", "--dir", fleet, "--group", 0, "--shard", 1);
+  }
+
+  @AfterAll
+  static void stopCell() {
+    dev.close();
+  }
+
+  @Test
+  void backupCoversAddedGroupOrFails() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    Path backup = scratch.resolve("backup");
+
+    runCommand(2, copy.resolve("clients/administrator-0.bundle"), "backup --out " + backup)
+        .waitForNotice("lacks groups=[2]");
+
+    assertThat(runCommand(0, copy, "backup --out " + backup).getLines())
+        .singleElement()
+        .asString()
+        .startsWith("backed up groups=3");
+  }
+
+  @Test
+  void revocationReachesAddedGroup() throws Exception {
+    runCommand(0, fleet, "client add --console 1 --groups 0,2");
+    ClientBundle stolen = readBundle(fleet, "console-1");
+
+    runCommand(0, copyDirectory(originalFleet), "client revoke --console 1");
+
+    assertThat(listUsableGroups(stolen)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add,100", "rotate,101"})
+  void substationKeepsItsAddedGroup(String verb, int substation) throws Exception {
+    runCommand(0, fleet, "client add --groups 2 --substation " + substation);
+    Path copy = copyDirectory(originalFleet);
+
+    runCommand(0, copy, "client " + verb + " --substation " + substation);
+
+    assertThat(listUsableGroups(readBundle(copy, "substation-" + substation))).containsExactly(2);
+    assertThat(listUsableGroups(readBundle(fleet, "substation-" + substation))).isEmpty();
+  }
+
+  @Test
+  void listRevokesTheKeyBeforeARotationInTheRemainingGroups() throws Exception {
+    runCommand(0, fleet, "client add --console 2 --groups 0,1,2");
+    ClientBundle earlier = readBundle(fleet, "console-2");
+    runCommand(0, fleet, "client rotate --console 2");
+    ClientBundle rotated = readBundle(fleet, "console-2");
+    runCommand(0, copyDirectory(originalFleet), "client list");
+    assertThat(listUsableGroups(earlier)).containsExactly(0, 1, 2);
+    assertThat(isAccepted(rotated, 0)).isTrue();
+
+    runCommand(0, copyDirectory(originalFleet), "client list");
+
+    assertThat(listUsableGroups(earlier)).isEmpty();
+    assertThat(listUsableGroups(rotated)).containsExactly(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add,3", "rotate,4"})
+  void consoleKeepsItsLatestReadOnlySetting(String verb, int console) throws Exception {
+    String command = "client " + verb + " --console " + console;
+    runCommand(0, fleet, "client add --read-only --groups 1 --console " + console);
+    Path copy = copyDirectory(originalFleet);
+
+    runCommand(0, copy, command);
+    assertThat(readBundle(copy, "console-" + console).getGroup(1).credential().isReadOnly())
+        .isTrue();
+
+    runCommand(0, fleet, "client add --no-read-only --console " + console);
+    runCommand(0, copy, command);
+    assertThat(readBundle(copy, "console-" + console).getGroup(1).credential().isReadOnly())
+        .isFalse();
+  }
+
+  @Test
+  void repeatedAdditionOfGroupsKeepsTheKey() throws Exception {
+    runCommand(0, fleet, "client add --console 5 --groups 0");
+    ClientBundle inService = readBundle(fleet, "console-5");
+
+    runCommand(0, fleet, "client add --console 5 --groups 1");
+    runCommand(0, fleet, "client add --console 5 --groups 1");
+
+    assertThat(listUsableGroups(inService)).containsExactly(0);
+    assertThat(listUsableGroups(readBundle(fleet, "console-5"))).containsExactly(0, 1);
+  }
+
+  @Test
+  void rotatingConsoleGainsGroups() throws Exception {
+    runCommand(0, fleet, "client add --console 6 --groups 0");
+    ClientBundle earlier = readBundle(fleet, "console-6");
+    runCommand(0, fleet, "client rotate --console 6");
+    String rotatedKey = readBundle(fleet, "console-6").privateKey();
+
+    runCommand(0, fleet, "client add --console 6 --groups 1");
+
+    assertThat(listUsableGroups(earlier)).isEmpty();
+    assertThat(readBundle(fleet, "console-6").privateKey()).isEqualTo(rotatedKey);
+    assertThat(listUsableGroups(readBundle(fleet, "console-6"))).containsExactly(0, 1);
+  }
+
+  /** It runs last, since it invalidates {@link #originalFleet}. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void copyWithoutTheNewAuthorityKeyIssuesNoBundle() throws Exception {
+    runCommand(0, fleet, "client add --substation 7");
+    runCommand(0, fleet, "key rotate --authority");
+
+    for (String verb : List.of("add", "rotate")) {
+      runCommand(2, copyDirectory(originalFleet), "client " + verb + " --substation 7")
+          .waitForNotice("was rotated");
+    }
+  }
+
+  private static CommandRun runCommand(int expectedExitCode, Path directory, String command)
+      throws Exception {
+    return new CommandRun(command, "--dir", directory.toString()).expectExitCode(expectedExitCode);
+  }
+
+  private static ClientBundle readBundle(Path directory, String client) throws IOException {
+    return ClientBundle.read(directory.resolve("clients/" + client + ".bundle"));
+  }
+
+  private static List<Integer> listUsableGroups(ClientBundle bundle) {
+    return bundle.groups().stream()
+        .map(GroupAccess::getGroup)
+        .filter(group -> isAccepted(bundle, group))
+        .toList();
+  }
+
+  private static boolean isAccepted(ClientBundle bundle, int group) {
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      runtime.connect(bundle, group).update(new byte[1]).join();
+      return true;
+    } catch (CompletionException e) {
+      // The application rejects the payload, but only after the credential has passed.
+      assertThat(e.getCause()).isInstanceOfAny(RevokedException.class, RejectedException.class);
+      return e.getCause() instanceof RejectedException;
+    }
+  }
+
+  /** Omits the hosts' bundles, which the cell is using. */
+  private static Path copyDirectory(Path source) throws IOException {
+    Path copy = Files.createTempDirectory(scratch, "copy");
+    for (String name : List.of("deployment.toml", "authority.key", "cells", "clients", "roster")) {
+      FileTrees.copyTree(source.resolve(name), copy.resolve(name));
+    }
+    return copy;
+  }
+}

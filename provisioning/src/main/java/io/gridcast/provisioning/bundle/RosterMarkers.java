@@ -1,0 +1,75 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.protocol.RosterEntry;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Roster entries that record what every copy of the administrator's directory must know. Like
+ * {@link RosterEntry#AUTHORITY}, each uses the id of an administrator that has no bundle, so the
+ * groups and hosts store it like any other entry, and the greatest counts.
+ *
+ * <p>A marker with generation 0 is void: a restore with new keys resets all generations to that.
+ */
+public final class RosterMarkers {
+  /** The ids have room for the markers of consoles with a lower index. */
+  public static final int CONSOLE_INDEX_LIMIT = 500_000_000;
+
+  private static final int FIRST_CELL_INDEX = 1_000_000;
+  private static final int FIRST_CONSOLE_INDEX = 2_000_000;
+  private static final int IDS_PER_CONSOLE = 4;
+
+  /** Has the highest generation that a rotation has issued to any client of the group. */
+  static final ClientId ISSUED_GENERATION = new ClientId(Role.ADMINISTRATOR, FIRST_CELL_INDEX - 1);
+
+  private RosterMarkers() {}
+
+  /** Returns the marker which states that {@code cell} has groups, or is about to get some. */
+  public static RosterEntry createCellMarker(int cell) {
+    return new RosterEntry(new ClientId(Role.ADMINISTRATOR, FIRST_CELL_INDEX + cell), 1, true);
+  }
+
+  /** Returns the cells that have groups according to {@code entries}. Cell 0 needs no marker. */
+  public static Set<Integer> listOccupiedCells(Collection<RosterEntry> entries) {
+    Set<Integer> cells = new TreeSet<>(Set.of(0));
+    for (RosterEntry entry : entries) {
+      int index = entry.client().index();
+      if (entry.client().role() == Role.ADMINISTRATOR
+          && index >= FIRST_CELL_INDEX
+          && index < FIRST_CONSOLE_INDEX
+          && entry.generation() > 0) {
+        cells.add(index - FIRST_CELL_INDEX);
+      }
+    }
+    return cells;
+  }
+
+  /** Returns whether {@code client} is a console with a read-only marker of its own. */
+  public static boolean canBeReadOnly(ClientId client) {
+    return client.role() == Role.CONSOLE && client.index() < CONSOLE_INDEX_LIMIT;
+  }
+
+  /** Its {@code isProvisioned} says whether the console is read-only from its generation on. */
+  static ClientId getReadOnlyId(ClientId console) {
+    return getConsoleId(console, 0);
+  }
+
+  /** Its generation exceeds those that the groups had at the console's last rotation. */
+  static ClientId getRotationStartId(ClientId console) {
+    return getConsoleId(console, 1);
+  }
+
+  /** Has the generation of the console's last rotation. */
+  static ClientId getRotationEndId(ClientId console) {
+    return getConsoleId(console, 2);
+  }
+
+  private static ClientId getConsoleId(ClientId console, int offset) {
+    return new ClientId(
+        Role.ADMINISTRATOR,
+        FIRST_CONSOLE_INDEX + IDS_PER_CONSOLE * (console.index() % CONSOLE_INDEX_LIMIT) + offset);
+  }
+}

@@ -1,0 +1,185 @@
+package io.gridcast.provisioning.bundle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.FileTrees;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClientListTest {
+  private static final Inventory INVENTORY = Inventory.createLocal(3, 9000).withClients(2, 1, 2);
+  private static final ClientId CONSOLE = ClientId.ofConsole(0);
+
+  /** What a clock in the year 2096 gives. */
+  private static final long FUTURE_GENERATION = 4_000_000_000_000L;
+
+  @TempDir Path scratch;
+  private Path directory;
+  private Deployment deployment;
+
+  @BeforeEach
+  void createDeployment() throws IOException {
+    directory = scratch.resolve("fleet");
+    deployment = Deployment.create(directory, INVENTORY, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationExceedsARotationWithAHigherClock(boolean isByInit) throws IOException {
+    Deployment copy = copyDeployment();
+    ClientId substation = ClientId.ofSubstation(0);
+    deployment.addRosterEntries(0, List.of(new RosterEntry(substation, FUTURE_GENERATION, true)));
+    long generation = new ClientList(deployment).recordRotation(List.of(substation, CONSOLE));
+    assertThat(generation).isGreaterThan(FUTURE_GENERATION);
+    copyRosters(copy);
+
+    if (isByInit) {
+      Deployment.create(copy.getDirectory(), INVENTORY.withClients(2, 0, 2), null);
+    } else {
+      Provisioner.open(copy).supersedeUnknownBundles(CONSOLE);
+    }
+
+    assertThat(new ClientList(copy).getGeneration(CONSOLE)).isGreaterThan(generation);
+  }
+
+  @Test
+  void revocationExceedsARotatedBundleOfAnEarlierRelease() throws IOException {
+    new ClientList(deployment).rotateBundle(CONSOLE, FUTURE_GENERATION);
+    ClientBundle stolen = deployment.getClientBundle(CONSOLE);
+
+    Deployment.create(directory, INVENTORY.withClients(2, 0, 2), null);
+
+    assertThat(new ClientList(deployment).isSuperseded(stolen)).isTrue();
+  }
+
+  @Test
+  void firstUseOfEitherRotatedBundleRevokesTheOldKeyWithoutTheBundle() throws IOException {
+    long firstGeneration = rotateConsole();
+    long secondGeneration = rotateConsole();
+    Files.delete(deployment.getClientRegistry().getBundleFile(CONSOLE));
+
+    for (long generation : List.of(firstGeneration, secondGeneration)) {
+      deployment.addRosterEntries(1, List.of(new RosterEntry(CONSOLE, generation, true)));
+      deployment.writeRosters();
+
+      assertThat(new ClientList(deployment).getGenerations(CONSOLE))
+          .isEqualTo(Map.of(0, generation, 1, generation));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupThatWasAddedAgainRevokesNothing(boolean isRotationPending) throws IOException {
+    long generation = rotateConsole();
+    deployment.addRosterEntries(0, List.of(new RosterEntry(CONSOLE, generation, true)));
+    Deployment.create(directory, INVENTORY.withClients(2, 1, 1), null);
+    deployment = Deployment.create(directory, INVENTORY, null);
+    if (isRotationPending) {
+      rotateConsole();
+    }
+
+    deployment.writeRosters();
+
+    Map<Integer, Long> generations = new ClientList(deployment).getGenerations(CONSOLE);
+    assertThat(generations.get(0)).isEqualTo(generation);
+    assertThat(generations.get(1)).isGreaterThan(generation);
+  }
+
+  @Test
+  void initAddsAGroupToARotatedBundleAndRevokesNothing() throws IOException {
+    long generation = rotateConsole();
+
+    deployment = Deployment.create(directory, INVENTORY.withClients(2, 1, 3), null);
+
+    assertThat(deployment.getClientBundle(CONSOLE).groups())
+        .extracting(access -> access.credential().generation())
+        .containsExactly(generation, generation, generation);
+    assertThat(new ClientList(deployment).getGenerations(CONSOLE)).isEqualTo(Map.of(0, 0L, 1, 0L));
+  }
+
+  @Test
+  void copyLearnsOfAReadOnlyConsoleOfAnEarlierRelease() throws IOException {
+    Deployment copy = copyDeployment();
+    Provisioner.open(deployment).supersedeUnknownBundles(CONSOLE);
+    deployment.getClientRegistry().setReadOnly(CONSOLE, true);
+    deployment.issueClientBundle(CONSOLE, List.of(1));
+    deployment.writeRosters();
+    copyRosters(copy);
+
+    ClientList clients = new ClientList(copy);
+    clients.rotateBundle(CONSOLE, clients.recordRotation(List.of(CONSOLE)));
+
+    assertThat(copy.getClientBundle(CONSOLE).groups())
+        .extracting(GroupAccess::credential)
+        .singleElement()
+        .matches(credential -> credential.isReadOnly());
+  }
+
+  @Test
+  void rotationSyncsTheDirectoryOfTheBundle() throws IOException {
+    Path recordingFile = scratch.resolve("recording.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      rotateConsole();
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .extracting(event -> event.getString("path"))
+        .contains(deployment.getDirectory().resolve("clients").toString());
+  }
+
+  @Test
+  void initKeepsAnAddressThatAnotherCopyHasChanged() throws IOException {
+    CellPlacements placements = new CellPlacements(deployment, 0);
+    List<InetSocketAddress> hosts = new ArrayList<>(placements.getPlacement().hosts());
+    hosts.set(0, InetSocketAddress.createUnresolved("127.0.0.2", hosts.get(0).getPort()));
+    Identity authority = Deployment.readAuthority(directory, deployment.getGroupDescriptor(0));
+    PlacementFile.writePlacement(
+        Deployment.getCellDirectory(directory, 0),
+        placements.getPlacement().withHosts(hosts).signVersion(authority, 2));
+
+    assertThatThrownBy(() -> Deployment.create(directory, INVENTORY, null))
+        .hasMessageContaining("host=host-0 address=127.0.0.2");
+  }
+
+  private long rotateConsole() throws IOException {
+    ClientList clients = new ClientList(deployment);
+    long generation = clients.recordRotation(List.of(CONSOLE));
+    clients.rotateBundle(CONSOLE, generation);
+    return generation;
+  }
+
+  private Deployment copyDeployment() throws IOException {
+    FileTrees.copyTree(directory, scratch.resolve("copy"));
+    return Deployment.open(scratch.resolve("copy"));
+  }
+
+  /** Does what an announcement to the groups and a fetch from them do. */
+  private void copyRosters(Deployment copy) throws IOException {
+    for (int group = 0; group < INVENTORY.groupCount(); group++) {
+      copy.addRosterEntries(
+          group, List.copyOf(deployment.getRosterStore(group).readEntries().values()));
+    }
+  }
+}
