@@ -47,8 +47,8 @@ The five scenarios of full disks, long outages and a forced start passed.
 A rebuild would otherwise write the whole state again. But the predecessor may be hostile and still running, and must not change a
 file after its successor has hashed it. So before the successor starts, its host **seals** each state file:
 
-1. It makes root the owner and the file read-only, so that the predecessor cannot open it for writing again.
-2. It takes a read lease. Linux refuses that while any descriptor or mapping can write the file.
+1. It takes a read lease. Linux refuses that while any descriptor or mapping can write the file. It then evicts the file from the page cache, which fails for [pinned pages](bugs/queued-read-alters-sealed-file.md).
+2. It makes root the owner and the file read-only, so that the predecessor cannot open it for writing again. A file that is not linked after all [goes back](bugs/sealing-moves-writer-out-of-quota.md).
 3. It syncs the file, and makes a hard link in the successor's directory.
 
 The successor hashes those files, and inherits nothing but their verified bytes. It copies or fetches each file that was not sealed.
@@ -57,4 +57,4 @@ The rebuild deadline and [`plan`](../docs/reference/cli.md#plan) therefore assum
 
 The host holds the leases while the successor runs. If any process still opens a sealed file for writing, even as root, Linux blocks it. Meanwhile the host
 replaces the successor's link by a copy, and the successor [writes the file again](../docs/tasks/runbooks.md#lost-files). If that takes over 10 s, the host kills the successor, whose next
-start hashes its files again. A hostile predecessor can be such a writer only with an `open` that began before step 1.
+start hashes its files again. A hostile predecessor can be such a writer only with an `open` that began before step 2.

@@ -20,9 +20,9 @@ if ($socket_path ne '' && $socket_path ne '-') {
 }
 
 # By the ELF machine of this program: AUDIT_ARCH, and the numbers of seccomp, socket, socketpair,
-# sendmsg and sendmmsg.
+# sendmsg, sendmmsg and io_setup. An asynchronous read pins pages without any thread; see seal.pl.
 my %numbers_by_machine =
-  (62 => [0xc000003e, 317, 41, 53, 46, 307], 183 => [0xc00000b7, 277, 198, 199, 211, 269]);
+  (62 => [0xc000003e, 317, 41, 53, 46, 307, 206], 183 => [0xc00000b7, 277, 198, 199, 211, 269, 0]);
 my ($io_uring_setup, $openat2, $landlock_create_ruleset, $landlock_restrict_self) = (425, 437, 444, 446);
 
 # The numbers of open and openat, each with the offset of its flags in struct seccomp_data.

@@ -2,10 +2,11 @@
 #
 # Seals the state files of a predecessor, which may be running and hostile, links them into its
 # successor's DIRECTORY, and runs COMMAND. A sealed file belongs to this user and is read-only, and a
-# read lease proves that no descriptor or mapping can write it. It keeps its group, by which the host
-# still counts it as a replica's. The successor hashes the sealed files and copies or fetches the
-# others. The two limits keep junk from pushing it over the host's limits. PREVIOUS_DIRECTORY may be
-# empty. No process of DIRECTORY may be running.
+# read lease proves that no descriptor or mapping can write it. No pinned page of it is left either. It
+# keeps its group, by which the host still counts it as a replica's. No quota limits root, so a file
+# that may get a writer goes back to the predecessor before its lease ends. The successor hashes the
+# sealed files and copies or fetches the others. The two limits keep junk from pushing it over the
+# host's limits. PREVIOUS_DIRECTORY may be empty. No process of DIRECTORY may be running.
 #
 # A thread can be preempted between the permission check of open() and its effect, for any time. So
 # the leases are held while COMMAND runs. While a lease blocks a late writer, the file is replaced by a
@@ -14,11 +15,18 @@
 use strict;
 use Fcntl qw(O_RDONLY O_WRONLY O_CREAT O_EXCL O_NOFOLLOW O_NONBLOCK F_RDLCK);
 use IO::Handle;
-use POSIX qw(WNOHANG);
+use POSIX qw(WNOHANG _SC_CLK_TCK _SC_PAGESIZE sysconf uname);
 
 my ($previous_directory, $directory, $max_file_count, $max_bytes, @command) = @ARGV;
 my ($f_setlease, $f_getlease) = (1024, 1025);
 my $sealed_mode = 0444;
+
+# The numbers of mmap, munmap, mincore and fadvise64. restrict.pl refuses other machines.
+my ($mmap, $munmap, $mincore, $fadvise) = (uname)[4] eq 'aarch64' ? (222, 215, 232, 223) : (9, 11, 27, 221);
+my ($prot_read, $map_shared, $fadvise_dont_need) = (1, 1, 4);
+
+# The first attempt may find dirty pages, and a running predecessor reads some pages again.
+my $max_eviction_count = 5;
 
 # Not state-pack-*: the successor keeps its own packs' indexes in memory, so none may be hostile.
 my $name_pattern = qr/\Astate-(?:[0-9]{1,9}|shard)-[0-9a-f]{64}\z/;
@@ -46,14 +54,69 @@ sub get_disk_bytes {
   return $size > 512 * $sector_count ? $size : 512 * $sector_count;
 }
 
+# Unlike time(), it follows no step of the wall clock, just as the kernel's timeout of a lease.
+sub get_monotonic_seconds {
+  return (POSIX::times())[0] / sysconf(_SC_CLK_TCK);
+}
+
+# Direct I/O into a shared mapping pins pages, and can write them after munmap() and close(), despite
+# a lease. Linux evicts no such page, and the caller's lease prevents new ones. So a file is safe once
+# each of its pages has been absent from the page cache.
+sub evict_pages {
+  my ($file) = @_;
+  my $size = (stat $file)[7] or return 1;
+  my $address = syscall($mmap, 0, 0 + $size, $prot_read, $map_shared, fileno $file, 0);
+  return 0 if $address == -1;
+  my $remaining_pages = "\1" x (1 + int(($size - 1) / sysconf(_SC_PAGESIZE)));
+  for (my $count = 0; $count < $max_eviction_count && $remaining_pages =~ /\x01/; $count++) {
+    last if $count == 1 && !$file->sync;
+    syscall($fadvise, fileno $file, 0, 0, $fadvise_dont_need);
+    my $resident_pages = "\1" x length $remaining_pages;
+    last if syscall($mincore, $address, 0 + $size, $resident_pages) != 0;
+    $remaining_pages &= $resident_pages;
+  }
+  syscall($munmap, $address, 0 + $size);
+  return $remaining_pages !~ /\x01/;
+}
+
+# The directory is erased after the predecessor's end. Later, another successor may link the same files.
+my $previous_entries;
+my $previous_user_id = opendir($previous_entries, $previous_directory) ? (stat $previous_entries)[4] : -1;
+
+sub is_of_predecessor {
+  return (stat $_[0])[5] == $previous_user_id && (stat $previous_entries)[3] > 0;
+}
+
+# DIRECTORY must have no link to the file.
+sub restore_owner {
+  my ($file) = @_;
+  chown($previous_user_id, -1, $file) if is_of_predecessor($file);
+}
+
 my @leases;
+my %leased_inodes;
 my $leased_bytes = 0;
 
 sub add_lease {
   my ($file, $name) = @_;
   my ($inode, $size) = (stat $file)[1, 7];
   push @leases, {file => $file, name => $name, inode => $inode, size => $size};
+  $leased_inodes{$inode} = 1;
   $leased_bytes += get_disk_bytes($file);
+}
+
+# Ending a lease admits its writer, and frees the space of a deleted file.
+sub retain_leases {
+  my ($is_retained) = @_;
+  my @retained_leases;
+  for my $lease (@leases) {
+    if ($is_retained->($lease)) {
+      push @retained_leases, $lease;
+    } else {
+      restore_owner($lease->{file});
+    }
+  }
+  @leases = @retained_leases;
 }
 
 # O_TRUNC with O_RDONLY breaks no lease. Only a process outside the sandboxes can use it.
@@ -86,36 +149,40 @@ sub renew_leases {
   while (defined(my $name = readdir $entries)) {
     my $file = $name =~ $name_pattern && open_file("$directory/$name");
     next unless $file && is_sealed($file);
-    if (fcntl($file, $f_setlease, F_RDLCK)) {
+    my $is_leased = fcntl($file, $f_setlease, F_RDLCK);
+    next unless $is_leased || $!{EAGAIN};
+    if ($is_leased && (!is_of_predecessor($file) || evict_pages($file))) {
       add_lease($file, $name);
-    } elsif ($!{EAGAIN}) {
+    } else {
       replace_with_copy($file, "$directory/$name");
+      restore_owner($file);
     }
   }
 }
 
 sub lease_previous_files {
   my ($deadline) = @_;
-  opendir(my $entries, $previous_directory) or return;
-  my $previous_user_id = (stat $entries)[4];
-  while (time <= $deadline && @leases < $max_file_count && defined(my $name = readdir $entries)) {
+  return if $previous_user_id < 0;
+  while (get_monotonic_seconds() <= $deadline && @leases < $max_file_count
+    && defined(my $name = readdir $previous_entries)) {
     next if $name !~ $name_pattern || lstat "$directory/$name";
     my $file = open_file("$previous_directory/$name") or next;
-    next if get_disk_bytes($file) > $max_file_bytes;
+    # The end of a second name's lease would return the file to the predecessor.
+    next if $leased_inodes{(stat $file)[1]} || !fcntl($file, $f_setlease, F_RDLCK);
+    my $bytes = get_disk_bytes($file);
+    next if $bytes > $max_file_bytes || $leased_bytes + $bytes > $max_bytes;
     unless (is_sealed($file)) {
-      # In this order, since an owner can change the mode again.
-      next unless (stat $file)[4] == $previous_user_id && chown($>, -1, $file) && chmod($sealed_mode, $file);
+      next unless (stat $file)[4] == $previous_user_id && evict_pages($file) && chown($>, -1, $file);
+      chmod($sealed_mode, $file); # In this order, since an owner can change the mode again.
     }
-    next unless fcntl($file, $f_setlease, F_RDLCK);
-    my $bytes = get_disk_bytes($file); # It could grow until now.
-    add_lease($file, $name) if $bytes <= $max_file_bytes && $leased_bytes + $bytes <= $max_bytes;
+    add_lease($file, $name); # link_previous_files tests whether a writer has broken it.
   }
 }
 
 # It follows all changes of owners, so that the first sync commits those and the others are short.
 sub link_previous_files {
   my ($deadline) = @_;
-  for my $lease (grep { !is_linked($_) && time <= $deadline && $_->{file}->sync } @leases) {
+  for my $lease (grep { !is_linked($_) && get_monotonic_seconds() <= $deadline && $_->{file}->sync } @leases) {
     my $path = "$directory/$lease->{name}";
     next unless link("$previous_directory/$lease->{name}", "$path.new");
     # link() follows no symbolic link, but the name may have been given to another file.
@@ -144,29 +211,31 @@ sub is_lease_needed {
     $lease->{copy} = replace_with_copy($lease->{file}, $path);
   }
   my $has_changed = (stat $lease->{file})[7] != $lease->{size};
-  die "another process is writing sealed file=$path\n" if $has_changed || time >= $lease->{deadline};
+  die "another process is writing sealed file=$path\n"
+    if $has_changed || get_monotonic_seconds() >= $lease->{deadline};
   # One more second lets COMMAND close its descriptor after it has replaced the copy.
-  $lease->{release_time} //= time + 2 if (stat $lease->{copy})[3] == 0;
-  return !$lease->{release_time} || time < $lease->{release_time};
+  $lease->{release_time} //= get_monotonic_seconds() + 1 if (stat $lease->{copy})[3] == 0;
+  return !$lease->{release_time} || get_monotonic_seconds() < $lease->{release_time};
 }
 
 $SIG{IO} = $SIG{CHLD} = sub { }; # They only end the sleep below.
 renew_leases();
-my $deadline = time + $timeout_seconds;
+my $deadline = get_monotonic_seconds() + $timeout_seconds;
 lease_previous_files($deadline);
 link_previous_files($deadline);
-@leases = grep { is_linked($_) } @leases;
+retain_leases(\&is_linked);
 
 my $child = @leases ? fork // die "cannot fork: $!\n" : 0;
 exec { $command[0] } @command or die "cannot run command=$command[0]: $!\n" if $child == 0;
 while (waitpid($child, WNOHANG) == 0) {
-  my $poll_time = time;
-  # Dropping a lease admits its writer, and frees the space of a deleted file.
-  unless (eval { @leases = grep { is_lease_needed($_, $poll_time) } @leases; 1 }) {
+  my $poll_time = get_monotonic_seconds();
+  unless (eval { retain_leases(sub { is_lease_needed($_[0], $poll_time) }); 1 }) {
     kill 'KILL', $child;
     waitpid($child, 0);
+    retain_leases(\&is_linked);
     die $@;
   }
   sleep 1;
 }
+retain_leases(\&is_linked);
 exit($? & 127 ? 128 + ($? & 127) : $? >> 8);

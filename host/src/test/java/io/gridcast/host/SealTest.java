@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What seal.pl links from a predecessor's directory, and what it refuses. */
 @Timeout(60)
@@ -70,6 +72,70 @@ class SealTest {
       mapping.put(0, (byte) 0);
     }
     assertThat(listLinks()).containsExactly(getName(1));
+  }
+
+  /** A pipe's reference to a page stands for that of a direct read: both outlast the mapping. */
+  @Test
+  void refusesFileWithAPinnedPage() throws Exception {
+    writeStateFile(1);
+    String program =
+        """
+        my ($mmap, $munmap, $vmsplice) = `uname -m` =~ /aarch64/ ? (222, 215, 75) : (9, 11, 278);
+        open(my $file, '+<', $ARGV[0]) && pipe(my $reader, my $writer) or die;
+        my $address = syscall($mmap, 0, 1, 3, 1, fileno $file, 0);
+        my $vector = pack('Q Q', $address, 1);
+        syscall($vmsplice, fileno $writer, $vector, 1, 0) == 1 or die;
+        syscall($munmap, $address, 1) == 0 && close($file) or die;
+        syswrite(STDOUT, "\\n");
+        <STDIN>;
+        """;
+    Process holder =
+        new ProcessBuilder("perl", "-e", program, writeStateFile(2).toString()).start();
+    try {
+      assertThat(holder.getInputStream().read()).isEqualTo('\n');
+      sealFiles();
+    } finally {
+      holder.destroyForcibly();
+    }
+    assertThat(listLinks()).containsExactly(getName(1));
+  }
+
+  @Test
+  void leavesEachFileThatItDoesNotLinkToThePredecessorsQuota() throws Exception {
+    Path oversized = Files.write(writeStateFile(1), new byte[MAX_BYTES + 1]);
+    Path written = writeStateFile(2);
+    try (FileChannel writer = FileChannel.open(written, WRITE)) {
+      sealFiles();
+      writer.truncate(0);
+    }
+    assertThat(List.of(Files.getOwner(oversized), Files.getOwner(written)))
+        .containsOnly(Files.getOwner(previous));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsALateWriterOnlyToAFileOfThePredecessor(boolean isDeletedBySuccessor) throws Exception {
+    Path file = writeStateFile(1);
+    Path link = successor.resolve(getName(1));
+    Process launcher = startLauncher("echo; read line");
+    try {
+      assertThat(launcher.getInputStream().read()).isEqualTo('\n');
+      if (isDeletedBySuccessor) {
+        Files.delete(link);
+      }
+      openDespiteSeal(file).close();
+    } finally {
+      launcher.getOutputStream().close();
+    }
+    assertThat(Files.getOwner(file)).isEqualTo(Files.getOwner(previous));
+    launcher.waitFor();
+  }
+
+  @Test
+  void linksAFileUnderOneNameOnly() throws Exception {
+    Files.createLink(previous.resolve(getName(2)), writeStateFile(1));
+    sealFiles();
+    assertThat(listLinks()).hasSize(1);
   }
 
   @Test
