@@ -54,11 +54,17 @@ public final class OrderingLimits {
 
   static final int MAX_BUFFERED_BYTES = MAX_OPEN_BATCHES * Limits.MAX_BATCH_BYTES;
 
-  /** A proposal with more bytes that cannot apply has a sample of their signatures checked. */
+  /** More bytes that cannot apply are padding. An obsolete proposal has a sample of it checked. */
   static final int MAX_UNCHECKED_BYTES = 16 * 1024;
 
   /** The rate of such bytes that one proposer gets votes for. Two stay below the fetch rate. */
   static final long PADDING_BYTES_PER_SECOND = 4 << 20;
+
+  /** The rate at which one proposer gets the signatures of requests that cannot apply checked. */
+  static final long PADDING_CHECKS_PER_SECOND = 400;
+
+  /** A second of a saturated shard's requests. */
+  static final int MAX_REMOVED_DIGESTS = 8192;
 
   /** The rate at which each of 3 members may fetch one proposer's large batches from a voter. */
   static final long WITHHELD_BYTES_PER_SECOND = 4 << 20;

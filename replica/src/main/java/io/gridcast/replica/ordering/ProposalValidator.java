@@ -72,17 +72,31 @@ final class ProposalValidator {
         .anyMatch(signed -> groups.getGroup(signed).hasRevokedKey(signed));
   }
 
-  /** Returns whether each request that can still apply comes from its client. */
+  /**
+   * Returns whether each request comes from its client. That includes those that cannot apply now:
+   * an adoption or a placement can make them applicable, and voids no vote.
+   */
   boolean isAuthentic(Batch batch) {
     for (SignedRequest signed : batch.requests()) {
-      boolean isFromLink =
-          pool.findRequest(signed.digest()) != null
-              && !RosterUpdate.isSessionless(signed.request());
-      if (!isFromLink && canApply(signed) && !authenticator.isAuthentic(signed)) {
+      if (needsSignatureCheck(signed) && !authenticator.isAuthentic(signed)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns the signatures that {@link #isAuthentic} checks for requests that cannot apply. */
+  int countPaddingChecks(Batch batch) {
+    int checkCount = 0;
+    for (SignedRequest signed : batch.requests()) {
+      checkCount += needsSignatureCheck(signed) && !canApply(signed) ? 1 : 0;
+    }
+    return checkCount;
+  }
+
+  /** The hosts keep a roster update with its signature, so a link's proof is not enough for it. */
+  private boolean needsSignatureCheck(SignedRequest signed) {
+    return !pool.isFromLink(signed.digest()) || RosterUpdate.isSessionless(signed.request());
   }
 
   /** Returns the bytes of the requests that cannot apply, or 0 if they are few. */

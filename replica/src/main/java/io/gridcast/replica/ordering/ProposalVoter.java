@@ -205,19 +205,21 @@ final class ProposalVoter {
       return false;
     }
     Allowance padding = sources[batch.proposer()].padding;
-    int paddingBytes = validator.countPaddingBytes(batch);
+    long paddingNanos =
+        TimeUnit.SECONDS.toNanos(validator.countPaddingBytes(batch))
+                / OrderingLimits.PADDING_BYTES_PER_SECOND
+            + TimeUnit.SECONDS.toNanos(validator.countPaddingChecks(batch))
+                / OrderingLimits.PADDING_CHECKS_PER_SECOND;
     WithheldBatches withheld = sources[batch.proposer()].withheld;
-    if ((paddingBytes > 0 && !context.isDue(padding.getReadyNanos(), nowNanos))
+    if ((paddingNanos > 0 && !context.isDue(padding.getReadyNanos(), nowNanos))
         || !context.isDue(withheld.getReadyNanos(proposal.encoded), nowNanos)) {
       return true;
     }
-    if (!validator.isAuthentic(batch)
-        || (paddingBytes > 0 && validator.hasForgedPadding(batch, context.getPorts().random()))) {
+    if (!validator.isAuthentic(batch)) {
       markForger(batch);
       return false;
     }
-    padding.charge(
-        TimeUnit.SECONDS.toNanos(paddingBytes) / OrderingLimits.PADDING_BYTES_PER_SECOND, nowNanos);
+    padding.charge(paddingNanos, nowNanos);
     for (SignedRequest signed : batch.requests()) {
       PendingRequest pending = pool.findRequest(signed.digest());
       if (pending != null) {

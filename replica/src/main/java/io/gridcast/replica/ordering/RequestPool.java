@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one group's pending requests, by client, by digest and by the expiry of their timers. */
@@ -18,7 +20,24 @@ final class RequestPool {
   /** The pending requests of all groups of a shard, in the order of their arrival. */
   static final class Index {
     private final Map<Digest, PendingRequest> requests = new LinkedHashMap<>();
+
+    /** A hedge often repeats these, and then needs no check of their signatures. Oldest first. */
+    private final Set<Digest> removedDigests = new LinkedHashSet<>();
+
     private long byteCount;
+
+    /** Returns whether this member has recently read {@code digest} from its client's own link. */
+    boolean isFromLink(Digest digest) {
+      return requests.containsKey(digest) || removedDigests.contains(digest);
+    }
+
+    private void removeRequest(Digest digest) {
+      requests.remove(digest);
+      removedDigests.add(digest);
+      if (removedDigests.size() > OrderingLimits.MAX_REMOVED_DIGESTS) {
+        removedDigests.remove(removedDigests.iterator().next());
+      }
+    }
 
     @Nullable PendingRequest findRequest(Digest digest) {
       return requests.get(digest);
@@ -71,7 +90,7 @@ final class RequestPool {
   void removeRequest(PendingRequest removed) {
     setState(removed, PendingRequest.State.REMOVED, Long.MAX_VALUE);
     removed.queue.removeRequest(removed);
-    shardIndex.requests.remove(removed.signed.digest());
+    shardIndex.removeRequest(removed.signed.digest());
     countRequest(removed, -1);
     for (int index = 0; index < removed.queue.requests.size(); index++) {
       PendingRequest other = removed.queue.requests.get(index);
