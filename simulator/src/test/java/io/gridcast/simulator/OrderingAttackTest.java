@@ -11,6 +11,7 @@ import io.gridcast.hostile.HostileClient;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.RosterEntry;
@@ -25,6 +26,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +160,52 @@ class OrderingAttackTest {
   }
 
   @Test
+  void smallPaddingGetsItsSignaturesCheckedAtALimitedRate() {
+    Scenario scenario = new Scenario();
+    List<SignedRequest> requests = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      RawClient client = scenario.createHostileClient(ClientId.ofSubstation(100 + index));
+      requests.addAll(Collections.nCopies(8, client.signRequest(1, 0)));
+    }
+    requests.add(scenario.signUpdate(scenario.createRawClient(), 2, 0));
+    List<Digest> digests = new ArrayList<>();
+    for (int count = 0; count < 50; count++) {
+      digests.add(
+          scenario.injectProposal(
+              6, Faults.ALL_HOSTS, EncodedBatch.createProposal(6, 1_000_000 + count, requests)));
+      scenario.cell.runFor(20 * Nanos.MILLISECOND);
+    }
+
+    assertThat(digests.stream().mapToLong(scenario::countCommits).sum())
+        .as("batches of 64 checks in 1 s and the burst")
+        .isBetween(1L, 10L);
+  }
+
+  /** Three members have accused it of flooding, which is too few for an exclusion. */
+  @Test
+  void fetchesOfCommittedBatchesProlongNoAccusation() {
+    Scenario scenario = new Scenario();
+    scenario.workload.setRate(100);
+    List<Integer> accusers = List.of(0, 1, 2);
+    byte[] ping = new PeerFrame.Ping(0).encode();
+    for (int count = 0; scenario.sumCounter(ReplicaCounter.ACCUSATIONS) == 0; count++) {
+      assertThat(count).isLessThan(4000);
+      scenario.injectFrame(6, accusers, ping);
+      scenario.cell.runFor(4 * Nanos.MILLISECOND);
+    }
+    byte[] fetch = new PeerFrame.Fetch(Digest.ZERO).encode();
+    long accusationCount = 0;
+    for (int count = 0; count < 600; count++) {
+      accusationCount =
+          count == 500 ? scenario.sumCounter(ReplicaCounter.ACCUSATIONS) : accusationCount;
+      scenario.injectFrame(6, accusers, fetch);
+      scenario.cell.runFor(25 * Nanos.MILLISECOND);
+    }
+
+    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isEqualTo(accusationCount);
+  }
+
+  @Test
   void clientThatSignsBodiesOfUnequalSizeGetsNoProposerThrottled() {
     Scenario scenario = new Scenario();
     RawClient console = scenario.createHostileClient(new ClientId(Role.CONSOLE, 100));
@@ -177,6 +225,67 @@ class OrderingAttackTest {
     assertThat(console.getReplies()).isNotEmpty();
     assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
     assertThat(scenario.sumCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isZero();
+  }
+
+  /**
+   * A wrong signature puts the client in debt at all members but slot 0. Small requests then make
+   * that member's large proposals obsolete.
+   */
+  @Test
+  void clientWithUnequalDebtsGetsNoProposerThrottled() {
+    Scenario scenario = new Scenario();
+    scenario.workload.setRate(100);
+    RawClient client = scenario.createHostileClient(ClientId.ofSubstation(100));
+    List<RawClient> sessions = List.of(client.createSibling(), client.createSibling());
+    List<Integer> otherSlots = Faults.ALL_HOSTS.subList(1, Thresholds.SLOT_COUNT);
+    for (int index = 0; index < sessions.size(); index++) {
+      sessions.get(index).sendFrame(0, new ClientFrame.OpenSession(1 + index, 0).encode());
+    }
+    otherSlots.forEach(slot -> client.sendFrame(slot, new ClientFrame.OpenSession(9, 0).encode()));
+    SignedRequest signed = client.signRequest(9, 1);
+    SignedRequest forged =
+        new SignedRequest(signed.request(), signed.body(), signed.digest(), new byte[64]);
+    byte[] forgedFrame = ClientFrame.CompactSubmit.compress(forged, true).encode();
+    Operation[] operations = new Operation[4];
+    Arrays.fill(operations, new Operation(Operation.Kind.QUERY, new byte[65_536]));
+    int suspensionSequence = 0;
+    for (int sequence = 1; sequence <= 250; sequence++) {
+      List<SignedRequest> largeRequests = new ArrayList<>();
+      for (int index = 0; index < sessions.size(); index++) {
+        SignedRequest large = client.signRequest(1 + index, sequence, operations);
+        largeRequests.add(large);
+        sessions.get(index).sendFrame(0, ClientFrame.CompactSubmit.compress(large, true).encode());
+      }
+      scenario.cell.runFor(65 * Nanos.MILLISECOND);
+      boolean hasLargeCommit = false;
+      for (int index = 0; index < sessions.size(); index++) {
+        sessions.get(index).sendRequest(otherSlots, client.signRequest(1 + index, sequence));
+      }
+      for (int index = 0; index < sessions.size(); index++) {
+        RawClient session = sessions.get(index);
+        SignedRequest large = largeRequests.get(index);
+        SignedRequest small = client.signRequest(1 + index, sequence);
+        scenario.waitUntil("a reply", () -> hasReply(session, large) || hasReply(session, small));
+        hasLargeCommit |= hasReply(session, large);
+      }
+      if (hasLargeCommit && sequence > suspensionSequence) {
+        suspensionSequence = sequence + 25;
+        otherSlots.forEach(slot -> client.sendFrame(slot, forgedFrame));
+      }
+      scenario.cell.runFor(15 * Nanos.MILLISECOND);
+    }
+
+    assertThat(List.of(ReplicaCounter.REJECTED_OVER_BUDGET, ReplicaCounter.ACCUSATIONS))
+        .map(scenario::sumCounter)
+        .containsExactly(0L, 0L);
+    scenario.workload.setRate(0);
+    scenario.assertTimely();
+  }
+
+  private static boolean hasReply(RawClient client, SignedRequest request) {
+    List<ReplicaFrame.Reply> replies = client.getReplies();
+    return replies.subList(Math.max(0, replies.size() - 16), replies.size()).stream()
+        .anyMatch(reply -> reply.requestId() == request.getId());
   }
 
   private static Operation[] createLargeOperations() {

@@ -236,11 +236,15 @@ final class Scenario {
   }
 
   Digest injectProposal(int slot, List<Integer> recipients, EncodedBatch batch) {
-    byte[] frame = new PeerFrame.Proposal(batch.bytes()).encode();
+    injectFrame(slot, recipients, new PeerFrame.Proposal(batch.bytes()).encode());
+    return batch.digest();
+  }
+
+  /** Compromises {@code slot}, and sends {@code frame} on its links. */
+  void injectFrame(int slot, List<Integer> recipients, byte[] frame) {
     environment.getLinks().getLinks(compromiseReplica(slot).getProcess()).stream()
         .filter(link -> recipients.contains(link.getRemoteProcess().getMachine().getIndex()))
         .forEach(link -> link.send(frame));
-    return batch.digest();
   }
 
   /** Returns the status as the last host alone sees it. */

@@ -24,12 +24,20 @@ final class ClientBudgets {
     /** Separate from {@code requests}, on which a proposer and its voters must nearly agree. */
     final Allowance spread = new Allowance();
 
+    /** Pays only for ordered requests, so all members agree on whether the client is a debtor. */
+    final Allowance ordered = new Allowance();
+
     final Allowance[] proposers = new Allowance[Thresholds.SLOT_COUNT];
+
+    /** Pay the lowest price, which depends on no member's view. A correct proposer keeps them. */
+    final Allowance[] baseProposers = new Allowance[Thresholds.SLOT_COUNT];
+
     final BulkLimiter.Usage bulk = new BulkLimiter.Usage();
     long maxWorkCostNanos;
 
     Budget() {
       Arrays.setAll(proposers, slot -> new Allowance());
+      Arrays.setAll(baseProposers, slot -> new Allowance());
     }
 
     /** While expensive work is not paid for, the same is expected again, also after cheap work. */
@@ -41,6 +49,8 @@ final class ClientBudgets {
       return requests.isIdle(nowNanos)
           && work.isIdle(nowNanos)
           && spread.isIdle(nowNanos)
+          && ordered.isIdle(nowNanos)
+          && Arrays.stream(baseProposers).allMatch(allowance -> allowance.isIdle(nowNanos))
           && Arrays.stream(proposers).allMatch(allowance -> allowance.isIdle(nowNanos));
     }
   }
@@ -79,9 +89,23 @@ final class ClientBudgets {
     return spread.getReadyNanos();
   }
 
+  void chargeOrdered(SignedRequest signed, long commitNanos) {
+    ClientId client = signed.request().getClient();
+    getBudget(client)
+        .ordered
+        .charge(RequestCosts.getCostNanos(signed, isContended(client, commitNanos)), commitNanos);
+  }
+
+  void chargeBasePrice(int slot, SignedRequest signed, long nowNanos) {
+    getBudget(signed.request().getClient())
+        .baseProposers[slot]
+        .charge(RequestCosts.getCostNanos(signed, false), nowNanos);
+  }
+
   void chargeProposer(int slot, SignedRequest signed, long nowNanos) {
+    chargeBasePrice(slot, signed, nowNanos);
     Budget budget = getBudget(signed.request().getClient());
-    boolean isDebtor = budget.requests.getReadyNanos() > nowNanos + OrderingLimits.BURST_NANOS;
+    boolean isDebtor = budget.ordered.getReadyNanos() > nowNanos + OrderingLimits.BURST_NANOS;
     chargeRequest(
         budget.proposers[slot],
         signed,
@@ -136,6 +160,11 @@ final class ClientBudgets {
   /** Returns the end of the debt that the proposer in {@code slot} has for {@code client}. */
   long getProposerReadyNanos(int slot, ClientId client) {
     return getBudget(client).proposers[slot].getReadyNanos();
+  }
+
+  /** Returns the end of that debt at the base price. */
+  long getBaseReadyNanos(int slot, ClientId client) {
+    return getBudget(client).baseProposers[slot].getReadyNanos();
   }
 
   /** Returns what {@code signed} takes of its client's share of a batch. */

@@ -11,6 +11,7 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -36,7 +37,7 @@ public final class GroupOrdering {
   private boolean isBusy;
 
   /** The requests that the entry being applied has answered. */
-  private int answeredCount;
+  private final List<SignedRequest> answeredRequests = new ArrayList<>();
 
   /** Those of them that this member has not admitted itself. */
   private final ArrayDeque<SignedRequest> unchargedRequests = new ArrayDeque<>();
@@ -128,7 +129,7 @@ public final class GroupOrdering {
 
   /** Removes an ordered request. Returns how long it was pending, or -1 if it was not. */
   public long handleOrdered(SignedRequest signed, long nowNanos) {
-    answeredCount++;
+    answeredRequests.add(signed);
     budgets.recordAnswered(signed, nowNanos);
     PendingRequest pending = pool.findConflicting(signed);
     if (pending == null || !pending.isCharged || !pending.signed.digest().equals(signed.digest())) {
@@ -154,6 +155,9 @@ public final class GroupOrdering {
         delayRequests(client, budgets.chargeSpread(signed, commitNanos), nowNanos);
       }
     }
+    for (SignedRequest signed : answeredRequests) {
+      budgets.chargeOrdered(signed, commitNanos);
+    }
     int requestCount = 0;
     for (SignedRequest signed : batch.requests()) {
       if (isOwnRequest(signed)) {
@@ -163,13 +167,13 @@ public final class GroupOrdering {
         }
       }
     }
-    if (answeredCount < requestCount) {
+    if (answeredRequests.size() < requestCount) {
       batch.requests().stream()
           .filter(this::isOwnRequest)
           .forEach(signed -> retryIfUnanswered(signed, batch, nowNanos));
     }
     measureLoad(TimeUnit.MICROSECONDS.toNanos(timestampMicros), nowNanos);
-    answeredCount = 0;
+    answeredRequests.clear();
   }
 
   /** Returns how long this member's recent commits took. */
@@ -237,7 +241,7 @@ public final class GroupOrdering {
       return;
     }
     List<GroupOrdering> groups = shard.groups.getGroups();
-    long costNanos = TimeUnit.SECONDS.toNanos(answeredCount) / maxRequestsPerSecond;
+    long costNanos = TimeUnit.SECONDS.toNanos(answeredRequests.size()) / maxRequestsPerSecond;
     requestRate.addLoad(costNanos * groups.size(), timestampNanos);
     if (shard.requestRate.addLoad(costNanos, timestampNanos)) {
       groups.forEach(group -> group.updateBusy(nowNanos));
@@ -326,7 +330,11 @@ public final class GroupOrdering {
     } else {
       context.getCounters().increment(ReplicaCounter.REJECTED_SIGNATURE);
       budgets.suspendClient(pending.queue.client, nowNanos);
-      List.copyOf(pending.queue.requests).forEach(this::removeRequest);
+      // The voters hold a proposal until it is obsolete, so it must stay in this member's window.
+      pending.queue.requests.stream()
+          .filter(other -> other.state != State.PROPOSED)
+          .toList()
+          .forEach(this::removeRequest);
     }
   }
 

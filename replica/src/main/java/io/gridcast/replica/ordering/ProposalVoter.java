@@ -1,5 +1,6 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
@@ -156,6 +157,14 @@ final class ProposalVoter {
     }
   }
 
+  /** Adds nothing to a debt at a higher price, which could otherwise grow without a limit. */
+  private void chargeBasePrice(Batch batch, long nowNanos) {
+    chargeBatch(batch, nowNanos);
+    for (SignedRequest signed : batch.requests()) {
+      groups.getGroup(signed).budgets.chargeBasePrice(batch.proposer(), signed, nowNanos);
+    }
+  }
+
   private void chargeBatch(Batch batch, long nowNanos) {
     // Below a correct proposer's pace, so that it never accumulates a debt.
     sources[batch.proposer()].batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS * 4 / 5, nowNanos);
@@ -180,9 +189,11 @@ final class ProposalVoter {
   private boolean offerProposal(Proposal proposal, long nowNanos) {
     Batch batch = proposal.encoded.batch();
     if (!context.getView().isMember(batch.proposer())
-        || (!proposal.isVoted && !context.isDue(getReadyNanos(batch), nowNanos))) {
+        || (!proposal.isVoted && !context.isDue(getReadyNanos(batch, true), nowNanos))) {
       return true;
     }
+    // The proposer may see no such debt. So it must not keep a closed batch in the buffer.
+    boolean isInDebt = !proposal.isVoted && !context.isDue(getReadyNanos(batch, false), nowNanos);
     boolean isAdmitted = validator.isAdmitted(batch);
     // One group's backpressure must not occupy the window that its proposer has for all groups.
     boolean isBlocked =
@@ -192,13 +203,17 @@ final class ProposalVoter {
       if (proposal.isVoted) {
         voter.closeVote(proposal.encoded.digest());
       }
-      chargeProposal(batch, nowNanos);
+      if (isInDebt) {
+        chargeBasePrice(batch, nowNanos);
+      } else {
+        chargeProposal(batch, nowNanos);
+      }
       if (validator.hasForgedPadding(batch, context.getPorts().random())) {
         markForger(batch);
       }
       return false;
     }
-    if (proposal.isVoted || !isAdmitted || !isInTurn(batch, nowNanos)) {
+    if (proposal.isVoted || isInDebt || !isAdmitted || !isInTurn(batch, nowNanos)) {
       return true;
     }
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
@@ -238,17 +253,18 @@ final class ProposalVoter {
   }
 
   /** Returns when the proposer is within the allowances that {@code batch} needs. */
-  private long getReadyNanos(Batch batch) {
+  private long getReadyNanos(Batch batch, boolean isBasePrice) {
     Source source = sources[batch.proposer()];
     long readyNanos = source.batches.getReadyNanos();
     for (SignedRequest signed : batch.requests()) {
+      ClientBudgets budgets = groups.getGroup(signed).budgets;
+      ClientId client = signed.request().getClient();
       readyNanos =
           Math.max(
               readyNanos,
-              groups
-                  .getGroup(signed)
-                  .budgets
-                  .getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
+              isBasePrice
+                  ? budgets.getBaseReadyNanos(batch.proposer(), client)
+                  : budgets.getProposerReadyNanos(batch.proposer(), client));
     }
 
     return readyNanos;

@@ -180,9 +180,7 @@ final class Proposer {
   private void resendBatches(long nowNanos) {
     long timeoutNanos = Math.max(backoffNanos, schedule.getResendTimeoutNanos());
     if (context.isDue(sentNanos + timeoutNanos, nowNanos)) {
-      for (OpenBatch batch : openBatches.values()) {
-        peers.multicast(batch.frame, nowNanos);
-      }
+      peers.resendFrames(openBatches.values().stream().map(OpenBatch::frame).toList(), nowNanos);
       sentNanos = nowNanos;
       backoffNanos = Math.min(OrderingLimits.MAX_DELAY_NANOS, 2 * timeoutNanos);
       context.pollBy(nowNanos + backoffNanos);

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** The link to one incarnation of another slot, and what this replica holds against it. */
 final class Peer {
   /** The processing time that a peer may waste per second before its link is throttled. */
-  private static final int WASTE_MICROS_PER_SECOND = 5_000;
+  static final int WASTE_MICROS_PER_SECOND = 5_000;
 
-  private static final int WASTE_BURST_MICROS = 25_000;
+  static final int WASTE_BURST_MICROS = 25_000;
   private static final int FETCH_BYTES_PER_SECOND = 32 << 20;
   private static final int FETCH_BURST_BYTES = 2 << 20;
 

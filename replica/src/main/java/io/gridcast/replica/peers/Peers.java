@@ -3,6 +3,7 @@ package io.gridcast.replica.peers;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.Placement;
@@ -59,12 +60,21 @@ public final class Peers implements LinkListener {
   private final Listener listener;
   private final FailureDetector detector;
   private final List<Peer> peers = new ArrayList<>();
+
+  /** Half of what each peer lets this replica waste, since a client can cause any resend. */
+  private final TokenBucket resendBudget;
+
   private int restrictedSlotMask;
 
   public Peers(ReplicaContext context, Listener listener) {
     this.context = context;
     this.listener = listener;
     this.detector = new FailureDetector(context);
+    resendBudget =
+        new TokenBucket(
+            Peer.WASTE_MICROS_PER_SECOND / 2.0,
+            Peer.WASTE_BURST_MICROS / 2.0,
+            context.getPorts().clock().getAsLong());
   }
 
   /** Returns what a peer charges for a frame of {@code byteCount} bytes that achieved nothing. */
@@ -181,6 +191,14 @@ public final class Peers implements LinkListener {
     }
   }
 
+  /** Multicasts {@code frames} again, unless the peers could take that for a flood. */
+  public void resendFrames(List<byte[]> frames, long nowNanos) {
+    double wasteMicros = frames.stream().mapToDouble(frame -> getWasteMicros(frame.length)).sum();
+    if (resendBudget.tryTake(wasteMicros, nowNanos)) {
+      frames.forEach(frame -> multicast(frame, nowNanos));
+    }
+  }
+
   /** Returns whether {@code slot} answers promptly and is not known to misbehave. */
   public boolean isResponsive(int slot, long nowNanos) {
     Peer peer = findPeer(slot);
@@ -272,9 +290,17 @@ public final class Peers implements LinkListener {
         peer.awaitsFetchBudget = true;
         peer.updateReading();
       }
-    } else if (peer.fetchCredit-- <= 0 || FailureDetector.isFlooding(peer)) {
-      peer.fetchCredit = 0;
-      chargeUnproductiveFrame(slot, 0, nowNanos);
+    } else {
+      takeFetchCredit(peer, nowNanos);
+    }
+  }
+
+  /** A fetch that a commit explains is no waste, also if it is refused or its sender is accused. */
+  private void takeFetchCredit(Peer member, long nowNanos) {
+    if (member.fetchCredit > 0) {
+      member.fetchCredit--;
+    } else {
+      chargeUnproductiveFrame(member.slot, 0, nowNanos);
     }
   }
 
@@ -283,8 +309,8 @@ public final class Peers implements LinkListener {
     Peer peer = findPeer(slot);
     if (peer != null && !peer.isMemberOf(context.getView())) {
       chargeFetch(slot, 0, nowNanos);
-    } else {
-      chargeUnproductiveFrame(slot, 0, nowNanos);
+    } else if (peer != null) {
+      takeFetchCredit(peer, nowNanos);
     }
   }
 
