@@ -13,6 +13,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Why the quorum is 4](quorum-of-four.md)
 - [Lanes and wormhole votes, or a sequencer with an attested counter](sequencer-alternative.md)
 - [The split of the modules](modules.md)
+- [Fixes that change what an entry computes](rules-of-a-version.md)
 
 ### Ordering
 

@@ -41,7 +41,13 @@ public enum ReleaseFixture {
 
   /** Unpacks {@code names}, or everything if there are none. */
   public Path unpackInto(Path directory, String... names) throws IOException, InterruptedException {
-    String archive = "../upgrade/fixtures/" + getRelease() + "/data.tar.xz";
+    return unpackRelease(getRelease().toString(), directory, names);
+  }
+
+  /** The same for any release, also one whose data needs no conversion. */
+  public static Path unpackRelease(String release, Path directory, String... names)
+      throws IOException, InterruptedException {
+    String archive = "../upgrade/fixtures/" + release + "/data.tar.xz";
     List<String> command = new ArrayList<>(List.of("tar", "--extract", "--file", archive));
     command.addAll(List.of("--directory", Files.createDirectories(directory).toString()));
     command.addAll(List.of(names));

@@ -1,0 +1,151 @@
+package io.gridcast.cli;
+
+import static io.gridcast.cli.UpgradeIT.findBasePort;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.Installation.Run;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.GroupClient;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.upgrade.ReleaseFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the data of release 0.4.0, which needs no conversion. Its hosts were killed with entries
+ * after their last checkpoint. {@code dev} starts them on the release's image, and then rolls out
+ * the present one.
+ */
+class ReleasedDataIT {
+  @TempDir Path scratch;
+  private Installation gridcast;
+
+  /** Group 1 was frozen for a move to shard 0. */
+  @Test
+  void cellServesAllDataAndFinishesItsMove() throws Exception {
+    unpackFixture("grid", "expected", "alarms.cursor");
+    try (Run dev = startCell("grid", 2)) {
+      dev.waitUntilReady();
+      assertPrints("points-0", "read --dir grid --substation 0 --json");
+      assertPrints("tags", "tag list --dir grid --substation 0");
+      assertThat(getLines("read --dir grid --substation 0 --history"))
+          .containsAll(readExpected("history-0"));
+      assertThat(
+              getLines(
+                  "watch --dir grid --console 0 --group 0 --stream alarms --count 9 --cursor alarms.cursor"))
+          .isEqualTo(readExpected("alarms").subList(12, 21));
+
+      getLines("group move --dir grid --group 1 --shard 0");
+
+      assertPrints("points-1", "read --dir grid --substation 1 --json");
+    }
+  }
+
+  @Test
+  void gridBackupRestores() throws Exception {
+    unpackFixture("backups/grid", "expected");
+    try (Run dev = startCell("new", 2, "--groups", 2)) {
+      dev.waitUntilReady();
+
+      getLines("restore --dir new --from backups/grid");
+
+      assertPrints("backup-points-0", "read --dir new --substation 0 --json");
+      assertPrints("points-1", "read --dir new --substation 1 --json");
+      assertPrints("tags", "tag list --dir new --substation 0");
+    }
+  }
+
+  /** Substation 2 had its fault after the backup, and just before the kill. */
+  @Test
+  void extensionKeepsItsStateAndItsBackupRestores() throws Exception {
+    unpackFixture("feeder", "backups/feeder");
+    try (Run dev = startCell("feeder", 1)) {
+      dev.waitUntilReady();
+      assertThat(getFeederStatus("feeder", 1)).startsWith("breaker_failed");
+      Installation.waitUntil(
+          "the timer", () -> getFeederStatus("feeder", 2).startsWith("breaker_failed"));
+    }
+    try (Run dev = startCell("new", 1, "--application", "feeder/application.jar")) {
+      dev.waitUntilReady();
+
+      getLines("restore --dir new --from backups/feeder");
+
+      assertThat(getFeederStatus("new", 1)).startsWith("breaker_failed");
+      assertThat(getFeederStatus("new", 2)).isEqualTo("in_service");
+    }
+  }
+
+  @Test
+  void applicationKeepsItsRowsAndItsBackupRestores() throws Exception {
+    unpackFixture("permits", "backups/permits");
+    try (Run dev = startCell("permits", 1)) {
+      dev.waitUntilReady();
+      assertThat(showPermit("permits", 13)).isEqualTo("bay 13 is held by console-0");
+    }
+    try (Run dev = startCell("new", 1, "--application", "permits/application.jar")) {
+      dev.waitUntilReady();
+      getLines("client add --dir new --console 0");
+
+      getLines("restore --dir new --from backups/permits");
+
+      assertThat(showPermit("new", 12)).isEqualTo("bay 12 is held by console-0");
+    }
+  }
+
+  @Test
+  void administratorsDirectoryBuildsAnImageAndKeepsItsBundles() throws Exception {
+    unpackFixture("fleet");
+    List<Path> bundles = FileTrees.listDirectory(scratch.resolve("fleet/clients"));
+
+    assertThat(getLines("image build --dir fleet")).singleElement().asString().hasSize(64);
+
+    assertThat(bundles)
+        .filteredOn(path -> path.toString().endsWith(".bundle"))
+        .isNotEmpty()
+        .allSatisfy(path -> assertThat(ClientBundle.read(path).groups()).isNotEmpty());
+  }
+
+  private void unpackFixture(String... names) throws Exception {
+    ReleaseFixture.unpackRelease("0.4.0", scratch, names);
+    gridcast = Installation.unpack(scratch);
+  }
+
+  private Run startCell(String name, int groupCount, Object... options) throws IOException {
+    List<Object> arguments =
+        new ArrayList<>(List.of("dev", "--dir", name, "--base-port", findBasePort(groupCount)));
+    arguments.addAll(List.of(options));
+    return gridcast.startCommand(arguments.toArray());
+  }
+
+  private String getFeederStatus(String cell, int substation) throws Exception {
+    return gridcast.getOutput("call", "--dir", cell, "query", "status " + substation);
+  }
+
+  private String showPermit(String cell, int bay) throws IOException {
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      GroupClient client =
+          runtime.connect(
+              ClientBundle.read(scratch.resolve(cell + "/clients/console-0.bundle")), 0);
+      return new String(client.query(("show " + bay).getBytes(UTF_8)).join().value(), UTF_8);
+    }
+  }
+
+  private void assertPrints(String expectedName, String command) throws Exception {
+    assertThat(getLines(command)).isNotEmpty().isEqualTo(readExpected(expectedName));
+  }
+
+  private List<String> getLines(String command) throws Exception {
+    return gridcast.getOutput((Object[]) command.split(" ", -1)).lines().toList();
+  }
+
+  private List<String> readExpected(String name) throws IOException {
+    return Files.readAllLines(scratch.resolve("expected/" + name + ".jsonl"));
+  }
+}
