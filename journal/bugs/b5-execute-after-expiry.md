@@ -20,7 +20,6 @@ other the network holds it, and all that follows it, until after the expiry. An 
 a link may be idle for t3, so it receives the same bytes in a legal order and executes the second too. Types 58 to 63 carry a time, but
 they cannot be the default: an outstation may support only one of the two sets, and may ignore the tag.
 
-**Test.** `GatewayCommandOrderTest.doesNotWriteCommandThatExpiresWhileThreadIsSuspended`. Expected to fail:
-`doesNotWriteCommandThatExpiresWhileProcessIsSuspended`.
+**Test.** `CommandScenarioTest.frameOfSuspendedGatewayDoesNotArriveAfterItsExpiryWithoutATimeTag` is expected to fail. It replaces the expected failure that 0.4.0 deleted.
 
 **Outcome in 0.4.0.** Closed as impossible without time tags. With them, the tag is now at most the expiry less the outstation's window, so the outstation refuses a late frame. See [the gateway as a pipe](../gateway-pipe.md).

@@ -17,4 +17,4 @@ delivery only moves that last input. The exposure is thus the events issued up t
 **Test.** `ForkTest.frozenClientWithholdsEventThatWasIssuedAndExpiredDuringThePause`.
 `frozenClientWithholdsEventThatExpiredMeanwhile` is the remaining case, and is expected to fail.
 
-**Outcome in 0.4.0.** The gateway's time tags let the outstation refuse a late command (`CommandScenarioTest.frameOfSuspendedGatewayCanBeLateAndItsTimeTagShowsThat`). That a client cannot notice the pause is now an assumption of the threat model. The test that expected it to is deleted, since the argument above shows that no client can pass it. See [the gateway as a pipe](../gateway-pipe.md).
+**Outcome in 0.4.0.** The gateway's time tags let the outstation refuse a late command (`CommandScenarioTest.frameOfSuspendedGatewayCanBeLateAndItsTimeTagShowsThat`). That a client cannot notice the pause is now an assumption of the threat model. That release deleted the expected failure, which has since been restored. See [the gateway as a pipe](../gateway-pipe.md).

@@ -17,6 +17,7 @@ lease lapsed, after 5 to 10 s. The takeover took 3.8 s, but [short outages lost 
 **Why the rest is open.** The active gateway sees the same silence whether only its own link is cut or the standby's too. In the first case it must close
 after 3 s. In the second it must not, since an outstation without an event buffer loses the events between two connections.
 
-**Test.** `GatewayTakeoverTest.gatewayWithoutGroupLeavesOnlyConnectionToStandby`. Expected to fail: `standbyGetsOnlyConnectionAsSoonAsItHasLease`.
+**Test.** `TakeoverScenarioTest.standbyGetsOnlyConnectionWithin11Seconds`. Expected to fail: `standbyGetsOnlyConnectionAsSoonAsItHasLease`. Release 0.4.0 had replaced that by a test that required
+a takeover of over 7 s. That limit now applies only where it is right, while neither gateway reaches the group.
 
 **Outcome in 0.4.0.** Closed as impossible: a gateway cannot tell whether its standby is cut off too. The manual lists it with the limits of IEC 104. See [the gateway as a pipe](../gateway-pipe.md).

@@ -9,7 +9,7 @@
 | | what was loosened | outcome |
 | --- | --- | --- |
 | F2 | a storm's p99 of 30 ms | Restored for 2 mixes. With `EQUIVOCATE` and `LIE` it is 63 to 111 ms: **expected failure**. The client's rules are not the cause: without its pacer and its primary, seed 2 has the same 86 ms. All of its slow messages fall in the first second of the attack. |
-| F2 | bursts at 25 and 60 times the rate, with repeated switches, a p99 of 20 ms and a maximum of 25 | Restored at 25. At 60, 6 of 12 seeds missed a limit, by up to 17 ms. Since direct votes go up to 8,000 a second that rate causes no switch: seeds 3 to 10 pass, and seed 11 has a maximum of 25.2 ms. **Expected failure** over seeds 3 to 34. With a switch at 4,000, seeds 3 and 4 must stay below 50 and 100 ms. |
+| F2 | bursts at 25 and 60 times the rate, with repeated switches, a p99 of 20 ms and a maximum of 25 | Restored at 25, and with switches again in `switchesToProposalsKeepTheStrictLimits`, after a higher direct rate had removed them. At 60, 6 of 12 seeds missed a limit, by up to 17 ms. Since direct votes go up to 8,000 a second that rate causes no switch: seeds 3 to 10 pass, and seed 11 has a maximum of 25.2 ms. **Expected failure** over seeds 3 to 34. With a switch at 4,000, seeds 3 and 4 must stay below 50 and 100 ms. |
 | F2 | no hedge, fetch or accusation on slow disks | Restored. It holds in 51 of 52 runs with other seeds. |
 | F3 | the median under a slow proposer, without direct votes | Restored. It was 5.3 ms against a limit of 2.7, and members now skip peers whose pings lag. The margin is small: an intermediate commit had 3.0. A hostile proposer that answers pings promptly still costs one hedge delay. |
 | F3 | `STOLEN_KEYS` and `EXHAUST_HOST` are excluded | They always were: both act outside the replica's core. `RebuildScenarioTest` and `ContainmentTest` cover old keys and a host's resources. |

@@ -41,6 +41,18 @@ class ForkTest extends CursorFixture {
         .isEqualTo(EventRecorder.listCalls(failureCount - idleCount + 2, failureCount + 1));
   }
 
+  /** The pause begins after the client's last input, so no input differs from a run without it. */
+  @Test
+  @ExpectedFailure("frozen-client-delivers-expired")
+  void frozenClientWithholdsEventThatExpiredMeanwhile() {
+    subscribe(StreamStart.OLDEST);
+    group.emitEvent(Event.Kind.APPLICATION, group.getCellMicros() + 1_000_000, new byte[1]);
+    group.cellOffsetMicros += 60_000_000;
+    fixture.runFor(100 * MILLI);
+
+    assertThat(recorder.calls).containsExactly("start 1", "expired 1");
+  }
+
   @Test
   @ExpectedFailure("idle-cursor-outlasts-fork-list")
   void powerFailuresInvalidateNoCursorThatIsIdleThroughAllListedForks() {

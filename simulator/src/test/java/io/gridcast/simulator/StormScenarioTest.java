@@ -100,6 +100,17 @@ class StormScenarioTest {
     assertBurstLatencies(LOW_DIRECT_RATE, multiplier, seed, maxP99Millis, maxMillis);
   }
 
+  /** Each burst is above the direct rate, so the group switches to proposals and back. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void switchesToProposalsKeepTheStrictLimits(long seed) {
+    AttackedGroup shard =
+        assertBurstLatencies(
+            CellSettings.DEFAULT.withMaxDirectRequestsPerSecond(1500), 25, seed, 20, 25);
+
+    assertThat(shard.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isPositive();
+  }
+
   @Test
   @ExpectedFailure("weakened-fault-tests")
   void shortBurstOfSixtyTimesTheRateIsAsFastAsOneOfTwentyFive() {
@@ -108,7 +119,7 @@ class StormScenarioTest {
     }
   }
 
-  private static void assertBurstLatencies(
+  private static AttackedGroup assertBurstLatencies(
       CellSettings settings, int multiplier, long seed, long maxP99Millis, long maxMillis) {
     AttackedGroup shard = new AttackedGroup(settings, 30, seed);
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
@@ -124,6 +135,7 @@ class StormScenarioTest {
             .isLessThan(maxMillis * Nanos.MILLISECOND);
       }
     }
+    return shard;
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.gridcast.gateway.outstation.Equipment.Response;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -149,6 +150,22 @@ class CommandScenarioTest extends ScenarioFixture {
     assertThat(awaitResult(commandNumber).status()).isEqualTo(UNKNOWN);
     advanceTime(5000);
     assertThat(substation.requests).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("b5-execute-after-expiry")
+  void frameOfSuspendedGatewayDoesNotArriveAfterItsExpiryWithoutATimeTag() {
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    claimCommand(createCommand(DIRECT_OPERATE).withLifetime(2000));
+    primary.socket.stallConnection(2500);
+    advanceTime(500);
+    primary.pauseProcess(5000);
+    advanceTime(1500);
+    int timelyCount = substation.requests.size();
+
+    advanceTime(5000);
+
+    assertThat(substation.requests).hasSize(timelyCount);
   }
 
   /** bug-b5-execute-after-expiry: only the outstation can refuse a frame that was held back. */

@@ -11,6 +11,7 @@ import io.gridcast.gateway.outstation.Equipment.Decision;
 import io.gridcast.gateway.outstation.Equipment.Response;
 import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
 import io.gridcast.gateway.outstation.OutstationVariant.EventBuffer;
+import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,14 +156,36 @@ class TakeoverScenarioTest extends ScenarioFixture {
     assertThat(substation.startedLinks).hasSize(2);
   }
 
-  /** bug-late-takeover-with-one-connection: the gateway cannot tell whose uplink is cut. */
   @Test
-  void keepsOnlyConnectionFor8SecondsWithoutGroup() {
+  void standbyGetsOnlyConnectionWithin11Seconds() {
+    assertTakeoverOfOnlyConnection(11_000);
+  }
+
+  /** The limit is that of {@link #waitingCommandShortensTakeover}. */
+  @Test
+  @ExpectedFailure("late-takeover-with-one-connection")
+  void standbyGetsOnlyConnectionAsSoonAsItHasLease() {
+    assertTakeoverOfOnlyConnection(5000);
+  }
+
+  /** An outstation without an event buffer loses the events between two connections. */
+  @Test
+  void keepsOnlyConnectionFor7SecondsWhileNoGatewayReachesTheGroup() {
+    startSettledGateway(UNBUFFERED.withDeviation(Deviation.ONE_CONNECTION));
+    startStandby();
+    primary.uplink.setOutage(UNLIMITED_MILLIS);
+    standby.uplink.setOutage(UNLIMITED_MILLIS);
+    sendCommand(SELECT);
+
+    assertThat(simulation.advanceUntil(() -> !primary.isConnected(), 7000)).isFalse();
+  }
+
+  private void assertTakeoverOfOnlyConnection(long timeoutMillis) {
     startSettledGateway(UNBUFFERED.withDeviation(Deviation.ONE_CONNECTION));
     startStandby();
     primary.uplink.setOutage(UNLIMITED_MILLIS);
     sendCommand(SELECT);
-    assertThat(waitUntil(standby::isConnected, 11_000)).isGreaterThan(7000);
+    waitUntil(standby::isConnected, timeoutMillis);
   }
 
   @Test
