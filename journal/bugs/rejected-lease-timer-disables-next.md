@@ -8,6 +8,6 @@
 
 **Fix.** A timer that is overdue by a lease's duration is set again, at the lease's expiry. Moving it sooner would postpone the stale points that a pending one publishes.
 
-**Cost.** None. A gateway that is killed within 4 s of the rejection still raises its alarm only at the next lease message.
+**Cost.** None. A gateway that is killed within 20 s of the rejection still raises its alarm only at the next lease message.
 
 **Test.** `GatewayLeaseTest.leaseHasATimerAlthoughAnEarlierTimersCallWasRejected`.
