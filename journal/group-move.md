@@ -25,7 +25,7 @@ The rejected options were compared on paper only.
 
 A client of the frozen group still gets the source's certificates, so a cursor can name an index above the snapshot. To the fork check that is a withdrawn entry.
 The arrival's index is therefore raised by one for each microsecond since the freeze. A cold start in that time adds a fork that the snapshot lacks,
-so the target takes no snapshot from before its epoch, and the command exports again.
+so a member of the target votes for no snapshot [from before its admission](bugs/restart-in-move-changes-history.md), and the command exports again.
 
 ## Limits that follow the placement
 
@@ -43,6 +43,23 @@ as many again. That margin is an estimate: no shard was filled to test it.
 - A backup with an added group was written, but could not be read: its index bounded the groups by the initial count. The test over two cells found it.
 - The sandbox derived a user id from the shard's id and the number of cells, so an added cell would have given two shards one user. Found by reading.
 - A staged manifest that is replaced frees its files before the next one's list arrives, so each round would have copied everything again. Found by reading.
+
+## Leads of the review of 0.4.0
+
+| lead | outcome |
+| --- | --- |
+| The last copy of the files counts as no progress, so a slow link ends the command in the pause. | True from reading, and changed. Only a copy after a stalled adoption does not count. It has no test. |
+| A wrong move after an undone one, or a move back after a truncation of the source, never ends. | [Fixed](bugs/rollback-of-two-moves-pauses-group.md). |
+| A fallback in the target, or disks from before a group was added and moved, leave a group that nothing can fill. | [Fixed](bugs/truncation-deletes-moved-group.md). |
+| A repeat drops the writes of a source that serves again. | [Fixed](bugs/repeated-move-drops-writes.md). |
+| After a format in phase `ADOPTED`, the absent source never answers `RELEASE`. | Fixed: a source that commits placements and stays silent counts as released. |
+| A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
+| One shard activates a version during the pause. | Open. The group waits for the other shard's activation, since a freeze is final. The command now names that cause. |
+| A move into a truncated shard expires the group's earlier commands and shelvings. | Open, and true from reading: a group's epoch is at least its shard's, at the replicas and the clients. |
+| A host with an old placement founds other groups after a format. | Open, and not run. The founders come from the host's file, and must come from the log. |
+| A truncation gave up a write from before the time at which all directories were copied. | No bug, and seen again. The copy's checkpoint was older than the last two, so the log no longer named the batches after it. The command printed that checkpoint's time, as the manual says. |
+| The vote waits for a checkpoint that nothing requests. | No bug: each committed placement makes a checkpoint due. The one pause of 8.4 s is not explained. |
+| A group that returns with an open compaction step, whose record this shard has just committed, gets no vote for it. | Open, and not reproduced. The step must commit between the last export and the deletion, and not in the other shard. A rebuild ends it. |
 
 ## Measured
 

@@ -7,6 +7,8 @@ Nothing is lost: with 2 hostile hosts' replicas, a kill of 3 hosts' replicas and
 
 **Built.** The move runs in a child process with its own session. The child finishes a pause without its parent, and the parent replaces a killed child.
 
+The alarm `group_paused` [names the command](status-hides-paused-group.md) to repeat.
+
 **Not built.** The shards could finish a move themselves, with a placement that is signed in advance. Each target member would then need a client of the source shard.
 A freeze that times out needs the same, since the source must learn whether the target has adopted.
 

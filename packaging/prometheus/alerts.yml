@@ -97,7 +97,7 @@ groups:
       - alert: GridcastSafetyAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"fork|diverged|divergence_undecided|data_missing|files_lost|exposure_exceeded|throttled"}) > 0
+          (gridcast_alarms{type=~"fork|diverged|divergence_undecided|data_missing|files_lost|exposure_exceeded|throttled|group_paused"}) > 0
         labels: {severity: critical}
         annotations:
           summary: Cell {{ $labels.cell }} has the alarm {{ $labels.type }}; gridcast status gives details.

@@ -63,6 +63,10 @@ final class CellPlacement {
             Placement.PINNED_VERSION, signed.hosts(), List.of(pinned), signed.keys(), new byte[0]);
   }
 
+  boolean isPinned() {
+    return getVersion() == Placement.PINNED_VERSION;
+  }
+
   long getVersion() {
     return placement == null ? Placement.NO_VERSION : placement.version();
   }

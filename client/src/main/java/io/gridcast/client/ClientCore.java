@@ -79,7 +79,7 @@ public final class ClientCore {
     this.placement = placement;
     budget = new MessageBudget(settings);
     completions = new Completions(budget);
-    lease = new Lease(access.descriptor(), verifier, random);
+    lease = new Lease(access.descriptor(), verifier, random, placement.isPinned());
 
     LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
     ShardRoute route = new ShardRoute(access.descriptor(), placement, network);

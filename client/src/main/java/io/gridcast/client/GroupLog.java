@@ -47,13 +47,13 @@ final class GroupLog {
 
   /**
    * Continues with the log that {@code newOrigin} and {@code shardForks} describe, and returns
-   * whether that has every entry which the client has seen. Only a restore changes an origin within
-   * a shard.
+   * whether that has every entry which the client has seen. Within a shard, an origin changes by a
+   * restore, which adds an earlier history, or by a move and the move back.
    */
   boolean adoptOrigin(int newShardId, GroupOrigin newOrigin, List<Fork> shardForks) {
     List<Fork> newForks = newOrigin.listForks(shardForks);
     boolean isContinued =
-        (newShardId != shardId || newOrigin.equals(origin))
+        (newShardId != shardId || newOrigin.earlierHistories().equals(origin.earlierHistories()))
             && !getLastEntry().isWithdrawn(newForks);
     if (!isContinued) {
       lastIndex = 0;

@@ -35,6 +35,12 @@ final class Lease {
   private final GroupDescriptor descriptor;
   private final Verifier verifier;
   private final RandomGenerator random;
+
+  /**
+   * A pinned client also sees its shard's rows of the group being deleted or replaced by a move.
+   */
+  private final boolean isPinned;
+
   private final CellClock clock = new CellClock();
   private final ArrayDeque<Nonce> nonces = new ArrayDeque<>();
   private GroupLog groupLog = new GroupLog();
@@ -64,7 +70,8 @@ final class Lease {
   /** When a restore was detected, or 0. Earlier certificates may be of the views that it undid. */
   private long restoredMicros;
 
-  Lease(GroupDescriptor descriptor, Verifier verifier, RandomGenerator random) {
+  Lease(GroupDescriptor descriptor, Verifier verifier, RandomGenerator random, boolean isPinned) {
+    this.isPinned = isPinned;
     this.descriptor = descriptor;
     this.verifier = verifier;
     this.random = random;
@@ -179,11 +186,15 @@ final class Lease {
    * member that lags can confirm a replaced origin, so only a later one counts.
    */
   void acceptOrigin(GroupOrigin origin) {
-    if (hasOrigin && !origin.isLaterThan(groupLog.getOrigin())) {
+    boolean isReplaced =
+        isPinned && groupLog.isInShard(shardId) && !origin.equals(groupLog.getOrigin());
+    if (isReplaced) {
+      groupLog = new GroupLog();
+    } else if (hasOrigin && !origin.isLaterThan(groupLog.getOrigin())) {
       return;
     }
     hasOrigin = true;
-    if (!groupLog.adoptOrigin(shardId, origin, forks)) {
+    if (!groupLog.adoptOrigin(shardId, origin, forks) || isReplaced) {
       historyCount++;
       restoredMicros = certifiedMicros;
     }

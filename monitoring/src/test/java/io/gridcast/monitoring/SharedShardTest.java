@@ -2,6 +2,7 @@ package io.gridcast.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.monitoring.metrics.HostMonitor;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
@@ -10,7 +11,11 @@ import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.monitoring.status.StatusJson;
+import io.gridcast.protocol.CellKeys;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.GroupCounters;
@@ -23,9 +28,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +117,85 @@ class SharedShardTest {
         .containsExactly(
             "an application call failed: shard=1 group=2 ??",
             "an application call failed: shard=1 group=3 ??");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "2, 7, false", "3, 7, true"})
+  void reportsPausedGroupAsUnavailable(int pausedCount, int hostCount, boolean isUnavailable) {
+    List<HostReport> hosts = new ArrayList<>();
+    for (int slot = 0; slot < hostCount; slot++) {
+      HostBundle bundle = StatusFixtures.createBundle(inventory, slot, directory);
+      WormholeStatus status =
+          Objects.requireNonNull(StatusFixtures.createReport(bundle, 0).status());
+      GroupCounters frozen =
+          new GroupCounters(3, 0, 0, 0, 0, 0, "", Ownership.State.FROZEN, slot < pausedCount);
+      HostCounters counters =
+          new HostCounters(
+              Map.of(
+                  new ReplicaEndpoint(1, 0),
+                  GroupCountersFile.decodeCounters(
+                      GroupCountersFile.encodeCounters(List.of(frozen)))));
+      Placement placement =
+          new Placement(2, List.of(), bundle.getShards(), CellKeys.INITIAL, new byte[0])
+              .withAssignment(new GroupAssignment(3, 2, 1, 0, GroupAssignment.Phase.COPYING));
+      hosts.add(
+          new HostReport(
+              bundle,
+              1L,
+              status,
+              "",
+              counters.listPauseAlarms(status, placement),
+              bundle.getShards(),
+              counters));
+    }
+
+    DeploymentStatus status = StatusCollector.mergeReports(hosts);
+
+    GroupReport paused = status.findGroup(3).orElseThrow();
+    assertThat(paused.getHealth()).isEqualTo(isUnavailable ? Health.UNAVAILABLE : Health.DEGRADED);
+    assertThat(paused.alarms())
+        .hasSize(pausedCount)
+        .allMatch(alarm -> alarm.message().contains("gridcast group move --group 3 --shard 0"));
+    assertThat(status.findGroup(2).orElseThrow().getHealth()).isEqualTo(Health.HEALTHY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, RESERVED, [0]", "1, SERVING, []", "0, FROZEN, []", "0, ABSENT, [0]"})
+  void listsMovedGroupOfWhichNoShardHasRows(int shard, Ownership.State state, String expected) {
+    HostBundle bundle =
+        createBundle()
+            .withPlacement(
+                new Placement(
+                        2,
+                        inventory.getCellAddresses(0),
+                        createBundle().getShards(),
+                        CellKeys.INITIAL,
+                        new byte[0])
+                    .withAssignment(
+                        new GroupAssignment(0, 2, 0, 1, GroupAssignment.Phase.COMPLETE)));
+    HostCounters counters =
+        new HostCounters(
+            Map.of(
+                new ReplicaEndpoint(shard, 0),
+                List.of(new GroupCounters(0, 0, 0, 0, 0, 0, "", state, false))));
+    WormholeStatus answer = StatusFixtures.createReport(createBundle(), 0).status();
+
+    DeploymentStatus status =
+        StatusCollector.mergeReports(
+            List.of(
+                new HostReport(bundle, 1L, answer, "", List.of(), bundle.getShards(), counters)));
+
+    assertThat(status.listMovedGroupsWithoutData(1)).hasToString(expected);
+    assertThat(status.listMovedGroupsWithoutData(0)).isEmpty();
+  }
+
+  @Test
+  void readsCountersOfVersion1() {
+    Encoder file = new Encoder(64).putByte(1).putInt(1).putInt(3);
+    LongStream.rangeClosed(1, 5).forEach(file::putLong);
+
+    assertThat(GroupCountersFile.decodeCounters(file.putBytes(new byte[0]).toBytes()))
+        .containsExactly(new GroupCounters(3, 1, 2, 3, 4, 5, ""));
   }
 
   private DeploymentStatus mergeReport(HostReport report, List<Alarm> alarms) {

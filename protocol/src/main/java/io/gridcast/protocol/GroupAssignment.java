@@ -32,6 +32,10 @@ public record GroupAssignment(int group, long id, int sourceShard, int targetSha
         : new GroupAssignment(group, id, sourceShard, targetShard, newPhase);
   }
 
+  public GroupAssignment withId(long newId) {
+    return new GroupAssignment(group, newId, sourceShard, targetShard, phase);
+  }
+
   /** Returns the shard that the group's clients use. */
   public int getRoutedShard() {
     return phase == Phase.COPYING ? sourceShard : targetShard;

@@ -3,6 +3,7 @@ package io.gridcast.replica;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.nio.charset.StandardCharsets;
 
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
  * values.
  *
  * @param failure the location of the group's last rejected call in the last 5 minutes, or empty
+ * @param isPaused whether the placement has routed the group here for seconds without its serving
  */
 public record GroupCounters(
     int group,
@@ -19,9 +21,32 @@ public record GroupCounters(
     long latencyP50Micros,
     long latencyP99Micros,
     long stateBytes,
-    String failure)
+    String failure,
+    Ownership.State ownership,
+    boolean isPaused)
     implements Encodable {
-  public static GroupCounters readFrom(Decoder decoder) {
+  /** Those of a group that serves. */
+  public GroupCounters(
+      int group,
+      long appliedMessages,
+      long lateRequests,
+      long latencyP50Micros,
+      long latencyP99Micros,
+      long stateBytes,
+      String failure) {
+    this(
+        group,
+        appliedMessages,
+        lateRequests,
+        latencyP50Micros,
+        latencyP99Micros,
+        stateBytes,
+        failure,
+        Ownership.State.SERVING,
+        false);
+  }
+
+  public static GroupCounters readFrom(Decoder decoder, boolean hasOwnership) {
     return new GroupCounters(
         decoder.getBoundedInt("group", Integer.MAX_VALUE),
         decoder.getCounter(),
@@ -31,7 +56,9 @@ public record GroupCounters(
         decoder.getCounter(),
         new String(
             decoder.getBytes(WormholeCall.FailureReport.MAX_LOCATION_BYTES),
-            StandardCharsets.US_ASCII));
+            StandardCharsets.US_ASCII),
+        hasOwnership ? decoder.getEnum(Ownership.State.values()) : Ownership.State.SERVING,
+        hasOwnership && decoder.getBoolean());
   }
 
   @Override
@@ -39,5 +66,6 @@ public record GroupCounters(
     encoder.putInt(group).putLong(appliedMessages).putLong(lateRequests);
     encoder.putLong(latencyP50Micros).putLong(latencyP99Micros).putLong(stateBytes);
     encoder.putBytes(failure.getBytes(StandardCharsets.US_ASCII));
+    encoder.putEnum(ownership).putBoolean(isPaused);
   }
 }

@@ -20,12 +20,16 @@ import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.TransferStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** One group within a replica: its state, entries, rounds and clients. It sees no other group. */
 final class GroupReplica implements GroupStatus {
   // The checkpoint that a group asks for has this long to commit before its requests wait.
   private static final int THROTTLED_UNSAVED_BYTES = 3 * MaintenanceVoter.CHECKPOINT_BYTES / 2;
   private static final int MAX_UNSAVED_BYTES = 2 * MaintenanceVoter.CHECKPOINT_BYTES;
+
+  /** A move's own pause is shorter. */
+  private static final long MIN_REPORTED_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ShardParts shard;
   private final GroupContext context;
@@ -41,6 +45,7 @@ final class GroupReplica implements GroupStatus {
   private final GroupAdopter adopter;
   private long appliedMessageCount;
   private boolean isActive;
+  private long pauseStartNanos = Long.MAX_VALUE;
 
   /** The group is in {@code activeGroups} from each request for a poll until it has no deadline. */
   GroupReplica(int group, ShardParts shard, List<GroupReplica> activeGroups) {
@@ -180,7 +185,11 @@ final class GroupReplica implements GroupStatus {
     context.requestPoll();
   }
 
-  GroupCounters sampleCounters(long nowNanos) {
+  /** {@code isRouted} says whether the placement sends the group's clients to this shard. */
+  GroupCounters sampleCounters(boolean isRouted, long nowNanos) {
+    boolean isPaused =
+        isRouted && shard.context().isMember() && !executor.getOwnership().isServing();
+    pauseStartNanos = isPaused ? Math.min(pauseStartNanos, nowNanos) : Long.MAX_VALUE;
     latencies.advanceTo(nowNanos);
     return new GroupCounters(
         getGroup(),
@@ -189,7 +198,9 @@ final class GroupReplica implements GroupStatus {
         latencies.getP50Micros(),
         latencies.getP99Micros(),
         context.getStore().getStateBytes(),
-        roundDriver.getRecentFailure(nowNanos));
+        roundDriver.getRecentFailure(nowNanos),
+        executor.getOwnership().getState(),
+        isPaused && nowNanos - pauseStartNanos >= MIN_REPORTED_PAUSE_NANOS);
   }
 
   private void addToActive(List<GroupReplica> activeGroups) {

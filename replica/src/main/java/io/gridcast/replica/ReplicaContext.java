@@ -13,6 +13,7 @@ public final class ReplicaContext {
   private final AgreedTimeEstimator agreedTime = new AgreedTimeEstimator();
   private View view = View.INITIAL;
   private boolean isMember;
+  private long admissionMicros;
   private ViewLease lease = ViewLease.NONE;
   private long pollNanos;
   private long nextPollNanos = Long.MAX_VALUE;
@@ -94,6 +95,15 @@ public final class ReplicaContext {
 
   void setPollNanos(long nowNanos) {
     pollNanos = nowNanos;
+  }
+
+  /** Returns the agreed time of the view that made this incarnation a member. */
+  public long getAdmissionMicros() {
+    return admissionMicros;
+  }
+
+  void setAdmissionMicros(long micros) {
+    admissionMicros = micros;
   }
 
   void setView(View view) {

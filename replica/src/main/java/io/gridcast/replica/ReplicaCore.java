@@ -5,6 +5,7 @@ import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.delivery.ApplyScheduler;
 import io.gridcast.replica.delivery.BatchFetcher;
@@ -234,6 +235,9 @@ public final class ReplicaCore implements ReplicaHandler {
     if (entry instanceof LogEntry.BatchCommitted) {
       peers.addFetchCredit();
     } else if (entry instanceof LogEntry.ViewCommitted change && queue.isLive(entry)) {
+      if (!context.isMember()) {
+        context.setAdmissionMicros(change.timestampMicros());
+      }
       installView(change.view(), nowNanos);
     }
     queue.addEntry(entry, ordering.handleCommit(entry, nowNanos), nowNanos);
@@ -311,13 +315,19 @@ public final class ReplicaCore implements ReplicaHandler {
         ReplicaCounter.REJECTED_STATE,
         Math.max(counters.get(ReplicaCounter.REJECTED_STATE), statistics.rejectedCount()));
     counters.reportChanges(ports.wormhole(), nowNanos);
-    ports
-        .host()
-        .exportCounters(
-            groups.values().stream()
-                .filter(group -> !group.isAbsent())
-                .map(group -> group.sampleCounters(nowNanos))
-                .toList());
+    ports.host().exportCounters(sampleGroups(nowNanos));
+  }
+
+  private List<GroupCounters> sampleGroups(long nowNanos) {
+    if (delivery == null || !delivery.isRestored()) {
+      return List.of(); // No group's ownership is known yet.
+    }
+    List<Integer> routedGroups =
+        placements.getPlacement().getShard(context.getSettings().shard()).groups();
+    return groups.values().stream()
+        .map(group -> group.sampleCounters(routedGroups.contains(group.getGroup()), nowNanos))
+        .filter(sample -> sample.ownership() != Ownership.State.ABSENT || sample.isPaused())
+        .toList();
   }
 
   private final class ShardRouter implements ShardListener {

@@ -8,36 +8,21 @@ import io.gridcast.client.CursorPositions;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
-import io.gridcast.hostile.Attack;
-import io.gridcast.hostile.AttackKind;
-import io.gridcast.hostile.AttackOrder;
-import io.gridcast.hostile.HostileReplica;
 import io.gridcast.protocol.Event;
-import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.replica.GroupCounters;
-import io.gridcast.replica.ReplicaSettings;
-import io.gridcast.simulator.attack.HostileWrapper;
-import io.gridcast.simulator.cluster.CellSettings;
-import io.gridcast.simulator.cluster.ReplicaWrapper;
-import io.gridcast.simulator.cluster.SharedPlacement;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
-import io.gridcast.simulator.cluster.SimulatedHost;
-import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.storage.backup.GroupMove;
 import io.gridcast.testing.ExpectedFailure;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,24 +30,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups are added and moved under traffic. The checkers follow each group across shards. */
-class GrowthScenarioTest implements AutoCloseable {
-  private static final long MAX_PAUSE_NANOS = 2 * Nanos.SECOND;
-  private static final List<AttackKind> ATTACKS =
-      List.of(AttackKind.CORRUPT_STATE, AttackKind.LIE, AttackKind.FALSE_ACK);
-
-  private Scenario scenario;
-  private SharedPlacement placements;
-  private MoveClient administrator;
-
+class GrowthScenarioTest extends GrowthFixture {
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("gridcast.firstSeed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("gridcast.seedCount", 12));
-  }
-
-  @AfterEach
-  @Override
-  public void close() {
-    scenario.environment.close();
   }
 
   @ParameterizedTest
@@ -215,43 +186,6 @@ class GrowthScenarioTest implements AutoCloseable {
     assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
   }
 
-  private void startCell(
-      long seed, int groupsPerShard, boolean isVerified, List<AttackKind> kinds) {
-    scenario =
-        new Scenario(
-            CellSettings.DEFAULT
-                .withLayout(new CellSettings.Layout(2, groupsPerShard, false))
-                .withCheckpointIntervalMicros(ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS),
-            seed,
-            environment -> {
-              environment.useSharedPlacement();
-              if (isVerified) {
-                environment.useVerifiedVersions();
-              }
-            });
-    placements = scenario.environment.findSharedPlacement().orElseThrow();
-    if (kinds.isEmpty()) {
-      return;
-    }
-    List<Attack> attacks = kinds.stream().map(Attack::createDefault).toList();
-    for (SimulatedShard shard : scenario.cell.getShards()) {
-      List<Integer> slots = List.of(2 * shard.getId(), 2 * shard.getId() + 1);
-      shard.setWrapperFactory(
-          replica -> {
-            if (!slots.contains(replica.getSlot())) {
-              return ReplicaWrapper.NONE;
-            }
-            HostileReplica hostile = new HostileReplica();
-            shard.compromiseReplica(replica);
-            hostile.setOrder(
-                new AttackOrder(replica.getIncarnation(), attacks, false, slots, 50, seed));
-            return new HostileWrapper(hostile);
-          });
-    }
-    cutAllPower();
-    scenario.cell.runFor(15 * Nanos.SECOND);
-  }
-
   private List<Long> listViewNumbers() {
     List<Long> numbers = new ArrayList<>();
     EventListener listener =
@@ -278,52 +212,6 @@ class GrowthScenarioTest implements AutoCloseable {
     return numbers;
   }
 
-  private void signMove(int target) {
-    placements.signAssignment(
-        new GroupAssignment(
-            scenario.group.getId(),
-            placements.getNewest().version() + 1,
-            1 - target,
-            target,
-            GroupAssignment.Phase.COPYING));
-  }
-
-  private GroupMove runMoveUntil(GroupMove.Step step) {
-    if (administrator != null) {
-      administrator.process.kill();
-    }
-    administrator = new MoveClient(scenario);
-    GroupMove move = administrator.startMove();
-    waitForStep(move, step);
-    return move;
-  }
-
-  private void waitForStep(GroupMove move, GroupMove.Step step) {
-    scenario.cell.runUntil(
-        () -> {
-          assertThat(countServingShards()).isLessThan(2);
-          return move.getStep().compareTo(step) >= 0;
-        },
-        100 * Nanos.SECOND);
-    assertThat(move.getStep()).isGreaterThanOrEqualTo(step);
-  }
-
-  /** Counts the shards in which a quorum of members, with the hostile ones, would serve. */
-  private long countServingShards() {
-    return scenario.cell.getShards().stream()
-        .filter(
-            shard ->
-                shard.getReplicas().stream()
-                        .filter(
-                            replica ->
-                                replica.isHostile()
-                                    || (shard.isMember(replica)
-                                        && replica.servesGroup(scenario.group.getId())))
-                        .count()
-                    >= Thresholds.QUORUM)
-        .count();
-  }
-
   private void injectFault(SeededRandom random) {
     int shard = random.nextInt(2);
     int slot = 4 + random.nextInt(3);
@@ -334,12 +222,6 @@ class GrowthScenarioTest implements AutoCloseable {
       case 3 -> scenario.faults.loseReplicaDisk(shard, slot, false);
       default -> Faults.ALL_HOSTS.forEach(host -> scenario.faults.killReplica(shard, host));
     }
-  }
-
-  private void cutAllPower() {
-    scenario.cell.getHosts().forEach(host -> host.cutPower(0));
-    scenario.cell.runFor(100 * Nanos.MILLISECOND);
-    scenario.cell.getHosts().forEach(SimulatedHost::endOutage);
   }
 
   private StreamCursor openCursor(SimulatedClient client, StreamStart start) {
@@ -363,27 +245,5 @@ class GrowthScenarioTest implements AutoCloseable {
                     .subscribe(StreamId.OUTBOX, start, listener, opened::completeExceptionally));
     scenario.waitUntil("the subscription", opened::isDone);
     return opened.join();
-  }
-
-  /** Every client gets an answer and all its events, and no history has changed. */
-  private void finishRun() {
-    scenario.runTraffic(20, 15 * Nanos.SECOND);
-    int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
-    scenario.workload.getClients().get(0).restartProcess();
-    scenario.sendMessages(100);
-    scenario.waitUntil("all events", scenario.workload::isIdle);
-    assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
-    assertThat(scenario.getCoverage("HISTORY_CHANGE") + scenario.getCoverage("STREAM_GAP"))
-        .isZero();
-    for (SimulatedShard shard : scenario.cell.getShards()) {
-      for (SimulatedReplica replica : shard.getReplicas()) {
-        if (!replica.isHostile() && shard.isMember(replica)) {
-          assertThat(replica.getGroupCounters())
-              .map(GroupCounters::group)
-              .containsExactlyInAnyOrderElementsOf(
-                  placements.getNewest().getShard(shard.getId()).groups());
-        }
-      }
-    }
   }
 }

@@ -9,6 +9,7 @@ import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SharedPlacement;
+import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.LinkNetwork;
@@ -27,10 +28,15 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One run of an administrator's command, which publishes placements and may move a group. */
 final class MoveClient {
   final SimulatedProcess process;
+
+  /** The process pauses when its move first is in this step. */
+  GroupMove.@Nullable Step pauseStep;
+
   private final Scenario scenario;
   private final Environment environment;
   private final SharedPlacement placements;
@@ -39,14 +45,18 @@ final class MoveClient {
   private final List<LongUnaryOperator> pollers = new ArrayList<>();
 
   MoveClient(Scenario scenario) {
+    this(scenario, scenario.group);
+  }
+
+  MoveClient(Scenario scenario, SimulatedGroup group) {
     this.scenario = scenario;
     environment = scenario.environment;
     placements = environment.findSharedPlacement().orElseThrow();
     signer = environment.getKeys().createSigner();
     access =
         new GroupAccess(
-            scenario.group.issueCredential(BackupCell.ADMINISTRATOR, signer.getKey()),
-            scenario.group.getDescriptor());
+            group.issueCredential(BackupCell.ADMINISTRATOR, signer.getKey()),
+            group.getDescriptor());
     process =
         new SimulatedProcess(
             environment.getScheduler(),
@@ -60,7 +70,7 @@ final class MoveClient {
                 .orElse(Long.MAX_VALUE));
   }
 
-  /** Starts or continues the move that the newest placement has for the scenario's group. */
+  /** Starts or continues the move that the newest placement has for its group. */
   GroupMove startMove() {
     GroupAssignment assignment =
         Objects.requireNonNull(placements.getNewest().findAssignment(access.getGroup()));
@@ -69,18 +79,29 @@ final class MoveClient {
         new GroupMove(
             assignment,
             access.descriptor(),
-            connectShard(assignment.sourceShard(), disk),
-            connectShard(assignment.targetShard(), disk),
-            phase -> {
-              placements.signAssignment(assignment.advanceTo(phase));
-              BooleanSupplier source = offerPlacement(assignment.sourceShard());
-              BooleanSupplier target = offerPlacement(assignment.targetShard());
-              return () -> source.getAsBoolean() && target.getAsBoolean();
-            },
+            new GroupMove.Cell(
+                scenario.cell.getShards().stream().map(SimulatedShard::getId).toList(),
+                shard -> connectShard(shard, disk),
+                this::publishAssignment),
             environment.getRandom()::nextLong,
             process.getMonotonicNanos());
-    pollers.add(0, move::poll);
+    pollers.add(
+        0,
+        nowNanos -> {
+          long deadlineNanos = move.poll(nowNanos);
+          if (move.getStep() == pauseStep) {
+            pauseStep = null;
+            process.pause();
+          }
+          return deadlineNanos;
+        });
     return move;
+  }
+
+  private BooleanSupplier publishAssignment(GroupAssignment assignment, List<Integer> shards) {
+    placements.signAssignment(assignment);
+    List<BooleanSupplier> offers = shards.stream().map(this::offerPlacement).toList();
+    return () -> offers.stream().allMatch(BooleanSupplier::getAsBoolean);
   }
 
   BooleanSupplier offerPlacement(int shard) {

@@ -50,6 +50,14 @@ public final class ColdStartCommand extends OperatorCommand {
   private List<Integer> namedShards = new ArrayList<>();
 
   @Option(
+      names = "--discard-groups",
+      paramLabel = "G",
+      split = ",",
+      description =
+          "Confirm a truncation to before these groups' moves, which loses all their data.")
+  private List<Integer> discardedGroups = new ArrayList<>();
+
+  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long to wait for the shards. Default: ${DEFAULT-VALUE}.")
@@ -70,6 +78,7 @@ public final class ColdStartCommand extends OperatorCommand {
       status = StatusCollector.waitForCoordinator(hosts, forceColdStart(status));
     }
     ShardRecoverer recoverer = new ShardRecoverer(hosts, status, namedShards, this::printLine);
+    recoverer.permitDiscarding(discardedGroups);
     if (!hasCoordinator && recoverer.isFinished()) {
       printNote("this host hears no coordinator; check the shards on a host that has not halted");
     }

@@ -60,6 +60,11 @@ public final class GroupCommand {
     @Option(names = "--shard", required = true, paramLabel = "S", description = "Its new shard.")
     private int shard;
 
+    @Option(
+        names = "--accept-data-loss",
+        description = "Start the group empty if a truncation has left no shard with its data.")
+    private boolean dataLossAccepted;
+
     @Option(names = "--child", hidden = true)
     private boolean isChild;
 
@@ -73,12 +78,14 @@ public final class GroupCommand {
                 "--child",
                 "--dir=" + directory.openDeployment().getDirectory(),
                 "--group=" + group,
+                "--accept-data-loss=" + dataLossAccepted,
                 "--shard=" + shard));
       }
       MoveProcess.exitWithParent();
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
-        GroupMover.moveGroup(directory.openDeployment(), group, shard, this::printNote);
+        GroupMover.moveGroup(
+            directory.openDeployment(), group, shard, dataLossAccepted, this::printNote);
       }
       printLine("group=" + group + " is in shard=" + shard);
       return 0;

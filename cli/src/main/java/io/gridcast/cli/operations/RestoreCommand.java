@@ -5,6 +5,8 @@ import io.gridcast.provisioning.backup.Restore;
 import io.gridcast.provisioning.bundle.Provisioner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,9 @@ import java.util.stream.Collectors;
 final class ShardRecoverer {
   private static final long POLL_INTERVAL_MILLIS = 250;
 
+  /** A replica's report of its groups can follow that of a missing entry by seconds. */
+  private static final int COUNTER_DELAY_POLLS = 20;
+
   private final List<HostBundle> hosts;
   private final Consumer<String> output;
   private final Map<Integer, Placement.Shard> shardsById = new HashMap<>();
@@ -39,6 +43,11 @@ final class ShardRecoverer {
 
   private final Map<Integer, ShardRecovery> lastSteps = new HashMap<>();
   private final Map<Integer, ShardRecovery> printedSteps = new HashMap<>();
+  private final Set<Integer> discardedGroups = new HashSet<>();
+
+  /** By shard, the groups that have moved there, and of which no local replica has any rows. */
+  private final Map<Integer, List<Integer>> emptiedGroups = new HashMap<>();
+
   private String lastError = "";
 
   /** Without {@code namedShards} it covers all shards, but truncates only those of one group. */
@@ -62,6 +71,11 @@ final class ShardRecoverer {
     }
   }
 
+  /** Permits a truncation that loses all data of {@code groups}. */
+  void permitDiscarding(List<Integer> groups) {
+    discardedGroups.addAll(groups);
+  }
+
   boolean isFinished() {
     return cellsByShard.isEmpty();
   }
@@ -69,8 +83,12 @@ final class ShardRecoverer {
   /** Returns false if a shard has no quorum after {@code timeout}. */
   boolean recoverShards(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    int blockedCount = 0;
     for (pollShards(true); !isFinished(); pollShards(true)) {
-      if (cellsByShard.keySet().stream().allMatch(this::isBlocked)) {
+      blockedCount =
+          cellsByShard.keySet().stream().allMatch(this::isBlocked) ? blockedCount + 1 : 0;
+      if (blockedCount
+          > (emptiedGroups.values().stream().allMatch(List::isEmpty) ? 0 : COUNTER_DELAY_POLLS)) {
         throw new RefusedException(describeShards());
       } else if (System.nanoTime() - deadlineNanos > 0) {
         return false;
@@ -89,8 +107,8 @@ final class ShardRecoverer {
         int shard = entry.getKey();
         // A step is printed before it is ordered, since the order's answer can be lost.
         ShardRecovery planned = wormhole.recoverShard(shard, false);
-        boolean isOrdered = acceptsDataLoss && !lacksConfirmation(shard);
-        handleStep(shard, planned, isOrdered);
+        boolean isOrdered =
+            planStep(shard, planned, status.listMovedGroupsWithoutData(shard), acceptsDataLoss);
         if (isOrdered && needsOrder(planned)) {
           handleStep(shard, wormhole.recoverShard(shard, true), true);
         }
@@ -98,6 +116,21 @@ final class ShardRecoverer {
         lastError = "; " + e.getMessage(); // An election or a restart ends before the timeout.
       }
     }
+  }
+
+  /** Takes the shard's next step, and returns whether it may be ordered. */
+  boolean planStep(
+      int shard, ShardRecovery planned, List<Integer> groupsWithoutData, boolean acceptsDataLoss) {
+    // A replica that reports a missing entry has applied exactly what the truncation keeps.
+    emptiedGroups.put(shard, planned.step() == Step.TRUNCATE_LOG ? groupsWithoutData : List.of());
+    boolean isOrdered =
+        acceptsDataLoss && !lacksConfirmation(shard) && !emptiesUnconfirmedGroup(shard);
+    handleStep(shard, planned, isOrdered);
+    return isOrdered;
+  }
+
+  private boolean emptiesUnconfirmedGroup(int shard) {
+    return !discardedGroups.containsAll(emptiedGroups.getOrDefault(shard, List.of()));
   }
 
   String describeShards() {
@@ -119,7 +152,8 @@ final class ShardRecoverer {
     ShardRecovery recovery = lastSteps.get(shard);
     return recovery != null
         && (recovery.step() == Step.IMPOSSIBLE
-            || (needsOrder(recovery) && lacksConfirmation(shard)));
+            || (needsOrder(recovery) && lacksConfirmation(shard))
+            || emptiesUnconfirmedGroup(shard));
   }
 
   void handleStep(int shard, ShardRecovery recovery, boolean isOrdered) {
@@ -152,8 +186,22 @@ final class ShardRecoverer {
     return formatName(shard)
         + " "
         + describeStep(recovery)
+        + describeEmptiedGroups(shard)
         + (needsOrder(recovery) && lacksConfirmation(shard)
             ? "; that affects all those groups, and needs --shard " + shard
+            : "");
+  }
+
+  private String describeEmptiedGroups(int shard) {
+    List<Integer> groups = emptiedGroups.getOrDefault(shard, List.of());
+    if (groups.isEmpty()) {
+      return "";
+    }
+    return "; that loses all data of groups=%s, which moved there later, so they then need `gridcast restore`"
+            .formatted(groups)
+        + (emptiesUnconfirmedGroup(shard)
+            ? "; confirm with --discard-groups "
+                + groups.stream().map(String::valueOf).collect(Collectors.joining(","))
             : "");
   }
 

@@ -31,4 +31,26 @@ class ShardRecovererTest {
 
     assertThat(lines).hasSize(2).last().asString().contains("gives up indexes=20..49");
   }
+
+  @Test
+  void truncatesToBeforeAMoveOnlyIfItsGroupIsNamed() {
+    List<String> lines = new ArrayList<>();
+    ShardRecoverer recoverer =
+        new ShardRecoverer(
+            List.of(),
+            new DeploymentStatus(List.of(), new TreeMap<>(), List.of()),
+            List.of(1),
+            lines::add);
+    ShardRecovery fallback =
+        new ShardRecovery(Step.RESTORE_OLDER_CHECKPOINT, Map.of(0, 20L), 20, 42, 0);
+    ShardRecovery truncation = new ShardRecovery(Step.TRUNCATE_LOG, Map.of(0, 20L), 19, 49, 0);
+
+    assertThat(recoverer.planStep(1, fallback, List.of(0, 4), true)).isTrue();
+    recoverer.permitDiscarding(List.of(0));
+    assertThat(recoverer.planStep(1, truncation, List.of(0, 4), true)).isFalse();
+    recoverer.permitDiscarding(List.of(4));
+    assertThat(recoverer.planStep(1, truncation, List.of(0, 4), true)).isTrue();
+
+    assertThat(lines).hasSize(2).last().asString().contains("all data of groups=[0, 4]");
+  }
 }

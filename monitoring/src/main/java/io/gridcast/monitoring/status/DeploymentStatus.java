@@ -1,5 +1,6 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.wormhole.admin.CellStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,19 @@ public record DeploymentStatus(
   /** Returns the alarms of every wormhole that answered, without repetition. */
   public List<CellAlarm> getAlarms() {
     return collectAlarms(hosts);
+  }
+
+  /** Returns the groups that have moved to {@code shard}, and whose rows no local replica has. */
+  public List<Integer> listMovedGroupsWithoutData(int shard) {
+    return hosts.stream()
+        .filter(host -> host.status() != null)
+        .flatMap(host -> host.bundle().getPlacement().assignments().stream())
+        .filter(assignment -> assignment.isMove() && assignment.getRoutedShard() == shard)
+        .map(GroupAssignment::group)
+        .distinct()
+        .filter(group -> hosts.stream().noneMatch(host -> host.hasGroupData(group)))
+        .sorted()
+        .toList();
   }
 
   public Health getHealth() {

@@ -122,6 +122,13 @@ public record GroupReport(
     return logState == CellLogState.UNKNOWN ? null : getTolerableFaultCount();
   }
 
+  /** It takes the word of 3 replicas, or of all whose counters are at hand. */
+  private boolean isPaused() {
+    long pausedCount = countersBySlot.values().stream().filter(GroupCounters::isPaused).count();
+    return pausedCount > 0
+        && pausedCount >= Math.min(Thresholds.MATCHING_COPIES, countersBySlot.size());
+  }
+
   public Health getHealth() {
     if (logState == CellLogState.UNKNOWN) {
       return Health.UNKNOWN;
@@ -129,7 +136,8 @@ public record GroupReport(
     if (!isCurrent()
         || getMemberCount() < Thresholds.QUORUM
         || committed.stalled()
-        || committed.throttled()) {
+        || committed.throttled()
+        || isPaused()) {
       return Health.UNAVAILABLE;
     }
     int absentCount = Thresholds.SLOT_COUNT - getMemberCount();

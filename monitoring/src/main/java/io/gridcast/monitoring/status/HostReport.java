@@ -56,16 +56,25 @@ public record HostReport(
   }
 
   /**
-   * An application's failure concerns the group that it names, and any other alarm a whole shard.
+   * An application's failure or a pause concerns the group that it names, and any other alarm a
+   * whole shard.
    */
   List<Integer> listAffectedGroups(Alarm alarm) {
     List<Integer> groups = listGroups(alarm.shard());
     Matcher field = GROUP_FIELD.matcher(alarm.message());
-    if (alarm.type() == AlarmType.APPLICATION_FAILED && field.find()) {
+    if ((alarm.type() == AlarmType.APPLICATION_FAILED || alarm.type() == AlarmType.GROUP_PAUSED)
+        && field.find()) {
       int group = Integer.parseInt(field.group(1));
       return groups.contains(group) ? List.of(group) : groups;
     }
     return groups;
+  }
+
+  /** Returns whether one of the host's replicas claims to have rows of {@code group}. */
+  boolean hasGroupData(int group) {
+    WormholeStatus answer = status;
+    return answer != null
+        && shards.stream().anyMatch(shard -> counters.hasGroupData(answer, shard.id(), group));
   }
 
   public boolean isCoordinator() {

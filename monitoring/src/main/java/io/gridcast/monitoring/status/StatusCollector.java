@@ -193,6 +193,7 @@ public final class StatusCollector {
       checkShards(status, bundle.getShards());
       HostCounters counters = HostCounters.readCounters(bundle);
       status = Alarms.addAlarms(status, counters.listMissingAlarms(status, bundle.getShards()));
+      status = Alarms.addAlarms(status, counters.listPauseAlarms(status, bundle.getPlacement()));
       status = DiskAlarms.addAlarms(bundle, status);
       return new HostReport(
           bundle, status.pid(), status, "", status.cell().alarms(), bundle.getShards(), counters);

@@ -26,7 +26,11 @@ public record Ownership(State state, long moveId, long frozenMicros, long epochM
     /** The group will never serve here again with this data. */
     FROZEN,
     /** The target has a checkpoint, so the data is deleted once the move is complete. */
-    RELEASED
+    RELEASED;
+
+    public boolean hasData() {
+      return this != ABSENT && this != RESERVED;
+    }
   }
 
   public Ownership(State state, long moveId) {

@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class CellPlacements {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+  private static final long RETRY_MILLIS = 250;
 
   private final Deployment deployment;
   private final int cell;
@@ -99,41 +104,106 @@ public final class CellPlacements {
 
   /** Signs {@code content} as the next version, and returns once all shards have committed it. */
   public void publishPlacement(Placement content) throws IOException {
-    publishPlacement(content, cellBundle.getShardIds());
-  }
-
-  /** The same for some {@code shards}. The others get it from their hosts. */
-  public void publishPlacement(Placement content, List<Integer> shards) throws IOException {
     storePlacement(signPlacement(content));
     try {
-      sendPlacement(shards);
+      sendPlacement();
     } finally {
       copyToHostBundles();
     }
   }
 
-  /** Offers the directory's placement, and returns once all shards have committed it. */
-  public void sendPlacement() throws IOException {
-    sendPlacement(cellBundle.getShardIds());
+  /**
+   * Publishes {@code change} of the running cell's placement, and returns once {@code shards} have
+   * committed it, or once it {@code isCancelled}. It outlasts restarts of the cell, and applies the
+   * change again to the placement of a concurrent command.
+   */
+  public void publishChange(
+      UnaryOperator<Placement> change, List<Integer> shards, BooleanSupplier isCancelled)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
+    Placement offer = null;
+    try {
+      while (!isCancelled.getAsBoolean()) {
+        Placement offered = offer;
+        Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
+        List<PlacementExchange> exchanges =
+            exchangePlacements(
+                shards,
+                offered,
+                timeout,
+                all ->
+                    isCancelled.getAsBoolean()
+                        || isComplete(all)
+                        || findParent(all, offered) != null);
+        Placement parent = findParent(exchanges, offered);
+        if (offered != null && isComplete(exchanges)) {
+          return;
+        } else if (timeout.isNegative()) {
+          throw createCommitFailure(shards, exchanges);
+        } else if (parent != null) {
+          if (!getPlacement().supersedes(parent)) {
+            cellBundle = cellBundle.withPlacement(parent);
+          }
+          offer = signPlacement(change.apply(getPlacement()));
+          storePlacement(offer);
+        } else {
+          Thread.sleep(RETRY_MILLIS);
+        }
+      }
+    } finally {
+      copyToHostBundles();
+    }
   }
 
-  private void sendPlacement(List<Integer> shards) throws IOException {
+  private static boolean isComplete(List<PlacementExchange> exchanges) {
+    return exchanges.stream().allMatch(PlacementExchange::isComplete);
+  }
+
+  /** Returns a shard's placement that neither continues nor precedes {@code offer}, or null. */
+  private static @Nullable Placement findParent(
+      List<PlacementExchange> exchanges, @Nullable Placement offer) {
+    return exchanges.stream()
+        .flatMap(exchange -> Stream.ofNullable(exchange.findNewest()))
+        .filter(
+            held ->
+                offer == null
+                    || !(held.equals(offer) || held.supersedes(offer) || offer.supersedes(held)))
+        .reduce((first, second) -> second.supersedes(first) ? second : first)
+        .orElse(null);
+  }
+
+  /** Offers the directory's placement, and returns once all shards have committed it. */
+  public void sendPlacement() throws IOException {
+    List<Integer> shards = cellBundle.getShardIds();
     List<PlacementExchange> exchanges = exchangePlacements(shards, getPlacement(), PUBLISH_TIMEOUT);
+    if (!isComplete(exchanges)) {
+      throw createCommitFailure(shards, exchanges);
+    }
+  }
+
+  private IOException createCommitFailure(List<Integer> shards, List<PlacementExchange> exchanges) {
     List<Integer> failedShards =
         IntStream.range(0, shards.size())
             .filter(index -> !exchanges.get(index).isComplete())
             .mapToObj(shards::get)
             .toList();
-    if (!failedShards.isEmpty()) {
-      throw new IOException(
-          ("shards=%s of cell=%s have not yet committed the placement with version=%s; check `gridcast status`."
-                  + " A shard that grows by over 4 groups and over a half does so once 4 of its replicas are rebuilt")
-              .formatted(failedShards, cell, getPlacement().version()));
-    }
+    return new IOException(
+        ("shards=%s of cell=%s have not yet committed the placement with version=%s; check `gridcast status`."
+                + " A shard that grows by over 4 groups and over a half does so once 4 of its replicas are rebuilt")
+            .formatted(failedShards, cell, getPlacement().version()));
   }
 
   private List<PlacementExchange> exchangePlacements(
       List<Integer> shards, @Nullable Placement offer, Duration timeout) throws IOException {
+    return exchangePlacements(shards, offer, timeout, CellPlacements::isComplete);
+  }
+
+  private List<PlacementExchange> exchangePlacements(
+      List<Integer> shards,
+      @Nullable Placement offer,
+      Duration timeout,
+      Predicate<List<PlacementExchange>> isDone)
+      throws IOException {
     ClientBundle administrator = deployment.getClientBundle(Provisioner.ADMINISTRATOR);
     GroupAccess any = administrator.groups().get(0);
     List<GroupAccess> accesses =
@@ -143,12 +213,7 @@ public final class CellPlacements {
                 addresses ->
                     new GroupAccess(any.credential(), any.descriptor().withAddresses(addresses)))
             .toList();
-    return PlacementCalls.exchangePlacements(
-        administrator,
-        accesses,
-        offer,
-        timeout,
-        all -> all.stream().allMatch(PlacementExchange::isComplete));
+    return PlacementCalls.exchangePlacements(administrator, accesses, offer, timeout, isDone);
   }
 
   /** Signs {@code content} as the next version, for the operator to copy to a host. */

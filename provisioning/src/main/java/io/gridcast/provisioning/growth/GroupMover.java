@@ -11,15 +11,20 @@ import java.util.function.Consumer;
 
 /** Decides which moves bring a group into a shard, and runs them. */
 public final class GroupMover {
+  /** Rows that restored disks have left in the wrong shards take up to 3 replacements. */
+  private static final int MAX_REPLACEMENT_COUNT = 6;
+
   private GroupMover() {}
 
   /**
    * Moves {@code group} to {@code shard}, after finishing its interrupted move, if any.
    *
+   * @param permitsEmptyStart whether the group begins empty if no shard has its rows
    * @param log gets lines of progress, on any thread
    */
-  public static void moveGroup(Deployment stored, int group, int shard, Consumer<String> log)
-      throws IOException {
+  public static void moveGroup(
+      Deployment stored, int group, int shard, boolean permitsEmptyStart, Consumer<String> log)
+      throws IOException, InterruptedException {
     int cell =
         stored.getInventory().placements().entrySet().stream()
             .filter(entry -> entry.getValue().findShard(shard) != null)
@@ -41,10 +46,12 @@ public final class GroupMover {
     if (last != null
         && last.isMove()
         && (last.phase() != GroupAssignment.Phase.COMPLETE || last.targetShard() == shard)) {
-      new MoveRunner(deployment, placements, last, log).runMove();
+      runAssignment(deployment, placements, last, permitsEmptyStart, log);
     }
-    int source = Objects.requireNonNull(placements.getPlacement().findShardOfGroup(group)).id();
-    if (source != shard) {
+    // A replacement can end in another shard than the requested one.
+    for (int source;
+        (source = Objects.requireNonNull(placements.getPlacement().findShardOfGroup(group)).id())
+            != shard; ) {
       GroupAssignment move =
           new GroupAssignment(
               group, placements.getNextVersion(), source, shard, GroupAssignment.Phase.COPYING);
@@ -52,7 +59,31 @@ public final class GroupMover {
           inventory,
           cell,
           placements.getPlacement().withAssignment(move.advanceTo(GroupAssignment.Phase.COMPLETE)));
-      new MoveRunner(deployment, placements, move, log).runMove();
+      runAssignment(deployment, placements, move, permitsEmptyStart, log);
     }
+  }
+
+  private static void runAssignment(
+      Deployment deployment,
+      CellPlacements placements,
+      GroupAssignment first,
+      boolean permitsEmptyStart,
+      Consumer<String> log)
+      throws IOException, InterruptedException {
+    GroupAssignment assignment = first;
+    for (int count = 0; count <= MAX_REPLACEMENT_COUNT; count++) {
+      GroupAssignment replacement =
+          new MoveRunner(deployment, placements, assignment, log).runMove(permitsEmptyStart);
+      if (replacement == null) {
+        return;
+      }
+      assignment = replacement.withId(placements.getNextVersion());
+      log.accept(
+          "shard=%s has the newest rows of group=%s; moving them to shard=%s"
+              .formatted(assignment.sourceShard(), assignment.group(), assignment.targetShard()));
+    }
+    throw new IOException(
+        "shard=%s keeps older rows of group=%s; check `gridcast status`, and repeat the command"
+            .formatted(assignment.targetShard(), assignment.group()));
   }
 }

@@ -18,6 +18,7 @@ import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
@@ -28,19 +29,23 @@ import io.gridcast.storage.backup.TransferException;
 import io.gridcast.storage.transfer.ShardConnection;
 import io.gridcast.storage.transfer.StatePorts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link GroupMove} on real sockets, with a temporary copy of the group's files. */
 final class MoveRunner {
@@ -49,16 +54,24 @@ final class MoveRunner {
 
   private final CellPlacements placements;
   private final GroupAssignment assignment;
+
+  /** The group's assignment when the caller chose {@code assignment}. */
+  private final @Nullable GroupAssignment predecessor;
+
   private final Consumer<String> log;
   private final ClientBundle administrator;
   private final Path copyDirectory;
   private final SecureRandom random = new SecureRandom();
   private final ExecutorService workers = Executors.newFixedThreadPool(WORKER_COUNT);
+  private final ExecutorService publisher = Executors.newSingleThreadExecutor();
+  private final AtomicInteger publicationCount = new AtomicInteger();
   private final List<ClientCore> cores = new ArrayList<>();
+  private final List<ShardConnection> connections = new ArrayList<>();
 
   /** Has no permit while the group is paused, so that a signal does not end the process then. */
   private final Semaphore shutdownPermit = new Semaphore(1);
 
+  private @Nullable RuntimeException failure;
   private boolean isPaused;
   private long pauseStartNanos;
   private long reportedNanos = BootClock.getNanos();
@@ -71,49 +84,66 @@ final class MoveRunner {
       throws IOException {
     this.placements = placements;
     this.assignment = assignment;
+    predecessor = placements.getPlacement().findAssignment(assignment.group());
     this.log = log;
     administrator = deployment.getClientBundle(Provisioner.ADMINISTRATOR);
     copyDirectory = deployment.getDirectory().resolve("moving-group-" + assignment.group());
   }
 
-  void runMove() throws IOException {
+  /** Returns {@link GroupMove#findReplacement}. */
+  @Nullable GroupAssignment runMove(boolean permitsEmptyStart)
+      throws IOException, InterruptedException {
     Disk disk = FileSystemDisk.openWritable(FileTrees.createPrivateDirectory(copyDirectory));
     Thread shutdownHook = new Thread(shutdownPermit::acquireUninterruptibly);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+    GroupMove move;
     try (EventLoop loop = EventLoop.start("group-move")) {
       CoreHandle handle = loop.createHandle();
-      GroupMove.Shard source = connectShard(assignment.sourceShard(), handle, disk);
-      GroupMove.Shard target = connectShard(assignment.targetShard(), handle, disk);
+      Placement placement = placements.getPlacement();
+      GroupMove.Cell cell =
+          new GroupMove.Cell(
+              placement.shards().stream().map(Placement.Shard::id).toList(),
+              shard -> connectShard(placement, shard, handle, disk),
+              this::publishAssignment);
       GroupDescriptor descriptor = administrator.getGroup(assignment.group()).descriptor();
-      GroupMove move =
-          new GroupMove(
-              assignment,
-              descriptor,
-              source,
-              target,
-              this::publishPhase,
-              random::nextLong,
-              BootClock.getNanos());
-      handle.start(
-          nowNanos -> {
-            if (move.getStep() != GroupMove.Step.COMPLETE) {
-              return pollMove(move, nowNanos);
-            }
-            source.connection().close(nowNanos);
-            target.connection().close(nowNanos);
-            handle.close();
-            handle.getLoop().close();
-            return Long.MAX_VALUE;
-          });
+      move = new GroupMove(assignment, descriptor, cell, random::nextLong, BootClock.getNanos());
+      if (permitsEmptyStart) {
+        move.permitEmptyStart();
+      }
+      handle.start(nowNanos -> pollUntilEnd(move, handle, nowNanos));
       loop.getTermination().join();
     } finally {
+      publicationCount.incrementAndGet();
+      publisher.shutdown();
       workers.shutdown();
-      if (isPaused) {
-        log.accept("group=" + assignment.group() + " stays paused until this command is repeated");
-      }
       shutdownPermit.release();
     }
+    // The next user of the placements must not overlap a cancelled publication.
+    publisher.awaitTermination(1, TimeUnit.MINUTES);
+    if (failure != null) {
+      throw new IOException(
+          failure.getMessage()
+              + (isPaused
+                  ? "; group=" + assignment.group() + " stays paused until this command is repeated"
+                  : ""),
+          failure);
+    }
     FileTrees.deleteTree(copyDirectory);
+    return move.findReplacement();
+  }
+
+  private long pollUntilEnd(GroupMove move, CoreHandle handle, long nowNanos) {
+    try {
+      if (move.getStep() != GroupMove.Step.COMPLETE) {
+        return pollMove(move, nowNanos);
+      }
+    } catch (TransferException | UncheckedIOException e) {
+      failure = e; // The loop's thread would print it with a stack trace.
+    }
+    connections.forEach(connection -> connection.close(nowNanos));
+    handle.close();
+    handle.getLoop().close();
+    return Long.MAX_VALUE;
   }
 
   private long pollMove(GroupMove move, long nowNanos) {
@@ -124,11 +154,13 @@ final class MoveRunner {
       log.accept("freezing group=" + assignment.group() + " in shard=" + assignment.sourceShard());
     } else if (isPaused && !move.isGroupPaused()) {
       shutdownPermit.release();
-      log.accept(
-          "shard=%s serves it after pause_ms=%s"
-              .formatted(
-                  assignment.targetShard(),
-                  TimeUnit.NANOSECONDS.toMillis(nowNanos - pauseStartNanos)));
+      if (move.getStep() == GroupMove.Step.CHECKPOINTING) {
+        log.accept(
+            "shard=%s serves it after pause_ms=%s"
+                .formatted(
+                    assignment.targetShard(),
+                    TimeUnit.NANOSECONDS.toMillis(nowNanos - pauseStartNanos)));
+      }
     } else if (nowNanos - reportedNanos >= PROGRESS_INTERVAL_NANOS) {
       reportedNanos = nowNanos;
       ShardTransfer.Progress progress = move.getProgress();
@@ -144,8 +176,8 @@ final class MoveRunner {
     return cores.stream().mapToLong(core -> core.poll(nowNanos)).reduce(deadlineNanos, Math::min);
   }
 
-  private GroupMove.Shard connectShard(int shard, CoreHandle handle, Disk disk) {
-    Placement placement = placements.getPlacement();
+  private GroupMove.Shard connectShard(
+      Placement placement, int shard, CoreHandle handle, Disk disk) {
     GroupAccess access = administrator.getGroup(assignment.group());
     Identity identity = Identity.parsePrivateKey(administrator.privateKey());
     TlsContext tls = new TlsContext(identity);
@@ -169,7 +201,7 @@ final class MoveRunner {
     TlsNetwork transferNetwork =
         new TlsNetwork(
             handle, tls, addresses.stream().map(GroupDescriptor::getTransferAddress).toList());
-    return new GroupMove.Shard(
+    ShardConnection connection =
         new ShardConnection(
             LsmOptions.DEFAULT,
             new StatePorts(
@@ -179,26 +211,46 @@ final class MoveRunner {
                 workers,
                 handle::wake,
                 handle::wake,
-                random.nextLong())),
+                random.nextLong()));
+    connections.add(connection);
+    return new GroupMove.Shard(
+        connection,
         (group, order, listener) ->
             TransferCalls.submitOrder(core, order, BootClock.getNanos(), listener));
   }
 
-  private BooleanSupplier publishPhase(GroupAssignment.Phase phase) {
-    GroupAssignment next = assignment.advanceTo(phase);
-    CompletableFuture<Boolean> publication =
-        CompletableFuture.supplyAsync(
-            () -> {
-              try {
-                placements.publishPlacement(
-                    placements.getPlacement().withAssignment(next),
-                    List.of(next.sourceShard(), next.targetShard()));
-                return true;
-              } catch (IOException e) {
-                throw new TransferException(String.valueOf(e.getMessage()));
-              }
-            },
-            workers);
-    return () -> publication.getNow(false);
+  private BooleanSupplier publishAssignment(GroupAssignment next, List<Integer> shards) {
+    int number = publicationCount.incrementAndGet();
+    CompletableFuture<@Nullable TransferException> publication =
+        CompletableFuture.supplyAsync(() -> tryPublish(next, shards, number), publisher);
+    return () -> {
+      TransferException refusal = publication.getNow(null);
+      if (refusal != null) {
+        throw refusal;
+      }
+      return publication.isDone() && publication.join() == null;
+    };
+  }
+
+  private @Nullable TransferException tryPublish(
+      GroupAssignment next, List<Integer> shards, int number) {
+    try {
+      placements.publishChange(
+          parent -> applyAssignment(parent, next), shards, () -> publicationCount.get() != number);
+      return null;
+    } catch (IOException | InterruptedException | ConfigurationException e) {
+      return new TransferException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A repeat from another directory may have taken the same move further. */
+  private Placement applyAssignment(Placement parent, GroupAssignment next) {
+    GroupAssignment held = parent.findAssignment(next.group());
+    if (held != null && held.id() == next.id()) {
+      return parent.withAssignment(next.advanceTo(held.phase()));
+    } else if (!Objects.equals(held, predecessor)) {
+      throw new ConfigurationException("another command has begun a move of group=" + next.group());
+    }
+    return parent.withAssignment(next);
   }
 }

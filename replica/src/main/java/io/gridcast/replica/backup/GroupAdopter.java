@@ -136,7 +136,8 @@ public final class GroupAdopter {
         header.kind() == RecordHeader.Kind.ADOPT
             ? applyAdoption(entry, header, nowNanos)
             : applyPlacement(entry, header);
-    if (!wasServing && executor.getOwnership().isServing()) {
+    boolean isRestore = header.kind() == RecordHeader.Kind.ADOPT && header.subject() == 0;
+    if (!wasServing && !isRestore && executor.getOwnership().isServing()) {
       executor.applyFirstView(entry, listener);
     }
     return isApplied;
@@ -160,7 +161,11 @@ public final class GroupAdopter {
       return false;
     }
     executor.applyAdoption(
-        entry, snapshot, context.getShard().getSettings().authorityKey(), store::finishAdoption);
+        entry,
+        snapshot,
+        header.subject() != 0,
+        context.getShard().getSettings().authorityKey(),
+        store::finishAdoption);
     phase = Phase.SERVING;
     originListener.run();
     return true;
@@ -209,10 +214,20 @@ public final class GroupAdopter {
           && snapshot != null
           && offer.step() == TransferOrder.Step.ADOPT
           && reservationIndex == 0
+          && (offer.moveId() == 0 || hasLastFork(snapshot))
           && executor.canAdopt(snapshot, offer.moveId())) {
         voteIfStaged(snapshot, offer.moveId(), nowNanos);
       }
     }
+  }
+
+  /**
+   * The clients of a frozen group learn each cold start's fork from its source, so the snapshot
+   * must list it too. A cold start ends a majority of the members, and their successors refuse
+   * here.
+   */
+  private boolean hasLastFork(GroupSnapshot snapshot) {
+    return snapshot.timestampMicros() >= context.getShard().getAdmissionMicros();
   }
 
   private void voteIfStaged(GroupSnapshot snapshot, long moveId, long nowNanos) {

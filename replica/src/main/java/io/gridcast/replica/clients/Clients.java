@@ -73,7 +73,7 @@ public final class Clients {
       return false;
     }
     GroupClients group = getGroup(credential);
-    if (!group.admitsLink(isPinned)) {
+    if (!group.admitsLink(credential, isPinned)) {
       return false;
     }
     ClientAccount account = group.openAccount(credential, nowNanos);

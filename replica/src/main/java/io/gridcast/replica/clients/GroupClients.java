@@ -1,6 +1,7 @@
 package io.gridcast.replica.clients;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
@@ -118,15 +119,19 @@ public final class GroupClients {
   public void closeUnadmittedLinks() {
     for (ClientAccount account : accounts.values()) {
       account.links.stream()
-          .filter(link -> !admitsLink(link.isPinned))
+          .filter(link -> !admitsLink(link.credential, link.isPinned))
           .toList()
           .forEach(clients::closeLink);
     }
   }
 
-  boolean admitsLink(boolean isPinned) {
+  boolean admitsLink(Credential credential, boolean isPinned) {
     Ownership.State state = executor.getOwnership().getState();
-    return state != Ownership.State.ABSENT && (isPinned || state != Ownership.State.RESERVED);
+    return state != Ownership.State.ABSENT
+        && (isPinned
+            || state != Ownership.State.RESERVED
+            || (credential.client().role() == Role.ADMINISTRATOR
+                && executor.getAdoptionState().isRestorableReservation()));
   }
 
   GroupOrigin getOrigin() {

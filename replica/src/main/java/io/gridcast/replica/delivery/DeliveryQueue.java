@@ -148,6 +148,10 @@ public final class DeliveryQueue {
     context.getPorts().shardStore().startRestore(checkpoint);
   }
 
+  public boolean isRestored() {
+    return isRestored;
+  }
+
   /**
    * Applies what it can.
    *

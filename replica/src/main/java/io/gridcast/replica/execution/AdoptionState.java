@@ -15,6 +15,7 @@ import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferResult;
 import io.gridcast.storage.RowStore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class AdoptionState {
   private final StateQuota quota;
   private final OwnershipState ownership;
   private final Supplier<GroupLimits> limits;
+  private final BooleanSupplier hasRevisedRules;
   private Digest application = StateSummary.GRID_APPLICATION;
 
   /** Whether the group was ever sent an update or a multicast, or has brought a state with it. */
@@ -39,7 +41,9 @@ public final class AdoptionState {
       int group,
       StateQuota quota,
       OwnershipState ownership,
-      Supplier<GroupLimits> limits) {
+      Supplier<GroupLimits> limits,
+      BooleanSupplier hasRevisedRules) {
+    this.hasRevisedRules = hasRevisedRules;
     this.ownership = ownership;
     this.store = store;
     this.group = group;
@@ -63,10 +67,15 @@ public final class AdoptionState {
    */
   boolean canAdopt(GroupSnapshot snapshot, long moveId, long epochMicros) {
     return !hasData
-        && moveId == ownership.getAdoptableMoveId()
+        && (moveId == ownership.getAdoptableMoveId() || (moveId == 0 && isRestorableReservation()))
         && (moveId == 0
             || (snapshot.timestampMicros() >= epochMicros
                 && snapshot.summary().application().equals(application)));
+  }
+
+  /** A backup can fill a reserved group, since a truncation may have lost the rows of its move. */
+  public boolean isRestorableReservation() {
+    return ownership.getState() == Ownership.State.RESERVED && hasRevisedRules.getAsBoolean();
   }
 
   void restoreState(GroupOrigin origin) {
@@ -130,6 +139,10 @@ public final class AdoptionState {
         && !ownership.getValue().isInState(Ownership.State.FROZEN, order.moveId())) {
       return OperationRunner.createFailure(
           "moveId=" + order.moveId() + " cannot freeze a group with " + ownership.getValue());
+    } else if (order.step() == TransferOrder.Step.EXPORT && isRestorableReservation()) {
+      // An empty state must not replace the group's backup.
+      return OperationRunner.createFailure(
+          "the group is paused, and its shard has none of its rows");
     }
     StateSummary summary =
         new StateSummary(
@@ -138,7 +151,9 @@ public final class AdoptionState {
             Math.min(quota.getUsedBytes(), limits.get().getApplicationBytes()));
     GroupSnapshot snapshot = order.snapshot();
     boolean isAdopted =
-        snapshot != null && !adoptedRoot.equals(Digest.ZERO) && adoptedRoot.equals(snapshot.root());
+        snapshot != null
+            && adoptedRoot.equals(snapshot.root())
+            && (!adoptedRoot.equals(Digest.ZERO) || (hasData && hasRevisedRules.getAsBoolean()));
     String refusal =
         snapshot == null || isAdopted || order.moveId() != 0
             ? null
@@ -152,7 +167,7 @@ public final class AdoptionState {
     StateSummary offered = snapshot.summary();
     if (snapshot.group() != group) {
       return "the backup is of group=" + snapshot.group();
-    } else if (!ownership.isServing()) {
+    } else if (!ownership.isServing() && !isRestorableReservation()) {
       return "the group is moving to another shard";
     } else if (hasData) {
       return "the group has data, and only an empty group can be restored";

@@ -104,7 +104,8 @@ public final class Executor {
     this.quota = new StateQuota(store, () -> limits);
     this.timers = new Timers(store);
     this.ownership = sessions.getOwnership();
-    this.adoption = new AdoptionState(store, group, quota, ownership, () -> limits);
+    this.adoption =
+        new AdoptionState(store, group, quota, ownership, () -> limits, this::hasRevisedRules);
     this.runner =
         new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
     this.rounds =
@@ -249,11 +250,14 @@ public final class Executor {
   public void applyAdoption(
       LogEntry shardEntry,
       GroupSnapshot snapshot,
+      boolean isMove,
       VerificationKey authorityKey,
       Runnable rowReplacer) {
     List<RosterEntry> ownRoster = AdoptedRows.listRoster(store);
-    long shardViewNumber = adoption.getViewNumber() - groupOrigin.viewOffset();
-    boolean isMove = !ownership.isServing();
+    long shardViewNumber =
+        ownership.isServing()
+            ? adoption.getViewNumber() - groupOrigin.viewOffset()
+            : shardView.number();
     replaceRows(rowReplacer);
     AdoptedRows.deleteQueue(store);
     AdoptedRows.mergeRoster(

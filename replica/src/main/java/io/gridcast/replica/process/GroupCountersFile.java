@@ -13,7 +13,10 @@ public final class GroupCountersFile {
   /** Holds the counters of {@code Placement.MAX_GROUPS} groups. */
   public static final int MAX_FILE_BYTES = 64 * 1024;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** That of 0.4.0, whose counters lack the ownership. */
+  private static final int FIRST_VERSION = 1;
 
   private GroupCountersFile() {}
 
@@ -26,8 +29,10 @@ public final class GroupCountersFile {
     return Decoder.decode(
         content,
         decoder -> {
-          decoder.expectVersion("counters file", VERSION);
-          return decoder.getList(Placement.MAX_GROUPS, GroupCounters::readFrom);
+          boolean hasOwnership = content.length == 0 || content[0] != FIRST_VERSION;
+          decoder.expectVersion("counters file", hasOwnership ? VERSION : FIRST_VERSION);
+          return decoder.getList(
+              Placement.MAX_GROUPS, input -> GroupCounters.readFrom(input, hasOwnership));
         });
   }
 }

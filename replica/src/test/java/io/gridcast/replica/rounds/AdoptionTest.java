@@ -218,6 +218,7 @@ class AdoptionTest {
     target.executor.applyAdoption(
         entry,
         snapshot,
+        false,
         VerificationKey.NONE,
         () -> {
           listRows(target).forEach(row -> target.store.delete(row.getKey()));

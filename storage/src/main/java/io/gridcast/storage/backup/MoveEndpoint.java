@@ -1,21 +1,27 @@
 package io.gridcast.storage.backup;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.protocol.transfer.TransferResult;
 import io.gridcast.protocol.transfer.TransferStatus;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The source or the target of a {@link GroupMove}. It repeats one order at a time. */
+/** One shard in a {@link GroupMove}. It repeats one order at a time. */
 final class MoveEndpoint extends ShardTransfer {
+  final int shard;
+  private final TransferPort port;
   private final int group;
   private @Nullable TransferOrder order;
-  private @Nullable TransferResult result;
+  private TransferPort.@Nullable Reply lastReply;
   private boolean isAnswered;
 
-  MoveEndpoint(GroupMove.Shard shard, int group, long nowNanos) {
-    super(shard.connection(), shard.port(), nowNanos);
+  MoveEndpoint(int shard, GroupMove.Shard access, int group, long nowNanos) {
+    super(access.connection(), access.port(), nowNanos);
+    this.shard = shard;
+    port = access.port();
     this.group = group;
   }
 
@@ -25,9 +31,33 @@ final class MoveEndpoint extends ShardTransfer {
     isAnswered = false;
   }
 
-  /** Returns the answer to the present order, once this endpoint {@link #isComplete}. */
+  /** Releases the shard's frozen rows, of {@code moveId} or of whichever earlier move it names. */
+  void releaseRows(long moveId) {
+    setOrder(new TransferOrder(TransferOrder.Step.RELEASE, 0, null, moveId));
+  }
+
+  boolean isReleasing() {
+    return order != null && order.step() == TransferOrder.Step.RELEASE && !isAnswered;
+  }
+
+  TransferPort getPort() {
+    return port;
+  }
+
+  GroupCopies.Copy getCopy() {
+    long arrivalMicros = getReply().origin().getArrival().startMicros();
+    return new GroupCopies.Copy(shard, getResult().ownership(), arrivalMicros);
+  }
+
+  /**
+   * Returns the last answer, which is to the present order once this endpoint {@link #isComplete}.
+   */
   TransferResult getResult() {
-    return Objects.requireNonNull(result);
+    return getReply().result();
+  }
+
+  TransferPort.Reply getReply() {
+    return Objects.requireNonNull(lastReply);
   }
 
   @Override
@@ -69,8 +99,15 @@ final class MoveEndpoint extends ShardTransfer {
         group,
         sent,
         reply -> {
-          result = reply.result();
-          isAnswered = sent.equals(order);
+          lastReply = reply;
+          Ownership ownership = reply.result().ownership();
+          if (isReleasing()
+              && ownership.state() == Ownership.State.FROZEN
+              && ownership.moveId() <= Objects.requireNonNull(order).moveId()) {
+            releaseRows(ownership.moveId());
+          } else {
+            isAnswered = sent.equals(order);
+          }
         });
   }
 }

@@ -61,6 +61,7 @@ public record CellStatus(
     TRANSFER_TOO_SLOW,
     STALL_UNDECIDED,
     DIVERGENCE_UNDECIDED,
-    DATA_MISSING
+    DATA_MISSING,
+    GROUP_PAUSED
   }
 }

@@ -1,0 +1,156 @@
+package io.gridcast.provisioning.bundle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.PlacementStatus;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.protocol.transport.CoreHandle;
+import io.gridcast.protocol.transport.EventLoop;
+import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.api.Thresholds;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Publishes a change to one shard, whose replicas commit every offer that continues their own. */
+@Timeout(50)
+class CellPlacementsTest {
+  private static final int BASE_PORT = 20_490;
+  private static final GroupAssignment OWN_ADDITION = createAddition(1);
+  private static final GroupAssignment OTHER_ADDITION = createAddition(2);
+
+  private final EventLoop loop = EventLoop.start("replicas");
+  private final CoreHandle handle = loop.createHandle();
+  private final FakeReplicas replicas = new FakeReplicas();
+
+  @TempDir Path directory;
+  private CellPlacements placements;
+  private Identity authority;
+
+  private static final class FakeReplicas implements LinkListener {
+    private final Set<Link> queriedLinks = new HashSet<>();
+    volatile Placement placement;
+
+    /** Until then each link is closed without an answer. */
+    volatile long startNanos = System.nanoTime();
+
+    @Override
+    public void onOpen(Link link, long nowNanos) {
+      link.setMaxFrameBytes(Placement.MAX_ENCODED_BYTES);
+    }
+
+    @Override
+    public void onFrame(Link link, byte[] frame, long nowNanos) {
+      if (System.nanoTime() - startNanos < 0) {
+        link.close();
+        return;
+      }
+      if (!queriedLinks.add(link)) {
+        Placement offer = Decoder.decode(frame, Placement::readFrom);
+        placement = offer.supersedes(placement) ? offer : placement;
+      }
+      link.send(new PlacementStatus(placement.version(), placement).encode());
+    }
+
+    @Override
+    public void onClose(Link link, long nowNanos) {}
+  }
+
+  @BeforeEach
+  void startReplicas() throws IOException {
+    Inventory local = Inventory.createLocal(1, BASE_PORT);
+    // Each process has its own loopback addresses.
+    String prefix = "127.77." + ProcessHandle.current().pid() % 250 + ".";
+    List<HostSpec> hosts =
+        IntStream.rangeClosed(1, Thresholds.SLOT_COUNT)
+            .mapToObj(
+                host -> new HostSpec("host-" + host, 0, prefix + host, prefix + host, BASE_PORT))
+            .toList();
+    Deployment deployment =
+        Deployment.create(
+            directory,
+            new Inventory(1, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts),
+            null);
+    authority = Deployment.readAuthority(directory, deployment.getGroupDescriptor(0));
+    placements = new CellPlacements(deployment, 0);
+    Placement first = placements.getPlacement();
+    replicas.placement = first;
+    TlsNetwork network = new TlsNetwork(handle, new TlsContext(Identity.generate()), List.of());
+    for (InetSocketAddress address : first.listAddresses(first.getShard(0))) {
+      network.listen(address, replicas);
+    }
+    handle.start(nowNanos -> Long.MAX_VALUE);
+  }
+
+  @AfterEach
+  void stopReplicas() {
+    loop.close();
+    loop.getTermination().join();
+  }
+
+  @Test
+  void outlastsRefusedConnections() throws IOException, InterruptedException {
+    publishOwnAddition(() -> replicas.startNanos = System.nanoTime() + 2_000_000_000L);
+
+    assertThat(replicas.placement.assignments()).containsExactly(OWN_ADDITION);
+  }
+
+  @Test
+  void keepsEarlierChangeOfAnotherDirectory() throws IOException, InterruptedException {
+    List<InetSocketAddress> hosts = new ArrayList<>(replicas.placement.hosts());
+    hosts.set(6, InetSocketAddress.createUnresolved(hosts.get(6).getHostString() + "0", BASE_PORT));
+    commitOtherChange(replicas.placement.withHosts(hosts));
+
+    publishOwnAddition(() -> {});
+
+    assertThat(replicas.placement.assignments()).containsExactly(OWN_ADDITION);
+    assertThat(replicas.placement.hosts()).isEqualTo(hosts);
+  }
+
+  @Test
+  void appliesChangeAgainAfterAConflict() throws IOException, InterruptedException {
+    publishOwnAddition(() -> commitOtherChange(replicas.placement.withAssignment(OTHER_ADDITION)));
+
+    assertThat(replicas.placement.assignments()).containsExactly(OTHER_ADDITION, OWN_ADDITION);
+    assertThat(placements.getPlacement()).isEqualTo(replicas.placement);
+  }
+
+  /** Runs {@code fault} once, between the reading of the shard's placement and the offer. */
+  private void publishOwnAddition(Runnable fault) throws IOException, InterruptedException {
+    List<Runnable> faults = new ArrayList<>(List.of(fault));
+    placements.publishChange(
+        parent -> {
+          faults.forEach(Runnable::run);
+          faults.clear();
+          return parent.withAssignment(OWN_ADDITION);
+        },
+        List.of(0),
+        () -> false);
+  }
+
+  private void commitOtherChange(Placement content) {
+    replicas.placement = content.signVersion(authority, content.version() + 1);
+  }
+
+  private static GroupAssignment createAddition(int group) {
+    return new GroupAssignment(group, 2, 0, 0, GroupAssignment.Phase.COMPLETE);
+  }
+}

@@ -1,0 +1,249 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.replica.GroupCounters;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.SimulatedShard;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.storage.backup.GroupMove;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A move ends with one owner and every confirmed write, whatever interrupts or undoes it. */
+class MoveRecoveryScenarioTest extends GrowthFixture {
+  /** One move for each step, which the fault interrupts there. */
+  @ParameterizedTest
+  @ValueSource(strings = {"command", "source", "target", "hosts", "power"})
+  void survivesFaultAtEachStep(String fault) {
+    startCell(1, 1, false, List.of());
+    scenario.workload.setRate(20);
+    int target = 0;
+    for (GroupMove.Step step :
+        EnumSet.range(GroupMove.Step.ANNOUNCING, GroupMove.Step.COMPLETING)) {
+      int source = target;
+      target = 1 - source;
+      signMove(target);
+      GroupMove move = pauseMoveAt(step);
+      switch (fault) {
+        case "command" -> {
+          restartAdministrator();
+          move = administrator.startMove();
+        }
+        case "hosts" -> killAllWormholes();
+        case "power" -> cutAllPower();
+        default -> {
+          int shard = fault.equals("source") ? source : target;
+          Faults.ALL_HOSTS.forEach(slot -> scenario.faults.killReplica(shard, slot));
+        }
+      }
+      if (administrator.process.isPaused()) {
+        administrator.process.resume();
+      }
+      waitForStep(move, GroupMove.Step.COMPLETE);
+      assertThat(move.findReplacement()).isNull();
+    }
+    finishRun();
+  }
+
+  @Test
+  void keepsHistoryThroughRestartOfAllHostsInThePause() {
+    startCell(1, 1, false, List.of());
+    scenario.workload.setRate(50);
+    signMove(1);
+    GroupMove move = pauseMoveAt(GroupMove.Step.ADOPTING);
+    killAllWormholes();
+    scenario.cell.runFor(15 * Nanos.SECOND);
+    administrator.process.resume();
+    waitForStep(move, GroupMove.Step.COMPLETE);
+    finishRun();
+  }
+
+  @Test
+  void keepsHistoryOfClientThatMissesAMoveAndTheMoveBack() {
+    startCell(1, 1, false, List.of());
+    scenario.runTraffic(50, Nanos.SECOND);
+    scenario.waitForConvergence();
+    scenario.workload.getClients().forEach(client -> client.getProcess().pause());
+    for (int target : List.of(1, 0)) {
+      signMove(target);
+      runMoveUntil(GroupMove.Step.COMPLETE);
+    }
+    scenario.workload.getClients().forEach(client -> client.getProcess().resume());
+    finishRun();
+  }
+
+  @Test
+  void reportsPauseUntilTheMoveIsRepeated() {
+    startCell(1, 1, false, List.of());
+    signMove(1);
+    pauseMoveAt(GroupMove.Step.ADOPTING);
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    assertThat(listPausedCounters()).isEmpty();
+    scenario.cell.runFor(3 * Nanos.SECOND);
+    assertThat(listPausedCounters())
+        .hasSize(Thresholds.SLOT_COUNT)
+        .allMatch(counters -> counters.group() == scenario.group.getId());
+    finishMove();
+    assertThat(listPausedCounters()).isEmpty();
+  }
+
+  @Test
+  void restoringReplicaReportsNoOwnership() {
+    startCell(1, 1, false, List.of());
+    signMove(1);
+    pauseMoveAt(GroupMove.Step.ADOPTING);
+    scenario.faults.partitionLinks(List.of(6));
+    scenario.faults.loseReplicaDisk(0, 6, false);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    assertThat(scenario.cell.getShard(0).getReplicas(6))
+        .singleElement()
+        .matches(SimulatedReplica::isStarted)
+        .satisfies(replica -> assertThat(replica.getGroupCounters()).isEmpty());
+  }
+
+  @Test
+  void resumesFromThirdShardAfterTwoMovesAreUndone() {
+    startCell(1, new CellSettings.Layout(3, 1, false), false, List.of());
+    scenario.runTraffic(50, Nanos.SECOND);
+    commitAssignment(1, 2, GroupAssignment.Phase.COMPLETE);
+    finishMove();
+    finishRun();
+  }
+
+  @Test
+  void resumesAfterMoveBackToTheShardThatAnUndoneMoveHasFrozen() {
+    startCell(1, 1, false, List.of());
+    scenario.runTraffic(50, Nanos.SECOND);
+    commitAssignment(0, 1, GroupAssignment.Phase.COMPLETE);
+    signMove(0);
+    finishMove();
+    finishRun();
+  }
+
+  @Test
+  void keepsWritesOfSourceWhoseFreezeIsUndoneAfterTheAdoption() {
+    startCell(1, 1, false, List.of());
+    scenario.runTraffic(50, Nanos.SECOND);
+    scenario.waitForConvergence();
+    signMove(1);
+    GroupMove move = pauseMoveAt(GroupMove.Step.STAGING);
+    Faults.ALL_HOSTS.forEach(scenario.faults::saveBackup);
+    administrator.process.resume();
+    administrator.pauseStep = GroupMove.Step.CHECKING;
+    scenario.waitUntil("the adoption", administrator.process::isPaused);
+    assertThat(move.isGroupPaused()).isTrue();
+
+    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
+    outages.forEach(Fault::end);
+    scenario.waitUntil(
+        "the truncation",
+        () -> {
+          scenario.faults.recoverShard(0, 0, answer -> {});
+          scenario.cell.runFor(250 * Nanos.MILLISECOND);
+          return countServingShards() == 2;
+        });
+    int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
+    scenario.runTraffic(50, 10 * Nanos.SECOND);
+    assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
+
+    long historyChangeCount = scenario.getCoverage("HISTORY_CHANGE");
+    finishMove();
+    scenario.runTraffic(20, 10 * Nanos.SECOND);
+    scenario.waitForConvergence();
+    assertThat(scenario.getCoverage("HISTORY_CHANGE")).isEqualTo(historyChangeCount);
+  }
+
+  @Test
+  void startsGroupEmptyOnlyOnRequestIfNoShardHasItsRows() {
+    startCell(1, 1, false, List.of());
+    // The hosts' disks are from before the group was added, and moved.
+    SimulatedGroup lost = placements.addGroup(0);
+    placements.signAssignment(
+        new GroupAssignment(
+            lost.getId(),
+            placements.getNewest().version() + 1,
+            0,
+            1,
+            GroupAssignment.Phase.COMPLETE));
+    MoveClient refused = new MoveClient(scenario, lost);
+    refused.startMove();
+    assertThatThrownBy(() -> scenario.cell.runFor(30 * Nanos.SECOND))
+        .hasMessageContaining("no shard has the rows of group=" + lost.getId());
+    refused.process.kill();
+
+    GroupMove move = new MoveClient(scenario, lost).startMove();
+    move.permitEmptyStart();
+    scenario.waitUntil("the move", () -> move.getStep() == GroupMove.Step.COMPLETE);
+
+    cutAllPower();
+    SimulatedClient client =
+        new SimulatedClient(scenario.environment, lost, ClientId.ofSubstation(0));
+    scenario.cell.runFor(10 * Nanos.SECOND);
+    scenario.workload.submitMessage(client);
+    scenario.waitUntil("the result", () -> client.getResultCount() > 0);
+    assertThat(listPausedCounters()).isEmpty();
+  }
+
+  /** Without the move itself, the shards end as they do when restored disks have undone it. */
+  private void commitAssignment(int source, int target, GroupAssignment.Phase phase) {
+    signAssignment(source, target, phase);
+    MoveClient client = new MoveClient(scenario);
+    for (SimulatedShard shard : scenario.cell.getShards()) {
+      scenario.waitUntil("the commit", client.offerPlacement(shard.getId()));
+    }
+  }
+
+  /** Does what one repeat of the command does with the last assignment. */
+  private void finishMove() {
+    for (int count = 0; count < 4; count++) {
+      restartAdministrator();
+      GroupMove move = administrator.startMove();
+      scenario.waitUntil("the move", () -> move.getStep() == GroupMove.Step.COMPLETE);
+      GroupAssignment replacement = move.findReplacement();
+      if (replacement == null) {
+        scenario.cell.runFor(Nanos.SECOND);
+        assertThat(countServingShards()).isOne();
+        return;
+      }
+      placements.signAssignment(replacement.withId(placements.getNewest().version() + 1));
+    }
+    fail("the replacements do not end");
+  }
+
+  private GroupMove pauseMoveAt(GroupMove.Step step) {
+    restartAdministrator();
+    administrator.pauseStep = step;
+    GroupMove move = administrator.startMove();
+    scenario.waitUntil("step=" + step, administrator.process::isPaused);
+    return move;
+  }
+
+  private List<GroupCounters> listPausedCounters() {
+    return scenario.cell.getShards().stream()
+        .flatMap(shard -> shard.getReplicas().stream())
+        .flatMap(replica -> replica.getGroupCounters().stream())
+        .filter(GroupCounters::isPaused)
+        .toList();
+  }
+
+  private void killAllWormholes() {
+    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    outages.forEach(Fault::end);
+  }
+}
