@@ -30,6 +30,13 @@ public final class RestoreCommand extends OperatorCommand {
   private Path backupDirectory = Path.of("");
 
   @Option(
+      names = "--groups",
+      split = ",",
+      paramLabel = "G",
+      description = "The groups to restore. Default: all of the backup.")
+  private List<Integer> requestedGroups = new ArrayList<>();
+
+  @Option(
       names = "--digest",
       paramLabel = "HEX",
       description = "Refuse the backup unless it has this digest, which `backup` printed.")
@@ -43,6 +50,7 @@ public final class RestoreCommand extends OperatorCommand {
   @Override
   public Integer call() throws IOException {
     Restore restore = new Restore(backupDirectory);
+    int groupCount = restore.selectGroups(requestedGroups);
     String digest = restore.getIndex().computeDigest().toString();
     if (expectedDigest != null && !expectedDigest.strip().equalsIgnoreCase(digest)) {
       throw new IOException("the backup has digest=" + digest + ", expected " + expectedDigest);
@@ -54,7 +62,7 @@ public final class RestoreCommand extends OperatorCommand {
             this::printNote);
     printFormatted(
         "restored groups=%d already_restored=%d digest=%s",
-        restoredCount, restore.getIndex().snapshots().size() - restoredCount, digest);
+        restoredCount, groupCount - restoredCount, digest);
     return 0;
   }
 }

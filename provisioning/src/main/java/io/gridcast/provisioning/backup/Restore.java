@@ -40,6 +40,16 @@ public final class Restore {
     }
   }
 
+  /** Limits the restore to {@code groups}, unless that is empty, and returns how many it covers. */
+  public int selectGroups(List<Integer> groups) throws IOException {
+    if (!snapshots.keySet().containsAll(groups)) {
+      throw new IOException("backup=" + path + " lacks some of groups=" + groups);
+    } else if (!groups.isEmpty()) {
+      snapshots.keySet().retainAll(groups);
+    }
+    return snapshots.size();
+  }
+
   public BackupIndex getIndex() {
     return index;
   }
