@@ -55,7 +55,7 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | After a format in phase `ADOPTED`, the absent source never answers `RELEASE`. | Fixed: a source that commits placements and stays silent counts as released. |
 | A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
 | One shard activates a version during the pause. | Open. The group waits for the other shard's activation, since a freeze is final. The command now names that cause. |
-| A move into a truncated shard expires the group's earlier commands and shelvings. | Open, and true from reading: a group's epoch is at least its shard's, at the replicas and the clients. |
+| A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
 | A host with an old placement founds other groups after a format. | Open, and not run. The founders come from the host's file, and must come from the log. |
 | A truncation gave up a write from before the time at which all directories were copied. | No bug, and seen again. The copy's checkpoint was older than the last two, so the log no longer named the batches after it. The command printed that checkpoint's time, as the manual says. |
 | The vote waits for a checkpoint that nothing requests. | No bug: each committed placement makes a checkpoint due. The one pause of 8.4 s is not explained. |

@@ -1,7 +1,9 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Expiry;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.wormhole.api.Budgets;
+import java.util.List;
 
 /**
  * Bounds the cell's agreed time in terms of the local monotonic clock. Each sample is an agreed
@@ -32,25 +34,25 @@ final class CellClock {
   private long latestMicros;
   private long epochMicros;
 
-  /** The epoch that the group has brought into its shard. It does not affect the bounds. */
-  private long originEpochMicros;
+  /** Has the epoch that the group has brought into its shard. It does not affect the bounds. */
+  private GroupOrigin origin = GroupOrigin.INITIAL;
 
   /** Returns the group's epoch. */
   long getEpochMicros() {
-    return Math.max(epochMicros, originEpochMicros);
+    return origin.getGroupEpochMicros(epochMicros);
   }
 
   long getShardEpochMicros() {
     return epochMicros;
   }
 
-  void setOriginEpoch(long valueMicros) {
-    originEpochMicros = valueMicros;
+  void setOrigin(GroupOrigin value) {
+    origin = value;
   }
 
   /** The next shard's epoch is earlier if only this one was truncated. The group keeps its own. */
   void leaveShard() {
-    originEpochMicros = getEpochMicros();
+    origin = new GroupOrigin(0, 0, getEpochMicros(), List.of(), List.of());
     epochMicros = 0;
   }
 

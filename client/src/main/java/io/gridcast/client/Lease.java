@@ -198,7 +198,7 @@ final class Lease {
       historyCount++;
       restoredMicros = certifiedMicros;
     }
-    clock.setOriginEpoch(origin.epochMicros());
+    clock.setOrigin(origin);
     updateGroupView();
   }
 

@@ -61,6 +61,24 @@ public record GroupOrigin(
         : earlierHistories.get(earlierHistories.size() - 1).end().startMicros();
   }
 
+  /** Returns the group's epoch in a shard whose own is {@code shardEpochMicros}. */
+  public long getGroupEpochMicros(long shardEpochMicros) {
+    boolean hasOwnEpoch = forks.size() > 1 && forks.get(forks.size() - 2).equals(getArrival());
+    return hasOwnEpoch && shardEpochMicros < getArrival().startMicros()
+        ? epochMicros
+        : Math.max(shardEpochMicros, epochMicros);
+  }
+
+  /**
+   * Returns this origin for a group that the shard's epochs before its arrival do not concern. It
+   * lists the arrival twice, which release 0.4.0 decodes, and which withdraws no further entry.
+   */
+  public GroupOrigin withOwnEpoch() {
+    List<Fork> newForks = new ArrayList<>(forks);
+    newForks.add(getArrival());
+    return new GroupOrigin(indexOffset, viewOffset, epochMicros, newForks, earlierHistories);
+  }
+
   public boolean isLaterThan(GroupOrigin other) {
     return getArrival().startMicros() > other.getArrival().startMicros();
   }

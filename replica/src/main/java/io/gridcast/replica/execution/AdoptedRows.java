@@ -48,12 +48,25 @@ final class AdoptedRows {
       GroupOrigin stored,
       LogEntry shardEntry,
       long viewOffset) {
-    Ownership frozen =
-        Decoder.decode(Objects.requireNonNull(store.get(StateKeys.OWNERSHIP)), Ownership::readFrom);
+    Ownership frozen = readOwnership(store);
     long nowMicros = shardEntry.timestampMicros();
     Fork arrival = new Fork(snapshot.lastIndex() + nowMicros - frozen.frozenMicros(), nowMicros);
     return new GroupOrigin(0, 0, 0, snapshot.forks(), stored.earlierHistories())
         .enterShard(List.of(), arrival, shardEntry.index() - 1, viewOffset, frozen.epochMicros());
+  }
+
+  /**
+   * Returns whether the target's epoch began while the group served elsewhere without it, as after
+   * a truncation of the target alone.
+   */
+  static boolean isForeignEpoch(RowStore store, long shardEpochMicros) {
+    Ownership frozen = readOwnership(store);
+    return frozen.epochMicros() < shardEpochMicros && shardEpochMicros < frozen.frozenMicros();
+  }
+
+  private static Ownership readOwnership(RowStore store) {
+    return Decoder.decode(
+        Objects.requireNonNull(store.get(StateKeys.OWNERSHIP)), Ownership::readFrom);
   }
 
   /** Deletes the undecided calls. None was confirmed, and none may run after a restore. */

@@ -139,7 +139,7 @@ public final class Executor {
     }
     restoreOrigin();
     appliedIndex = index;
-    epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
+    epochMicros = groupOrigin.getGroupEpochMicros(shardEpochMicros);
     limits = agreedLimits;
   }
 
@@ -268,8 +268,11 @@ public final class Executor {
         isMove
             ? AdoptedRows.createMovedOrigin(snapshot, store, groupOrigin, shardEntry, viewOffset)
             : AdoptedRows.createOrigin(snapshot, groupOrigin, shardEntry, viewOffset);
+    if (isMove && hasRevisedRules && AdoptedRows.isForeignEpoch(store, shardEpochMicros)) {
+      groupOrigin = groupOrigin.withOwnEpoch();
+    }
     store.put(StateKeys.ORIGIN, groupOrigin.encode());
-    epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
+    epochMicros = groupOrigin.getGroupEpochMicros(shardEpochMicros);
     ownership.handleReplacedRows(Ownership.State.SERVING);
     adoption.recordAdoption(snapshot.root());
     if (!isMove) {
@@ -289,7 +292,7 @@ public final class Executor {
 
   /** Applies a {@code PLACEMENT} record, which has {@code assignment} for this group. */
   public void applyAssignment(LogEntry shardEntry, GroupAssignment assignment, int shard) {
-    epochMicros = Math.max(shardEpochMicros, groupOrigin.epochMicros());
+    epochMicros = groupOrigin.getGroupEpochMicros(shardEpochMicros);
     ownership.followAssignment(assignment, shard, shardEntry.timestampMicros(), epochMicros);
   }
 

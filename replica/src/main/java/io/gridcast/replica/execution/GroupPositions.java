@@ -18,7 +18,7 @@ final class GroupPositions {
       return new LogEntry.ViewCommitted(
           index,
           micros,
-          Math.max(change.epochMicros(), origin.epochMicros()),
+          origin.getGroupEpochMicros(change.epochMicros()),
           new View(view.number() + origin.viewOffset(), view.slots(), view.successors()),
           change.joinerSettings());
     } else if (entry instanceof LogEntry.ApplicationActivated activation) {

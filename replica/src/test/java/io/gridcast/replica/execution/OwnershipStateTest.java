@@ -4,15 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.Ownership;
+import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Placements and orders that commit late or twice cannot make a second shard serve a group. */
 class OwnershipStateTest {
@@ -20,6 +31,7 @@ class OwnershipStateTest {
       new GroupAssignment(0, 2, 0, 1, GroupAssignment.Phase.COPYING);
 
   private final ExecutorFixture fixture = new ExecutorFixture();
+  private final List<Long> epochsMicros = new ArrayList<>();
   private final OwnershipState ownership = fixture.executor.getOwnership();
 
   @Test
@@ -33,6 +45,50 @@ class OwnershipStateTest {
 
     sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.FREEZE, 2);
     assertThat(ownership.getState()).isEqualTo(Ownership.State.FROZEN);
+  }
+
+  /** The group was frozen at time 500, and arrives at 1000. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 400, 400, 0",
+    "true, 600, 600, 600",
+    "true, 400, 1100, 1100",
+    "false, 400, 400, 400"
+  })
+  void movedGroupIgnoresOnlyEpochsOfTheTargetBeforeItsFreeze(
+      boolean hasRevisedRules,
+      long arrivalEpochMicros,
+      long laterEpochMicros,
+      long expectedMicros) {
+    Executor executor = fixture.executor;
+    executor.setRevisedRules(hasRevisedRules);
+    executor.resumeFrom(0, arrivalEpochMicros, GroupLimits.DEFAULT);
+    LogEntry adoption = new LogEntry.BatchCommitted(1, 1000, Digest.ZERO);
+    executor.applyAdoption(
+        adoption,
+        new GroupSnapshot(
+            0,
+            Digest.ZERO,
+            7,
+            900,
+            new HistoryId(1),
+            List.of(),
+            VerificationKey.NONE,
+            new StateSummary(0, Digest.ZERO, 0)),
+        true,
+        VerificationKey.NONE,
+        () ->
+            fixture.store.put(
+                StateKeys.OWNERSHIP, new Ownership(Ownership.State.FROZEN, 2, 500, 0).encode()));
+    executor.applyFirstView(adoption, fixture);
+    fixture.nowMicros = 2000;
+    executor.applyEntry(
+        new LogEntry.ViewCommitted(2, 2000, laterEpochMicros, View.INITIAL, 0), List.of(), fixture);
+
+    fixture.commitUpdate(
+        ClientId.ofConsole(0), (message, transaction) -> epochsMicros.add(message.epochMicros()));
+
+    assertThat(epochsMicros).containsExactly(expectedMicros);
   }
 
   @Test
