@@ -58,7 +58,7 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
 | A host with an old placement founds other groups after a format. | Open, and not run. The founders come from the host's file, and must come from the log. |
 | A truncation gave up a write from before the time at which all directories were copied. | No bug, and seen again. The copy's checkpoint was older than the last two, so the log no longer named the batches after it. The command printed that checkpoint's time, as the manual says. |
-| The vote waits for a checkpoint that nothing requests. | No bug: each committed placement makes a checkpoint due. The one pause of 8.4 s is not explained. |
+| The vote waits for a checkpoint that nothing requests. | Each committed placement makes a checkpoint due. The long pause had [another cause](bugs/move-pause-waits-for-checkpoint.md). |
 | A group that returns with an open compaction step, whose record this shard has just committed, gets no vote for it. | Open, and not reproduced. The step must commit between the last export and the deletion, and not in the other shard. A rebuild ends it. |
 
 ## Measured

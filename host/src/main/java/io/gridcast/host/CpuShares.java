@@ -73,6 +73,10 @@ final class CpuShares {
       int joinerEndpoint,
       boolean hasJoiner,
       boolean canDelayJoiner) {
+    Observation {
+      groupCount = Math.max(1, groupCount); // An empty shard still adopts groups, and is rebuilt.
+    }
+
     /** Returns whether no message waits for the replica on {@code localEndpoint}. */
     boolean isDispensable(int localEndpoint) {
       return (localEndpoint != endpoint || state != Member.State.MEMBER) && canDelayJoiner;

@@ -43,6 +43,19 @@ class CpuSharesTest {
   }
 
   @Test
+  void givesAShardWithoutGroupsTheShareOfOneGroup() throws IOException {
+    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
+    new CpuShares(shares::put, DEADLINE)
+        .updateShares(
+            List.of(
+                new Observation(0, 0, 0, Member.State.MEMBER, "", -1, false, false),
+                new Observation(1, 3, 0, Member.State.MEMBER, "", -1, false, false)),
+            0);
+
+    assertThat(shares).containsEntry(new ReplicaEndpoint(0, 0), 0.5);
+  }
+
+  @Test
   void dividesTheSharesByTheGroupsOfEachShard() throws IOException {
     Map<ReplicaEndpoint, Double> shares = new HashMap<>();
     new CpuShares(shares::put, DEADLINE)

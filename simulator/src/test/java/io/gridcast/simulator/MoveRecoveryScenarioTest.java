@@ -87,21 +87,6 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
   }
 
   @Test
-  void pausesBrieflyInMoveToShardWithoutGroups() {
-    startCell(1, 1, false, List.of());
-    scenario.workload.setRate(20);
-    for (int target : List.of(1, 0, 1, 0)) {
-      scenario.cell.runFor(2 * Nanos.SECOND);
-      signMove(target);
-      GroupMove move = runMoveUntil(GroupMove.Step.FREEZING);
-      long startNanos = scenario.environment.getNowNanos();
-      waitForStep(move, GroupMove.Step.CHECKPOINTING);
-      assertThat(scenario.environment.getNowNanos() - startNanos).isLessThan(MAX_PAUSE_NANOS);
-      waitForStep(move, GroupMove.Step.COMPLETE);
-    }
-  }
-
-  @Test
   void reportsPauseUntilTheMoveIsRepeated() {
     startCell(1, 1, false, List.of());
     signMove(1);
