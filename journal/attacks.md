@@ -186,6 +186,8 @@ seed. The limits that they aim at are in [protocol.md](../docs/concepts/protocol
 | `corrupt_state` | Serves altered pieces of files and batches to joiners, or claims to lack them. |
 | `slow_state` | Sends each piece of a file just inside a joiner's hedge delay, or just inside its timeout, and batches 400 ms late. |
 | `evade_rebuild` | Votes normally, but delays its progress reports and checkpoint votes by 5.5 s. As a joiner it never reports that it has caught up. |
+| `late_vote` | Simulator only, beside a move or a restore. Proposes a forged revocation to 3 members while it cannot apply, and casts the fourth vote after the adoption. |
+| `replay_orders` | Simulator only, beside a move. Proposes the administrator's requests of either shard whenever they can apply in its own. |
 | `stolen_keys` | After the rebuild, dials the ports of every endpoint with the old key. Any answer is a violation. |
 | `tamper_files` | Keeps writable mappings and descriptors of its state files. Once its host [seals](../docs/concepts/storage.md#reuse-of-a-predecessors-files) them, it changes, truncates and reopens them, and replaces them by links to a file of the host. |
 | `exhaust_host` | Spins 4 threads, holds 512 MiB of memory and 1,000 files, rewrites and syncs 512 MiB from 4 threads, and tries its neighbours' ports every 20 ms. It acts only in the real sandbox; its workload is `workloads/containment.toml`. |

@@ -9,7 +9,7 @@ after the adoption. A forged breaker command and a point value applied, and nobo
 
 **Fix.** A voter checks every request of a proposal that it has not read from the client's own link, whatever its status. It remembers the digests of the last 8,192 requests
 from links, since hedges repeat those. Each other check of a request that cannot apply costs the proposer's allowance for padding 2.5 ms. A debt only delays such proposals.
-This is a rule of voting, so it needs no new format. It holds once at most 3 members, the hostile ones included, run 0.4.0's code.
+This is a rule of voting, so it needs no new format. It holds once at most 3 members, the hostile ones included, run 0.4.0's code. [Checks at a vote](../checks-at-a-vote.md) lists the other checks.
 
 **Cost.** A check takes 44 to 54 µs. These are single simulated runs, with a burst of 1,000 messages and proposals only, summed over the members:
 

@@ -20,12 +20,15 @@ public enum AttackKind {
   EVADE_REBUILD,
   STOLEN_KEYS,
   EXHAUST_HOST,
-  TAMPER_FILES;
+  TAMPER_FILES,
+  LATE_VOTE,
+  REPLAY_ORDERS;
 
-  /** The kinds that attack the protocol, and so need no operating system. */
+  /** The kinds that attack the protocol, and need no operating system, move or restore. */
   public static List<AttackKind> listProtocolKinds() {
     return Stream.of(values())
         .filter(kind -> kind != EXHAUST_HOST && kind != TAMPER_FILES)
+        .filter(kind -> kind != LATE_VOTE && kind != REPLAY_ORDERS)
         .toList();
   }
 }

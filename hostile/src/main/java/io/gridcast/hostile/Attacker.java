@@ -2,14 +2,19 @@ package io.gridcast.hostile;
 
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.execution.Rounds;
+import io.gridcast.replica.execution.Sessions.SequenceStatus;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +52,19 @@ final class Attacker {
   /** The product's own, from which an attacker learns each group's open round. */
   final Map<Integer, Rounds> roundsByGroup = new LinkedHashMap<>();
 
+  /** The administrators' requests that this replica and its accomplices have received. */
+  final Collection<SignedRequest> recordedOrders;
+
+  @Nullable ReplicaCore product;
+
   private @Nullable Interceptor interceptor;
 
-  Attacker(ReplicaSettings settings, ReplicaPorts ports, ActionCounters counters) {
+  Attacker(
+      ReplicaSettings settings,
+      ReplicaPorts ports,
+      ActionCounters counters,
+      Collection<SignedRequest> recordedOrders) {
+    this.recordedOrders = recordedOrders;
     this.settings = settings;
     this.ports = ports;
     this.counters = counters;
@@ -67,6 +82,14 @@ final class Attacker {
 
   long getNowNanos() {
     return ports.clock().getAsLong();
+  }
+
+  /** Returns null unless this replica is a member that holds the group of {@code request}. */
+  @Nullable SequenceStatus findSequenceStatus(Request request) {
+    int group = request.credential().group();
+    return product != null && view.isMember(getSlot()) && product.hasGroup(group)
+        ? product.getExecutor(group).getSessions().getSequenceStatus(request)
+        : null;
   }
 
   boolean isCorrectMember(int slot) {

@@ -42,6 +42,8 @@ final class Behaviours {
       case CORRUPT_STATE -> new CorruptState(attacker);
       case SLOW_STATE -> new SlowState(attacker);
       case EVADE_REBUILD -> new EvadeRebuild(attacker);
+      case LATE_VOTE -> new LateVote(attacker);
+      case REPLAY_ORDERS -> new ReplayOrders(attacker);
       case STOLEN_KEYS -> new Behaviour() {}; // It acts after the rebuild, as an Impostor.
       case EXHAUST_HOST, TAMPER_FILES -> new Behaviour() {}; // OrderWatcher starts their threads.
     };

@@ -65,7 +65,7 @@ public final class HostileClient implements LinkListener {
   }
 
   /** Hostile replicas recognize an accomplice by sessions from here on. */
-  private static final long FIRST_SESSION = 0x3bad_0000_0000_0000L;
+  public static final long FIRST_SESSION = 0x3bad_0000_0000_0000L;
 
   private static final long TACTIC_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long ROUND_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);

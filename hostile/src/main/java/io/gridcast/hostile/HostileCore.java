@@ -64,6 +64,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.random(),
                 ports.host()));
     if (core instanceof ReplicaCore product) {
+      attacker.product = product;
       for (int group : attacker.settings.listGroups()) {
         attacker.roundsByGroup.put(group, product.getExecutor(group).getRounds());
       }

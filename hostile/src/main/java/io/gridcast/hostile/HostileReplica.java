@@ -1,10 +1,13 @@
 package io.gridcast.hostile;
 
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.storage.transfer.StatePorts;
 import io.gridcast.storage.transfer.TransferHandler;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.function.Function;
 
 /**
@@ -16,6 +19,16 @@ public final class HostileReplica {
   private volatile AttackOrder order = AttackOrder.NONE;
   private volatile int slot;
   private final HostileTransfer transfer = new HostileTransfer(() -> order, () -> slot, counters);
+  private final Collection<SignedRequest> recordedOrders;
+
+  public HostileReplica() {
+    this(new ArrayList<>());
+  }
+
+  /** Accomplices in several shards share {@code recordedOrders}, if they run on one thread. */
+  public HostileReplica(Collection<SignedRequest> recordedOrders) {
+    this.recordedOrders = recordedOrders;
+  }
 
   /** Returns the ordering thread's handler. {@code factory} creates the product's core. */
   public ReplicaHandler createCore(
@@ -23,7 +36,8 @@ public final class HostileReplica {
       ReplicaPorts ports,
       Function<ReplicaPorts, ReplicaHandler> factory) {
     slot = settings.slot();
-    return new HostileCore(new Attacker(settings, ports, counters), () -> order, factory);
+    return new HostileCore(
+        new Attacker(settings, ports, counters, recordedOrders), () -> order, factory);
   }
 
   /** Returns the transfer thread's handler. {@code factory} creates the product's service. */

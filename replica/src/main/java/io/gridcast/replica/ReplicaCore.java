@@ -124,6 +124,10 @@ public final class ReplicaCore implements ReplicaHandler {
     return Objects.requireNonNull(delivery).getHistoryDigest();
   }
 
+  public boolean hasGroup(int group) {
+    return groups.containsKey(group);
+  }
+
   public Executor getExecutor(int group) {
     return getGroup(group).getExecutor();
   }

@@ -37,7 +37,7 @@ class AttackLatencyTest {
   @EnumSource(
       value = AttackKind.class,
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"STOLEN_KEYS", "EXHAUST_HOST", "TAMPER_FILES"})
+      names = {"STOLEN_KEYS", "EXHAUST_HOST", "TAMPER_FILES", "LATE_VOTE", "REPLAY_ORDERS"})
   void keepsLatencyLowWithTwoAttackersAndARebuild(AttackKind kind) {
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(kind));
     shard.scenario.faults.loseReplicaDisk(0, REBUILT_SLOT, false);

@@ -38,6 +38,16 @@ public record TransferOrder(
     this(step, transferId, snapshot, 0);
   }
 
+  /** A release opens no transfer, so its {@code transferId} names its shard. */
+  public static TransferOrder createRelease(long moveId, int shard) {
+    return new TransferOrder(Step.RELEASE, shard + 1L, null, moveId);
+  }
+
+  /** Release 0.4.0 names no shard. It releases only once the target has a checkpoint. */
+  public boolean permitsRelease(int shard) {
+    return step == Step.RELEASE && (transferId == 0 || transferId == shard + 1L);
+  }
+
   public static TransferOrder readFrom(Decoder decoder) {
     Step step = decoder.getEnum(Step.values());
     return new TransferOrder(

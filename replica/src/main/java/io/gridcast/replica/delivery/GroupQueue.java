@@ -3,6 +3,7 @@ package io.gridcast.replica.delivery;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.MemberRecord;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -134,6 +135,12 @@ public final class GroupQueue {
         shard.getView(),
         shard.getLimits(),
         shard.isInitial() && context.getShard().getSettings().listGroups().contains(getGroup()));
+    Placement placement = shard.findPlacement();
+    executor
+        .getOwnership()
+        .restoreAssignment(
+            placement == null ? null : placement.findAssignment(getGroup()),
+            context.getShard().getSettings().shard());
   }
 
   /** Queues {@code entry}, unless it is the newest already. {@code limits} are those after it. */

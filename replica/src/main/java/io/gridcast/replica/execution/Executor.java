@@ -522,7 +522,7 @@ public final class Executor {
       return;
     }
     adoption.recordRequest(request);
-    ownership.followOrders(request, batch.timestampMicros(), epochMicros);
+    ownership.followOrders(request, batch.timestampMicros(), epochMicros, hasRevisedRules);
     if (directApplication == null || !rounds.isQueueEmpty()) {
       sessions.consumeSequence(request, batch.index(), null);
       rounds.addRequest(signed, batch);

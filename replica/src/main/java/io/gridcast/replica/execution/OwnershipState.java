@@ -10,12 +10,18 @@ import io.gridcast.protocol.Request;
 import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.storage.RowStore;
+import org.jspecify.annotations.Nullable;
 
 /** The transitions of one group's {@link Ownership}. See {@code model/group_move.pml}. */
 public final class OwnershipState {
   private final RowStore store;
   private Ownership ownership = Ownership.INITIAL;
   private Runnable listener = () -> {};
+
+  private int ownShard;
+
+  /** The id of the group's committed assignment if this shard is its target, or else 0. */
+  private long targetedMoveId;
 
   OwnershipState(RowStore store) {
     this.store = store;
@@ -72,8 +78,15 @@ public final class OwnershipState {
     }
   }
 
+  /** Takes the group's assignment in the placement of the restored checkpoint. */
+  public void restoreAssignment(@Nullable GroupAssignment assignment, int shard) {
+    ownShard = shard;
+    targetedMoveId = assignment != null && assignment.targetShard() == shard ? assignment.id() : 0;
+  }
+
   /** Takes the group's assignment in a committed placement. */
   void followAssignment(GroupAssignment assignment, int shard, long nowMicros, long epochMicros) {
+    restoreAssignment(assignment, shard);
     long id = assignment.id();
     boolean isTarget = assignment.targetShard() == shard;
     if (isAbsent() && isTarget && id > ownership.moveId()) {
@@ -90,8 +103,11 @@ public final class OwnershipState {
     }
   }
 
-  /** An order takes effect as it commits, so no call enters the queue behind a freeze. */
-  void followOrders(Request request, long nowMicros, long epochMicros) {
+  /**
+   * An order takes effect as it commits, so no call enters the queue behind a freeze. It is void in
+   * any other shard than its own, where a hostile member can replay it.
+   */
+  void followOrders(Request request, long nowMicros, long epochMicros, boolean hasRevisedRules) {
     if (!isTransferRequest(request)
         || !request.credential().permitsOperation(Operation.Kind.TRANSFER)
         || Expiry.hasPassed(
@@ -106,6 +122,9 @@ public final class OwnershipState {
         continue; // Its outcome says so.
       }
       long id = order.moveId();
+      if (hasRevisedRules && isForAnotherShard(order)) {
+        continue;
+      }
       if (order.step() == TransferOrder.Step.FREEZE
           && id != 0
           && ownership.isInState(Ownership.State.SERVING, id)) {
@@ -115,6 +134,13 @@ public final class OwnershipState {
         writeValue(new Ownership(Ownership.State.RELEASED, id));
       }
     }
+  }
+
+  /** Only a move's source and its target can serve under its id, so the role names the shard. */
+  private boolean isForAnotherShard(TransferOrder order) {
+    return order.step() == TransferOrder.Step.FREEZE
+        ? order.moveId() == targetedMoveId
+        : !order.permitsRelease(ownShard);
   }
 
   /** Enters {@code state} after all rows were replaced. The move's id stays, against replays. */

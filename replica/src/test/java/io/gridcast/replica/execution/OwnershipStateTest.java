@@ -115,11 +115,44 @@ class OwnershipStateTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, SERVING", "false, RELEASED"})
+  void targetIgnoresTheSourcesOrders(boolean hasRevisedRules, Ownership.State expectedState) {
+    fixture.executor.setRevisedRules(hasRevisedRules);
+    ownership.handleReplacedRows(Ownership.State.ABSENT);
+    ownership.followAssignment(OUTBOUND, 1, 0, 0);
+    ownership.handleReplacedRows(Ownership.State.SERVING);
+
+    sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.FREEZE, 2);
+    sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.RELEASE, 2);
+
+    assertThat(ownership.getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void frozenRowsSurviveTheReleaseOfAnotherShard() {
+    ownership.followAssignment(OUTBOUND, 0, 0, 0);
+    sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.FREEZE, 2);
+
+    sendOrder(Role.ADMINISTRATOR, TransferOrder.createRelease(2, 1));
+    assertThat(ownership.getState()).isEqualTo(Ownership.State.FROZEN);
+
+    sendOrder(Role.ADMINISTRATOR, TransferOrder.createRelease(2, 0));
+    assertThat(ownership.getState()).isEqualTo(Ownership.State.RELEASED);
+  }
+
   private void sendOrder(Role role, TransferOrder.Step step, long moveId) {
+    sendOrder(role, new TransferOrder(step, 0, null, moveId));
+  }
+
+  private void sendOrder(Role role, TransferOrder order) {
     Identity signer = Identity.generate();
     Credential credential = Credential.issue(signer, 0, new ClientId(role, 0), 0, signer.getKey());
-    Operation operation =
-        new Operation(Operation.Kind.TRANSFER, new TransferOrder(step, 1, null, moveId).encode());
-    ownership.followOrders(new Request(credential, 1, 1, 1, 0, false, List.of(operation)), 0, 0);
+    Operation operation = new Operation(Operation.Kind.TRANSFER, order.encode());
+    ownership.followOrders(
+        new Request(credential, 1, 1, 1, 0, false, List.of(operation)),
+        0,
+        0,
+        fixture.executor.hasRevisedRules());
   }
 }

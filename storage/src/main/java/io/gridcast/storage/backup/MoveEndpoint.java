@@ -33,7 +33,7 @@ final class MoveEndpoint extends ShardTransfer {
 
   /** Releases the shard's frozen rows, of {@code moveId} or of whichever earlier move it names. */
   void releaseRows(long moveId) {
-    setOrder(new TransferOrder(TransferOrder.Step.RELEASE, 0, null, moveId));
+    setOrder(TransferOrder.createRelease(moveId, shard));
   }
 
   boolean isReleasing() {
