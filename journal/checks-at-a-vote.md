@@ -47,3 +47,6 @@ Two gaps remain, both from reading and neither reproduced:
 | Forged `FREEZE` and `RELEASE` under a used number; a forgery while an added group is absent | The same skipped signature, and the same fix. |
 | An accusation of flooding sustains itself | [Reproduced and fixed](bugs/fetches-prolong-accusation.md). |
 | Replayed exports displace the staging transfer | [Ruled out](bugs/replayed-orders-delete-moved-group.md). |
+| A slower member pays for the chunks of a large `RESULT` record, since a commit explains only 2 fetches | Not reproduced. By reading it takes over 125 fetched chunks a second, which is the whole rate of bytes that a peer serves. Retries could lower that. |
+| A group that returns with the same open compaction step gets no vote for it | Not reproduced. `RecordVoter` never clears `hasCommitted`, but the other shard would have to leave that step open for the whole stay. |
+| A member behind a slow log disk counts toward a rebuild's quorum; open proposals cost time in each poll | Not examined. |
