@@ -93,13 +93,15 @@ A seed selects the outstation's variant, the gateway's options for commands, and
 | its spool | a full disk, I/O errors |
 | the outstation | refused, slow and unanswered commands; steps of its clock |
 
-Five oracles compare what consoles see with what really happened at the outstation:
+Seven oracles compare what consoles see with what really happened at the outstation:
 
 | oracle | it checks that |
 | --- | --- |
 | lost alarm | each report raises its alarm, in order, before its frame is acknowledged; no buffered event and no received pulse is missing at the end |
 | invented alarm | each reported alarm has a frame, and no change has two alarms without `possible_repeat` |
 | stale good value | a value that reads as good was true within the last 4 s |
+| older value | unless the outstation's clock steps, a point never returns to a report with an older time tag |
+| false alarm entry | an entry counts each alarm; it is active while the point or its newest committed change is abnormal, and inactive at a good normal value |
 | false result | a command is written at most once, in order and before its expiry; its result is on time, and true unless it is `unknown` |
 | no progress | after the faults a select-before-operate executes, every command has a result, and the points become good and true |
 
@@ -108,3 +110,15 @@ Without an event buffer, unacknowledged frames may be lost in a kill, or in a st
 
 The `*ScenarioTest` classes beside it script single cases under the same oracles, such as a damaged spool file. `InteroperabilityTest` runs the gateway over TCP against
 j60870, an independent implementation, and `OutstationCommandTest` does the same for the outstation. j60870 is under the GPL, so only tests use it.
+
+## Scripts that tests replace
+
+Five of the testers' scripts for 0.2.0 assume the earlier design. These tests check the same cases, under the oracles too:
+
+| script | why it is outdated | replacement |
+| --- | --- | --- |
+| b12-copy-of-confirmation | It declares `--confirmations single` falsely. | `ConfirmationScenarioTest.copyBeforeRefusalGivesUnknown` |
+| b19-good-quality-after-kill | It reads the stream after 14 s, where 20 s are promised. | `QualityScenarioTest.pointIsNotTopicalWithin4SecondsOfKill` and `groupStreamShowsPointsOfOnlyGatewayAsNotTopicalAfterKill` |
+| double-transmission-two-alarms | It ignores labels. | `AlarmScenarioTest.labelsSecondTransmission`, and `PointDeriverTest.doubleTransmissionHasOneUnlabelledAlarmInAnyOrder` |
+| replay-after-interrogation-raised-twice | It ignores labels, and replays after each test command. | `AlarmScenarioTest.labelsReplayThatFollowsInterrogation` |
+| replayed-scan-raises-false-alarms | It ignores labels. | `AlarmScenarioTest.labelsScansThatSecondQueueReplays` |

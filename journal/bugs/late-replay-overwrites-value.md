@@ -16,3 +16,15 @@ interrogation.
 
 **Test.** `GatewayReplayTest.lateReplayOfInferredAlarmIsNotRaisedOrStored`,
 `reportWithOlderTimeTagIsNotStoredAsGood` and `interrogatesAfterPossibleLateReplayWithoutTimeTag`.
+
+## It returned in 0.4.0
+
+**Found by.** An independent tester (a model), on a real cell with a scripted outstation.
+
+**How it showed.** The same replay after a cut replaced the newer position again, now with `not_topical`.
+
+**Cause.** The derivation in the group, which replaced the code above, did not compare time tags.
+
+**Fix.** As for [replay-overwrites-newer-value](replay-overwrites-newer-value.md).
+
+**Test.** `ValueOrderTest.replayWithOlderTagKeepsValueAndAlarm` and `SeededGatewayTest`.

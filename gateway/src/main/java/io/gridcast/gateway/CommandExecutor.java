@@ -20,7 +20,10 @@ final class CommandExecutor {
   /** A full outbox. */
   private static final int MAX_CONCURRENT_EXPIRED_COUNT = 256;
 
-  /** {@code task} is null for an event that is only acknowledged. */
+  /**
+   * A command and the other events that follow it, up to {@code outboxSequence}. {@code task} is
+   * null if no command precedes them.
+   */
   private record Entry(long outboxSequence, @Nullable CommandTask task) {}
 
   private final GatewayContext context;
@@ -50,7 +53,10 @@ final class CommandExecutor {
     } else if (event instanceof GridEvent.GatewayNotice) {
       connections.requestLeaseCheck();
     }
-    if (entries.size() < Quotas.RETAINED_COMMANDS_PER_SUBSTATION) {
+    if (task == null && !entries.isEmpty()) {
+      // A standby's probes add notices for as long as the first command lacks a result.
+      entries.add(new Entry(outboxSequence, entries.removeLast().task()));
+    } else if (entries.size() < Quotas.RETAINED_COMMANDS_PER_SUBSTATION) {
       entries.add(new Entry(outboxSequence, task));
     } else {
       context

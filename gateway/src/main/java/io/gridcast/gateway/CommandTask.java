@@ -25,6 +25,8 @@ final class CommandTask {
   /** How long another gateway gets to take over, or to report a result, before this one reports. */
   private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private sealed interface State {}
 
   /**
@@ -36,7 +38,8 @@ final class CommandTask {
   /** Waits for the result of an earlier claimant. */
   private record Interrupted(long readAtNanos) implements State {}
 
-  private record Reading(GroupCall<Optional<CommandState>> call, boolean isInterrupted)
+  /** {@code reportAtNanos} ends the wait for an earlier claimant, and is NEVER without one. */
+  private record Reading(GroupCall<Optional<CommandState>> call, long reportAtNanos)
       implements State {}
 
   private record Claiming(GroupCall<CommandClaim.Receipt> call, long leaseId) implements State {}
@@ -91,7 +94,7 @@ final class CommandTask {
       state = advanceWait(waiting);
     } else if (state instanceof Interrupted interrupted
         && context.getNanos() >= interrupted.readAtNanos()) {
-      state = readCommand(true);
+      state = readCommand(interrupted.readAtNanos());
     } else if (state instanceof Reading reading) {
       state = advanceRead(reading);
     } else if (state instanceof Claiming claiming) {
@@ -113,7 +116,16 @@ final class CommandTask {
 
   private State advanceWait(Waiting waiting) {
     if (context.getNanos() < waiting.claimAtNanos() || !mayClaim()) {
-      return context.getNanos() >= waiting.readAtNanos() ? readCommand(false) : waiting;
+      return context.getNanos() >= waiting.readAtNanos() ? readCommand(NEVER) : waiting;
+    }
+    try {
+      context.spool().containsCommand(issued); // After the claim, no other gateway could send it.
+    } catch (IOException e) {
+      handleSpoolFailure(e);
+      // Another gateway may report the result meanwhile.
+      return context.getNanos() >= waiting.readAtNanos()
+          ? readCommand(NEVER)
+          : new Waiting(waiting.readAtNanos(), waiting.readAtNanos());
     }
     OutstationConnection connection = connections.getConnection();
     if (connection != null && issued.command().action() != Command.Action.OPERATE) {
@@ -124,13 +136,13 @@ final class CommandTask {
     return new Claiming(context.group().submitUpdate(new CommandClaim(issued, leaseId)), leaseId);
   }
 
-  private State readCommand(boolean isInterrupted) {
+  private State readCommand(long reportAtNanos) {
     return new Reading(
         context
             .group()
             .submitQuery(
                 substation -> new GridQuery.ReadCommand(substation, issued.commandNumber())),
-        isInterrupted);
+        reportAtNanos);
   }
 
   private State advanceRead(Reading reading) {
@@ -142,18 +154,27 @@ final class CommandTask {
         if (reading.call().getValue().map(stored -> stored.result() != null).orElse(true)) {
           yield new Finished(false);
         }
-        if (reading.isInterrupted()) {
-          yield reportResult(
-              new CommandResult(
-                  issued,
-                  Status.UNKNOWN,
-                  "an earlier attempt was interrupted, and the command is not repeated"));
+        if (reading.reportAtNanos() != NEVER) {
+          yield handleEarlierClaim(reading);
         }
         connections.requestProbe();
         yield new Waiting(
             context.getNanos(), reading.call().getSubmittedAtNanos() + PROBE_DELAY_NANOS);
       }
     };
+  }
+
+  /** Only a claim that the group still has can be followed by its claimant's result. */
+  private State handleEarlierClaim(Reading reading) {
+    boolean isClaimed = reading.call().getValue().orElseThrow().claimed();
+    if (isClaimed && reading.call().getSubmittedAtNanos() < reading.reportAtNanos()) {
+      return new Interrupted(reading.reportAtNanos());
+    }
+    String detail =
+        isClaimed
+            ? "an earlier attempt was interrupted, and the command is not repeated"
+            : "the command has expired with its epoch, whose last claims the group may have lost";
+    return reportResult(new CommandResult(issued, Status.UNKNOWN, detail));
   }
 
   private State advanceClaim(Claiming claiming) {
@@ -173,7 +194,7 @@ final class CommandTask {
                 claiming.call().getValue().refusal().isEmpty()
                     ? new Finished(false)
                     : handleFirstClaim(claiming);
-            case ALREADY_CLAIMED -> new Interrupted(nowNanos + TAKEOVER_TIMEOUT_NANOS);
+            case ALREADY_CLAIMED -> readCommand(nowNanos + TAKEOVER_TIMEOUT_NANOS);
             case GRANTED, EXPIRED -> handleFirstClaim(claiming);
           };
     };
@@ -215,13 +236,18 @@ final class CommandTask {
       }
       return new Executing(exchange);
     } catch (IOException e) {
-      context.log().reportSpoolFailure(e);
-      if (connection != null) {
-        connection.beginClose(DisconnectCause.GATEWAY_FAILED, "the spool cannot record commands");
-      }
+      handleSpoolFailure(e);
       return reportResult(
           new CommandResult(
               issued, statusAtFailure, "not sent in this attempt: the spool is unusable"));
+    }
+  }
+
+  private void handleSpoolFailure(IOException failure) {
+    context.log().reportSpoolFailure(failure);
+    OutstationConnection connection = connections.getConnection();
+    if (connection != null) {
+      connection.beginClose(DisconnectCause.GATEWAY_FAILED, "the spool cannot record commands");
     }
   }
 

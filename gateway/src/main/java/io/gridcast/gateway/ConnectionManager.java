@@ -202,10 +202,11 @@ final class ConnectionManager {
       takeoverEndNanos =
           context.getNanos() + TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.DURATION_MICROS);
       reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
-      Optional<State> waiting = checkSpool(); // The previous holder may share the spool.
-      if (waiting.isPresent()) {
-        return waiting.get();
-      }
+    }
+    // The previous holder may share the spool, and the disk may have failed during the wait.
+    Optional<State> waiting = checkSpool();
+    if (waiting.isPresent()) {
+      return waiting.get();
     }
     outstation.openConnection();
     return new Connecting(

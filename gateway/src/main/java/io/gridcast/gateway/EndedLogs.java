@@ -1,6 +1,7 @@
 package io.gridcast.gateway;
 
 import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ final class EndedLogs {
   private final Deque<LogUploader> uploaders = new ArrayDeque<>();
   private final Deque<Long> undeletedLeaseIds = new ArrayDeque<>();
   private @Nullable ConnectionLog unwrittenLog;
+  private @Nullable GroupCall<?> replyProbe;
   private long writeAtNanos;
   private boolean hasSentRelease;
 
@@ -66,7 +68,9 @@ final class EndedLogs {
       LogUploader uploader = uploaders.element();
       uploader.handleReceipts();
       if (!uploader.getRecords().isCommitted()) {
-        uploader.submitRecords();
+        if (maySubmit(uploader)) {
+          uploader.submitRecords();
+        }
         return;
       }
       undeletedLeaseIds.add(uploaders.remove().getRecords().getLeaseId());
@@ -76,6 +80,21 @@ final class EndedLogs {
         context.log().reportSpoolFailure(e);
       }
     }
+  }
+
+  /**
+   * While only the replies are lost, each repeated batch would extend the lease, and none would
+   * reach the {@code End} record. So a query, which extends nothing, must be answered first.
+   */
+  private boolean maySubmit(LogUploader uploader) {
+    GroupCall.Outcome outcome = replyProbe == null ? null : replyProbe.pollOutcome();
+    if (outcome == GroupCall.Outcome.PENDING) {
+      return false;
+    }
+    boolean hasBacklog = uploader.pollUnansweredBacklog();
+    boolean needsProbe = outcome == null ? hasBacklog : outcome == GroupCall.Outcome.UNANSWERED;
+    replyProbe = needsProbe ? context.group().submitQuery(GridQuery.ReadGatewayLease::new) : null;
+    return !needsProbe;
   }
 
   private void deleteCommittedLogs() throws IOException {

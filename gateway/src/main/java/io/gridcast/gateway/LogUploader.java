@@ -18,6 +18,7 @@ final class LogUploader {
   private record Batch(
       GroupCall<ConnectionAppend.Receipt> call,
       long endIndex,
+      int recordCount,
       int byteCount,
       int bytesAtSubmission) {}
 
@@ -27,10 +28,14 @@ final class LogUploader {
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private long submittedCount;
   private boolean hasGap;
+  private boolean hasUnansweredBacklog;
   private long retryAtNanos = Long.MIN_VALUE;
 
   /** The end of the last batch that exceeded the state's quota. */
   private long overQuotaEndIndex;
+
+  /** The end of the last rejected batch, whose records are then submitted one at a time. */
+  private long splitEndIndex;
 
   LogUploader(GatewayContext context, ConnectionLog records) {
     this.context = context;
@@ -45,6 +50,13 @@ final class LogUploader {
     return submittedCount < records.getNextIndex();
   }
 
+  /** Returns whether a batch has timed out ahead of unsubmitted records since the last call. */
+  boolean pollUnansweredBacklog() {
+    boolean result = hasUnansweredBacklog;
+    hasUnansweredBacklog = false;
+    return result;
+  }
+
   void handleReceipts() {
     while (!inFlight.isEmpty()
         && inFlight.element().call().pollOutcome() != GroupCall.Outcome.PENDING) {
@@ -53,7 +65,10 @@ final class LogUploader {
       switch (batch.call().pollOutcome()) {
         case COMMITTED -> handleReceipt(batch);
         case FENCED, REJECTED -> handleRejection(batch);
-        default -> {}
+        default ->
+            hasUnansweredBacklog |=
+                batch.call().pollOutcome() == GroupCall.Outcome.UNANSWERED
+                    && hasUnsubmittedRecords();
       }
       hasGap |= records.getCommittedCount() < batch.endIndex();
     }
@@ -81,7 +96,8 @@ final class LogUploader {
     long endIndex =
         Math.min(
             isOverQuota ? overQuotaEndIndex : records.getNextIndex(),
-            submittedCount + ConnectionAppend.MAX_RECORD_COUNT);
+            submittedCount
+                + (submittedCount < splitEndIndex ? 1 : ConnectionAppend.MAX_RECORD_COUNT));
     List<ConnectionRecord> batch = new ArrayList<>();
     int objectCount = 0;
     int byteCount = 0;
@@ -98,7 +114,8 @@ final class LogUploader {
     submittedCount += batch.size();
     GroupCall<ConnectionAppend.Receipt> call =
         context.group().submitUpdate(isOverQuota ? append.withoutGrowth() : append);
-    inFlight.add(new Batch(call, submittedCount, byteCount, window.addBytes(byteCount)));
+    inFlight.add(
+        new Batch(call, submittedCount, batch.size(), byteCount, window.addBytes(byteCount)));
     return byteCount;
   }
 
@@ -122,6 +139,10 @@ final class LogUploader {
     String reason = batch.call().describeFailure();
     if (ConnectionAppend.isQuotaRejection(reason) && batch.endIndex() > overQuotaEndIndex) {
       overQuotaEndIndex = batch.endIndex();
+      return;
+    }
+    if (batch.recordCount() > 1) { // Together, its records may exceed the budget of one call.
+      splitEndIndex = Math.max(splitEndIndex, batch.endIndex());
       return;
     }
     String line = "the group rejects the gateway's records: " + reason;

@@ -8,7 +8,6 @@ import io.gridcast.grid.message.DisconnectCause;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -143,8 +142,8 @@ final class OutstationConnection {
       if (!(e instanceof ProtocolException)) {
         receiveRemainingFrames();
       }
-      // The gateway's own reset may be lost, so only the outstation's FIN or reset is proof.
-      appendEnd(e instanceof EOFException || e instanceof SocketException);
+      // A reset may be lost, or come from a firewall, so only the outstation's FIN is proof.
+      appendEnd(e instanceof EOFException);
     }
     return phase != Phase.ENDED;
   }

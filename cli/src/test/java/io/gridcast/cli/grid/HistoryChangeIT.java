@@ -135,7 +135,7 @@ class HistoryChangeIT {
       if (outage == Outage.RESTART) {
         assertThat(points.join()).hasSize(POINT_COUNT);
         assertThat(worker.submitUpdate(new CommandClaim(1)).join().value().status())
-            .isIn(CommandClaim.Status.GRANTED, CommandClaim.Status.EXPIRED);
+            .isIn(CommandClaim.Status.GRANTED, CommandClaim.Status.ALREADY_CLAIMED);
         publisher.submitUpdate(new CommandResult(1, CommandResult.Status.SUCCEEDED, "")).join();
         assertThat(startCommand(watch, substation).expectExitCode(0).getLines().get(0))
             .contains("earth-switch");

@@ -46,7 +46,6 @@ public final class DirectorySpool implements SpoolPort {
 
   private final CommandJournal journal;
   private final Consumer<String> log;
-  private boolean isVerified;
 
   /** Creates {@code directory} if it is absent. {@code log} is told of interrupted writes. */
   public DirectorySpool(Path directory, Consumer<String> log) throws IOException {
@@ -69,21 +68,18 @@ public final class DirectorySpool implements SpoolPort {
 
   @Override
   public void reserveSpace() throws IOException {
-    isVerified =
-        runChecked(
-            () -> {
-              createDirectory(directory.toAbsolutePath());
-              if (!Files.exists(journalFile)) {
-                createZeroFile(journalFile, CommandJournal.FILE_BYTES);
-              }
-              if (!isVerified) {
-                journal.verifyFile();
-              }
-              if (!Files.exists(reserveFile)) {
-                createZeroFile(reserveFile, SpoolFormat.MAX_FILE_BYTES);
-              }
-              return true;
-            });
+    runChecked(
+        () -> {
+          createDirectory(directory.toAbsolutePath());
+          if (!Files.exists(journalFile)) {
+            createZeroFile(journalFile, CommandJournal.FILE_BYTES);
+          }
+          journal.verifyFile();
+          if (!Files.exists(reserveFile)) {
+            createZeroFile(reserveFile, SpoolFormat.MAX_FILE_BYTES);
+          }
+          return true;
+        });
   }
 
   @Override
@@ -148,12 +144,10 @@ public final class DirectorySpool implements SpoolPort {
         });
   }
 
-  /** After any failure, the next reservation verifies the journal again. */
   private <T> T runChecked(Operation<T> operation) throws IOException {
     try {
       return operation.runOperation();
     } catch (IOException e) {
-      isVerified = false;
       throw new IOException(
           "directory="
               + directory

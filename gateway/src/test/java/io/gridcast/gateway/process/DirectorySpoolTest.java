@@ -110,6 +110,14 @@ class DirectorySpoolTest {
     assertThat(spool.readLogs()).hasSize(1);
   }
 
+  @Test
+  void laterReservationFailsOnceJournalCannotBeOpenedForWriting() throws IOException {
+    Files.delete(directory.resolve("commands"));
+    Files.createDirectory(directory.resolve("commands")); // Unlike a mode, it also refuses root.
+
+    assertThatThrownBy(spool::reserveSpace).hasMessageContaining("directory=" + directory);
+  }
+
   private static SpooledLog createLog(long leaseId, int frameCount, int objectCount) {
     List<PointUpdate> objects = new ArrayList<>();
     for (int index = 0; index < objectCount; index++) {

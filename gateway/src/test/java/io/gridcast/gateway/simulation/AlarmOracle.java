@@ -61,6 +61,8 @@ final class AlarmOracle {
   private final IdentityHashMap<Asdu, Change> changesByReport = new IdentityHashMap<>();
   private final Map<OutstationLink, Connection> connections = new LinkedHashMap<>();
   private final Map<Long, OutstationLink> linksByLeaseId = new HashMap<>();
+  private final Map<Integer, Change> lastChanges = new HashMap<>();
+  private final Map<Integer, Long> alarmCounts = new HashMap<>();
   private final Set<PolledValue> raisedPolledValues = new HashSet<>();
 
   AlarmOracle(Findings findings) {
@@ -71,9 +73,19 @@ final class AlarmOracle {
     return changes.size();
   }
 
+  long getAlarmCount(int address) {
+    return alarmCounts.getOrDefault(address, 0L);
+  }
+
+  /** Returns whether the report of the address's last change has raised its alarm. */
+  boolean hasRaisedLastChange(int address) {
+    return lastChanges.containsKey(address) && lastChanges.get(address).alarmCount > 0;
+  }
+
   void recordChange(PointValue value, long nowMillis, List<Asdu> reports) {
     Change change = new Change(value, nowMillis);
     changes.add(change);
+    lastChanges.put(value.address(), change);
     reports.forEach(report -> changesByReport.put(report, change));
   }
 
@@ -110,6 +122,7 @@ final class AlarmOracle {
 
   void checkAlarm(long leaseId, GridEvent.Alarm alarm) {
     PointUpdate update = alarm.update();
+    alarmCounts.merge(update.point().number(), 1L, Long::sum);
     if (alarm.evidence() != Evidence.REPORT) {
       findings.checkCondition(alarm.possibleRepeat(), Oracle.INVENTED_ALARM, "no label:", alarm);
       raisedPolledValues.add(new PolledValue(update.point().number(), update.value()));

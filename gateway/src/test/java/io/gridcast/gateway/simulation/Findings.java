@@ -20,6 +20,10 @@ final class Findings {
     INVENTED_ALARM,
     /** A value that reads as good was true within the last 4 s. */
     STALE_GOOD_VALUE,
+    /** A point never returns to a report with an older time tag. */
+    OLDER_VALUE,
+    /** An entry counts each alarm, and is active while the newest committed change is abnormal. */
+    FALSE_ALARM_ENTRY,
     /** A command is written once, in order and in time, and a definite result is true. */
     FALSE_RESULT,
     /** Once faults end, commands execute, all have results, and points become good and true. */

@@ -52,6 +52,7 @@ final class SeededRun {
   private final Random random;
   private final SimulatedSubstation substation;
   private final SeededConsole console;
+  private final OrderOracle orderOracle;
   private boolean hasLoad = true;
   private boolean hasTelemetry = true;
   private int pulseCount;
@@ -65,6 +66,7 @@ final class SeededRun {
     substation = simulation.substation;
     faults = new FaultInjector(simulation);
     console = new SeededConsole(simulation);
+    orderOracle = new OrderOracle(simulation, !configuration.hasClockSteps());
   }
 
   /** Returns the first failure of each oracle. */
@@ -126,6 +128,7 @@ final class SeededRun {
     if (getMillis() % STEP_MILLIS != 0) {
       return;
     }
+    orderOracle.checkPoints();
     faults.scheduleRestarts();
     simulation.gateways.forEach(each -> each.uplink.holdProbability = hasFaults() ? 0.004 : 0);
     if (hasFaults() && random.nextDouble() < configuration.faultProbability()) {

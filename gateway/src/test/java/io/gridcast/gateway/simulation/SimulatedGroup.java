@@ -2,6 +2,7 @@ package io.gridcast.gateway.simulation;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.grid.application.InMemoryGroup;
+import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
@@ -105,6 +106,15 @@ final class SimulatedGroup {
 
   List<GridUpdate<?>> getGroupStream() {
     return group.getGroupStream();
+  }
+
+  Optional<AlarmEntry> readAlarm(PointId point) {
+    return answerConsoleQuery(new GridQuery.ReadAlarm(SUBSTATION_INDEX, point));
+  }
+
+  /** Begins an epoch, as a restore of the present state does. */
+  void beginEpoch() {
+    group.epochMicros = group.advanceTime(1);
   }
 
   /** Discards the state, as a format of the cell does. No gateway may be running. */

@@ -25,6 +25,7 @@ final class SimulatedSocket implements OutstationPort {
   private OutstationLink link;
   private boolean isOutputShutDown;
   private boolean isReset;
+  private boolean isGatewayEndReset;
   private boolean discardsWrites;
   private long stallEndMillis;
   private int maxNextFrameBytes = Integer.MAX_VALUE;
@@ -66,6 +67,12 @@ final class SimulatedSocket implements OutstationPort {
     }
   }
 
+  /** Resets only the gateway's end, as a firewall can. */
+  void resetGatewayEnd() {
+    cutConnection();
+    isGatewayEndReset = true;
+  }
+
   void deliverInput() {
     if (link == null || isStalled()) {
       return;
@@ -103,6 +110,7 @@ final class SimulatedSocket implements OutstationPort {
     link = outstation.acceptConnection(gateway.index, simulation.clock.getMillis());
     isOutputShutDown = false;
     isReset = false;
+    isGatewayEndReset = false;
     discardsWrites = false;
     stallEndMillis = 0;
   }
@@ -114,6 +122,9 @@ final class SimulatedSocket implements OutstationPort {
 
   @Override
   public int readBytes(ByteBuffer target) throws IOException {
+    if (isGatewayEndReset) {
+      throw new SocketException("Connection reset");
+    }
     if (isStalled()) {
       return 0;
     }

@@ -44,6 +44,9 @@ final class SimulatedUplink implements GroupPort {
 
   String refusalReason = "not applied: busy";
 
+  /** Loses each reply, while the requests still commit. */
+  boolean dropsReplies;
+
   /** Confirms an append before its commit, to simulate a broken rule. */
   boolean confirmsEarly;
 
@@ -142,7 +145,7 @@ final class SimulatedUplink implements GroupPort {
     try {
       Committed<R> committed = createCommitted(operation.get());
       return () -> {
-        if (future.complete(committed)) {
+        if (!dropsReplies && future.complete(committed)) {
           recordReply(request, committed.value());
         }
       };

@@ -60,7 +60,8 @@ class SummerTimeScenarioTest extends ScenarioFixture {
 
   private void interruptConnection(Interruption interruption) {
     if (interruption == Interruption.RECONNECTION) {
-      resetConnection();
+      substation.outstation.closeLink(primary.socket.getLink(), "closed");
+      waitUntil(primary::isConnected, 10_000);
       advanceTime(CLEAN_SETTLING_MILLIS);
     } else if (interruption == Interruption.RESTART) {
       stopPrimary();

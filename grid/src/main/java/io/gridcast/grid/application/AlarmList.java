@@ -14,6 +14,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class AlarmList {
   static void addOccurrence(
       GridEvent.Alarm alarm,
       long timestampMicros,
-      boolean isStored,
+      AlarmRow.PointChange change,
       boolean mayAddEntry,
       Transaction transaction) {
     AlarmRow row = readRow(alarm.substation(), alarm.update().point(), transaction);
@@ -45,7 +46,23 @@ final class AlarmList {
       row = readRow(alarm.substation(), AlarmEntry.OVERFLOW_POINT, transaction);
     }
     long number = Numbering.createNextNumber(row.entry().lastOccurrence().number(), transaction);
-    writeRow(row.addOccurrence(alarm, number, timestampMicros, isStored), transaction);
+    writeRow(row.addOccurrence(alarm, number, timestampMicros, change), transaction);
+  }
+
+  /** Keeps an entry active past {@code point}, which raised no alarm and may be a replay too. */
+  static void extendUncertainty(int substation, PointState point, Transaction transaction) {
+    AlarmRow row = readRow(substation, point.point(), transaction);
+    if (row.staleVersion() != 0 && row.staleVersion() == point.version() - 1) {
+      writeRow(new AlarmRow(row.entry(), point.version()), transaction);
+    }
+  }
+
+  /** Ends the alarm of a deleted point, since no value can. */
+  static void deactivateEntry(int substation, PointId point, Transaction transaction) {
+    AlarmEntry entry = readRow(substation, point, transaction).entry();
+    if (entry.isActive()) {
+      writeRow(new AlarmRow(entry.withOccurrence(entry.lastOccurrence(), false), 0), transaction);
+    }
   }
 
   static AlarmEntry acknowledgeAlarm(

@@ -20,10 +20,22 @@ import org.jspecify.annotations.Nullable;
  * A stored alarm entry. Rows are never deleted, so an occurrence's number is never reused. It is
  * public for the upgrade.
  *
- * @param entry its {@code isActive} is that of the last occurrence's own value
- * @param staleVersion the point's version if that value could not be stored in it, and otherwise 0
+ * @param entry its {@code isActive} is whether a value that may be the newest alarm's is abnormal
+ * @param staleVersion the point's version if it may not have the newest value, and otherwise 0
  */
 public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable {
+  /**
+   * What an alarm's value has done to its point.
+   *
+   * @param previous the point before the alarm, or null
+   * @param isStored whether the point now has the value
+   * @param isOrderUncertain whether either of the two values may be the newer one
+   */
+  record PointChange(@Nullable PointState previous, boolean isStored, boolean isOrderUncertain) {
+    /** For an alarm that is certainly the newest, so that the previous value does not matter. */
+    static final PointChange NONE = new PointChange(null, true, false);
+  }
+
   /** Returns a row without an occurrence, which is as large as one with it. */
   public static AlarmRow createEmpty(int substation, PointId point) {
     AlarmEntry.Occurrence none =
@@ -42,27 +54,51 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
 
   /** {@code isStored} is whether the point has the alarm's value, or a newer one. */
   public AlarmRow addOccurrence(GridEvent.Alarm alarm, long timestampMicros, boolean isStored) {
-    return addOccurrence(alarm, entry.lastOccurrence().number() + 1, timestampMicros, isStored);
+    PointChange change = new PointChange(null, isStored, !isStored);
+    return addOccurrence(alarm, entry.lastOccurrence().number() + 1, timestampMicros, change);
   }
 
+  /** An alarm that may be older than the point's value is counted, but ends no active alarm. */
   AlarmRow addOccurrence(
-      GridEvent.Alarm alarm, long number, long timestampMicros, boolean isStored) {
+      GridEvent.Alarm alarm, long number, long timestampMicros, PointChange change) {
     PointUpdate update = alarm.update();
+    boolean isAbnormal =
+        hasPoint()
+            ? isAbnormal(update.type(), update.value(), update.quality())
+            : alarm.disconnectCause() != null;
+    AlarmEntry.Occurrence last = entry.lastOccurrence();
+    PointState previous = hasPoint() && last.number() != 0 ? change.previous() : null;
+    boolean wasActive = previous != null && isActiveAt(previous);
+    boolean keepsValue =
+        !change.isStored()
+            && previous != null
+            && last.value() == previous.value()
+            && (wasActive || !isAbnormal);
+    PointUpdate shown =
+        keepsValue
+            ? new PointUpdate(update.point(), last.value())
+                .withType(last.type())
+                .withQuality(last.quality())
+                .withSourceTime(last.sourceTimeMicros())
+            : update;
     AlarmEntry.Occurrence occurrence =
         new AlarmEntry.Occurrence(
             number,
             timestampMicros,
-            update.value(),
-            update.type(),
-            update.quality(),
-            update.sourceTimeMicros(),
+            shown.value(),
+            shown.type(),
+            shown.quality(),
+            shown.sourceTimeMicros(),
             alarm.possibleRepeat(),
             alarm.disconnectCause());
-    boolean isActive =
-        hasPoint()
-            ? isAbnormal(update.type(), update.value(), update.quality())
-            : alarm.disconnectCause() != null;
-    return new AlarmRow(entry.withOccurrence(occurrence, isActive), isStored ? 0 : alarm.version());
+
+    if (change.isOrderUncertain()) {
+      return new AlarmRow(
+          entry.withOccurrence(occurrence, isAbnormal || wasActive), alarm.version());
+    }
+    return change.isStored()
+        ? new AlarmRow(entry.withOccurrence(occurrence, isAbnormal), 0)
+        : new AlarmRow(entry.withOccurrence(occurrence, wasActive), staleVersion);
   }
 
   @Override
@@ -90,7 +126,10 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
         hasPoint()
             ? pointReader.apply(Table.POINTS.createKey(entry.substation(), entry.point()))
             : null;
-    PointState point = stored == null ? null : PointState.readFrom(new Decoder(stored));
+    return isActiveAt(stored == null ? null : PointState.readFrom(new Decoder(stored)));
+  }
+
+  private boolean isActiveAt(@Nullable PointState point) {
     if (point == null) {
       return entry.isActive();
     }
@@ -104,9 +143,14 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
   }
 
   private boolean hasPoint() {
-    return !entry.point().equals(GridEvent.Alarm.CONNECTION_POINT)
-        && !entry.point().equals(GridEvent.Alarm.EXTENSION_POINT)
-        && !entry.point().equals(AlarmEntry.OVERFLOW_POINT);
+    return !isReservedPoint(entry.point());
+  }
+
+  /** Returns whether {@code point} names alarms that the group raises itself. */
+  static boolean isReservedPoint(PointId point) {
+    return point.equals(GridEvent.Alarm.CONNECTION_POINT)
+        || point.equals(GridEvent.Alarm.EXTENSION_POINT)
+        || point.equals(AlarmEntry.OVERFLOW_POINT);
   }
 
   private static boolean isAbnormal(PointType type, double value, Quality quality) {

@@ -50,19 +50,19 @@ final class Alarms {
     }
   }
 
-  void raisePointAlarm(PointUpdate update, long version, boolean isStored) {
+  void raisePointAlarm(PointUpdate update, long version, AlarmRow.PointChange change) {
     boolean possibleRepeat = update.derivation() != null && update.derivation().possibleRepeat();
     GridEvent.Alarm alarm = new GridEvent.Alarm(substation, version, update, possibleRepeat);
     // Only a stored point gets an entry, so the limit on points also bounds the entries.
     AlarmList.addOccurrence(
-        alarm, timestampMicros, isStored, mayGrowState && version != 0, transaction);
+        alarm, timestampMicros, change, mayGrowState && version != 0, transaction);
     raiseAlarm(alarm);
   }
 
   /** {@code cause} is null for a connection that is restored. */
   void raiseConnectionAlarm(@Nullable DisconnectCause cause) {
     GridEvent.Alarm alarm = createConnectionAlarm(substation, cause);
-    AlarmList.addOccurrence(alarm, timestampMicros, false, true, transaction);
+    AlarmList.addOccurrence(alarm, timestampMicros, AlarmRow.PointChange.NONE, true, transaction);
     raiseAlarm(alarm);
   }
 
@@ -71,7 +71,8 @@ final class Alarms {
       Transaction transaction, int substation, Message message, boolean mayGrowState) {
     PointUpdate update = new PointUpdate(GridEvent.Alarm.EXTENSION_POINT, 1).withAlarm(true);
     GridEvent.Alarm alarm = new GridEvent.Alarm(substation, 0, update);
-    AlarmList.addOccurrence(alarm, message.timestampMicros(), false, mayGrowState, transaction);
+    AlarmList.addOccurrence(
+        alarm, message.timestampMicros(), AlarmRow.PointChange.NONE, mayGrowState, transaction);
     Alarms alarms = new Alarms(transaction, substation, message, mayGrowState);
     alarms.raiseAlarm(alarm);
     alarms.saveAccount();

@@ -72,7 +72,10 @@ final class CommandRefusals {
               state.issued().command().point().equals(update.point())
                   ? null
                   : "it is for another point";
-          case ALREADY_CLAIMED -> "the substation has claimed it, and may carry it out";
+          case ALREADY_CLAIMED ->
+              state.claimed()
+                  ? "the substation has claimed it, and may carry it out"
+                  : "it has expired with its epoch, in which it may have been carried out";
           case EXPIRED -> "it has expired";
           case COMPLETED ->
               state.result() != null

@@ -18,6 +18,7 @@ import io.gridcast.grid.message.GridFormat;
 final class GatewayLease {
   private final int substation;
   private final long timestampMicros;
+  private final long epochMicros;
   private long leaseId;
   private long renewalMicros;
   private long expiryMicros;
@@ -38,6 +39,7 @@ final class GatewayLease {
   GatewayLease(StateReader state, int substation, Message message) {
     this.substation = substation;
     this.timestampMicros = message.timestampMicros();
+    this.epochMicros = message.epochMicros();
     byte[] stored = state.get(Table.GATEWAY_LEASES.createKey(substation));
     if (stored != null) {
       Decoder decoder = GridFormat.checkVersion(new Decoder(stored));
@@ -167,7 +169,9 @@ final class GatewayLease {
   /** A standby knows the expiry, and needs no notice. */
   void endExpiredLease(Transaction transaction, Alarms alarms) {
     if (leaseId != 0 && !isHeldBy(leaseId)) {
-      endLease(DisconnectCause.LEASE_EXPIRED, transaction, alarms);
+      DisconnectCause cause =
+          renewalMicros < epochMicros ? DisconnectCause.GROUP_LOST : DisconnectCause.LEASE_EXPIRED;
+      endLease(cause, transaction, alarms);
     }
   }
 

@@ -19,8 +19,14 @@ final class PointDeriver {
    * The result for one observation.
    *
    * @param changesState whether the value is now the point's; otherwise it has a newer one
+   * @param isOrderUncertain whether this value and the point's previous one may be in either order
    */
-  record Outcome(PointRow row, boolean changesState, boolean raisesAlarm, boolean possibleRepeat) {}
+  record Outcome(
+      PointRow row,
+      boolean changesState,
+      boolean isOrderUncertain,
+      boolean raisesAlarm,
+      boolean possibleRepeat) {}
 
   private PointDeriver() {}
 
@@ -32,24 +38,53 @@ final class PointDeriver {
         baseline == null ? history.hasEvictedReading() : reading.differsFrom(baseline);
     boolean isReport = observation.evidence() == Evidence.REPORT;
     boolean isDrift = baseline != null && reading.mayHaveDriftedFrom(baseline);
-    boolean raisesAlarm = observation.object().alarm() && (isReport || (differs && !isDrift));
-    boolean possibleRepeat = raisesAlarm && !(isReport && isFirstReport(history, observation));
+    boolean isSuperseded = previous != null && hasNewerValue(previous, observation);
+    // A polled value then differs from one of the two values that may be the last.
+    boolean resolvesConflict = !isSuperseded && previous != null && previous.hasUnstoredReading();
+    boolean raisesAlarm =
+        observation.object().alarm() && (isReport || (differs && !isDrift) || resolvesConflict);
+    boolean isFirstReport = isReport && isFirstReport(history, observation);
+    boolean possibleRepeat = raisesAlarm && !isFirstReport;
 
     ReadingHistory nextHistory =
-        (isReport ? recordReport(history, observation) : history).withReading(reading);
-    if (previous != null && hasNewerValue(previous, observation)) {
-      return new Outcome(previous.withHistory(nextHistory), false, raisesAlarm, possibleRepeat);
+        (isReport ? recordReport(history, observation, isFirstReport) : history)
+            .withReading(reading);
+    if (previous != null && isSuperseded) {
+      PointRow row = previous.withHistory(nextHistory);
+      // The later connection's value may itself be a replay.
+      boolean isOrderUncertain =
+          previous.source() == PointRow.Source.UNVERIFIED_READING
+              && !hasOlderTag(previous, observation);
+      return new Outcome(row, false, isOrderUncertain, raisesAlarm, possibleRepeat);
     }
-    PointRow row =
-        new PointRow(
-            PointRow.createState(previous, observation.object(), observation.timestampMicros()),
-            isVerified(previous, observation, differs)
-                ? PointRow.Source.VERIFIED_READING
-                : PointRow.Source.UNVERIFIED_READING,
-            observation.hasCurrentType()
-                || (previous != null && previous.isTypeConfirmedOn(reading.connectionId())),
-            nextHistory);
-    return new Outcome(row, true, raisesAlarm, possibleRepeat);
+
+    boolean isVerified = isVerified(previous, observation, differs);
+    PointRow.Source source =
+        isVerified ? PointRow.Source.VERIFIED_READING : PointRow.Source.UNVERIFIED_READING;
+    boolean isTypeConfirmed =
+        observation.hasCurrentType()
+            || (previous != null && previous.isTypeConfirmedOn(reading.connectionId()));
+    if (previous != null && mayBeReplay(observation) && hasOlderTag(previous, observation)) {
+      // The outstation's clock may have been set back instead, so neither value is verified.
+      PointRow row =
+          new PointRow(
+              previous.state(),
+              previous.source() == PointRow.Source.PUBLISHER ? previous.source() : source,
+              isTypeConfirmed,
+              nextHistory);
+      return new Outcome(row, false, !isVerified, raisesAlarm, raisesAlarm);
+    }
+
+    PointState state =
+        PointRow.createState(previous, observation.object(), observation.timestampMicros());
+    boolean isOrderUncertain =
+        !isVerified && mayBeReplay(observation) && !hasNewestTag(previous, observation);
+    return new Outcome(
+        new PointRow(state, source, isTypeConfirmed, nextHistory),
+        true,
+        isOrderUncertain,
+        raisesAlarm,
+        possibleRepeat);
   }
 
   /** Another publisher's value is the baseline of a point that no gateway has published yet. */
@@ -72,6 +107,39 @@ final class PointDeriver {
             || row.history().getNewestConnectionId() > observation.connectionId());
   }
 
+  /**
+   * Returns whether the time tag precedes that of the point's value, or else of its last report.
+   */
+  private static boolean hasOlderTag(PointRow row, Observation observation) {
+    PointState state = row.state();
+    long newestTagMicros =
+        state.sourceTimeMicros() != 0 ? state.sourceTimeMicros() : row.history().maxTagMicros();
+    return hasComparableTag(observation)
+        && state.type() == observation.object().type()
+        && observation.object().sourceTimeMicros() < newestTagMicros;
+  }
+
+  /** Returns whether the time tag shows that neither the point's value nor a report is newer. */
+  private static boolean hasNewestTag(@Nullable PointRow row, Observation observation) {
+    long tagMicros = observation.object().sourceTimeMicros();
+    if (row == null || !hasComparableTag(observation) || tagMicros < row.history().maxTagMicros()) {
+      return false;
+    }
+    long storedTagMicros = row.state().sourceTimeMicros();
+    return !row.differsFrom(observation.toReading())
+        || (storedTagMicros != 0 && tagMicros > storedTagMicros);
+  }
+
+  private static boolean mayBeReplay(Observation observation) {
+    return !observation.isSettled() && observation.evidence() != Evidence.INTERROGATION;
+  }
+
+  private static boolean hasComparableTag(Observation observation) {
+    return observation.evidence() == Evidence.REPORT
+        && observation.object().sourceTimeMicros() != 0
+        && !observation.object().quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME);
+  }
+
   /** Until its connection has settled, only an interrogation shows that a value is no replay. */
   private static boolean isVerified(
       @Nullable PointRow previous, Observation observation, boolean differs) {
@@ -83,22 +151,11 @@ final class PointDeriver {
 
   /** Returns whether no unlabelled alarm can exist for the reported change. */
   private static boolean isFirstReport(ReadingHistory history, Observation report) {
-    if (report.isLate()) {
-      return false;
-    }
-    if (!report.hasTimeTag()) {
-      return report.isSettled();
-    }
-    // A double transmission sends a change without a time tag, and then with one.
-    boolean mayFollowUntaggedReport =
-        report.isSettled()
-            ? history.untaggedConnectionId() == report.connectionId()
-            : history.untaggedConnectionId() != 0;
-    if (mayFollowUntaggedReport) {
+    if (report.isLate() || history.firstReportFormat().mayHaveCopy(report)) {
       return false;
     }
     PointUpdate object = report.object();
-    if (object.sourceTimeMicros() == 0) { // An invalid tag, or one of 24 bits.
+    if (object.sourceTimeMicros() == 0) { // No tag, an invalid one, or one of 24 bits.
       return report.isSettled();
     }
     // The replay of an ambiguous tag may resolve to a later time than its original did.
@@ -107,13 +164,13 @@ final class PointDeriver {
         && (report.isSettled() || !object.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME));
   }
 
-  private static ReadingHistory recordReport(ReadingHistory history, Observation report) {
-    if (!report.hasTimeTag()) {
-      return history.withUntaggedReport(report.connectionId());
-    }
+  private static ReadingHistory recordReport(
+      ReadingHistory history, Observation report, boolean isFirstReport) {
+    ReadingHistory recorded =
+        isFirstReport ? history.withFirstReport(ReportFormat.ofReport(report)) : history;
     return isTagTooFarAhead(report)
-        ? history
-        : history.withTaggedReport(report.object().sourceTimeMicros());
+        ? recorded
+        : recorded.withTaggedReport(report.object().sourceTimeMicros());
   }
 
   private static boolean isTagTooFarAhead(Observation report) {

@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A buffered event may predate a change of the outstation's configuration. An object therefore
  * has a <i>current type</i> only in or after an interrogation of the current connection. The first
- * such object of a connection confirms the type of its address, or replaces it.
+ * such object of a connection confirms the type of its address, or replaces it. A type that already
+ * has a name replaces it only once a whole interrogation has lacked the stored type.
  */
 final class PointMapper {
-  /** A point, with its key and its row, which is null if the point is new. */
-  record Target(PointId point, byte[] key, @Nullable PointRow row) {}
+  /**
+   * A point, with its key and its row, which is null if the point is new.
+   *
+   * @param replacedRow that of the named point which this type has had so far, or null
+   */
+  record Target(
+      PointId point, byte[] key, @Nullable PointRow row, @Nullable PointRow replacedRow) {}
 
   private final StateReader state;
   private final int substation;
@@ -27,7 +33,9 @@ final class PointMapper {
     this.substation = substation;
   }
 
-  Target mapObject(PointUpdate object, long connectionId, boolean hasCurrentType) {
+  /** {@code isReinterrogated} is whether an earlier interrogation of the connection has ended. */
+  Target mapObject(
+      PointUpdate object, long connectionId, boolean hasCurrentType, boolean isReinterrogated) {
     Target numbered = readTarget(object.point());
     PointRow row = numbered.row();
     if (row == null || row.state().type() == object.type()) {
@@ -39,11 +47,16 @@ final class PointMapper {
         row.state().type() == PointType.UNSPECIFIED
             || (hasCurrentType && !row.isTypeConfirmedOn(connectionId));
     // A name stays in use, so that the order of arrival cannot swap two points.
-    return isReplaceable && named.row() == null ? numbered : named;
+    PointRow namedRow = named.row();
+    boolean replacesName =
+        isReinterrogated && namedRow != null && namedRow.isTypeConfirmedOn(connectionId);
+    return isReplaceable && (namedRow == null || replacesName)
+        ? new Target(numbered.point(), numbered.key(), row, namedRow)
+        : named;
   }
 
   private Target readTarget(PointId point) {
     byte[] key = Table.POINTS.createKey(substation, point);
-    return new Target(point, key, PointRow.readRow(state, key));
+    return new Target(point, key, PointRow.readRow(state, key), null);
   }
 }

@@ -81,6 +81,32 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
         && history.getNewestReading().dataLossCount() == next.dataLossCount();
   }
 
+  /** Returns whether its last reading had an older time tag, and differs from {@code state}. */
+  boolean hasUnstoredReading() {
+    if (source != Source.UNVERIFIED_READING || history.readings().isEmpty()) {
+      return false;
+    }
+    // In a row from an upgrade, only the state has this flag.
+    Quality.Flag ignored = Quality.Flag.NOT_TOPICAL;
+    Reading last = history.getNewestReading();
+    return last.value() != state.value()
+        || !last.quality()
+            .withFlag(ignored)
+            .equals(state.quality().withFlag(ignored).withoutFlag(Quality.Flag.AMBIGUOUS_TIME));
+  }
+
+  boolean differsFrom(Reading reading) {
+    return reading.differsFrom(new Reading(0, 0, state.value(), state.quality(), state.type()));
+  }
+
+  /** Returns the update that tells the group stream's followers that the value is not topical. */
+  PointUpdate createNotTopicalUpdate() {
+    return new PointUpdate(state.point(), state.value())
+        .withQuality(state.quality().withFlag(Quality.Flag.NOT_TOPICAL))
+        .withSourceTime(state.sourceTimeMicros())
+        .withType(state.type());
+  }
+
   boolean isCoveredBy(GatewayLease lease) {
     return source == Source.VERIFIED_READING && lease.coversReading(history.getNewestReading());
   }

@@ -37,6 +37,8 @@ record Reading(long connectionId, int dataLossCount, double value, Quality quali
   /** A measurement drifts within its deadband, so a change shows no lost report by itself. */
   boolean mayHaveDriftedFrom(Reading baseline) {
     return type.isMeasurement()
+        && type == baseline.type
+        && quality.bits() == baseline.quality.bits()
         && connectionId == baseline.connectionId
         && dataLossCount == baseline.dataLossCount;
   }

@@ -12,20 +12,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readings one for each of its last connections, by ascending connection id
  * @param maxTagMicros the highest source time of its reports, or 0
- * @param untaggedConnectionId the last connection with a report that had no time tag, or 0
+ * @param firstReportFormat that of its last report which was certainly no repeat
  */
 record ReadingHistory(
-    List<Reading> readings, boolean hasEvictedReading, long maxTagMicros, long untaggedConnectionId)
+    List<Reading> readings,
+    boolean hasEvictedReading,
+    long maxTagMicros,
+    ReportFormat firstReportFormat)
     implements Encodable {
   static final int MAX_READING_COUNT = 4;
-  static final ReadingHistory EMPTY = new ReadingHistory(List.of(), false, 0, 0);
+  static final ReadingHistory EMPTY = new ReadingHistory(List.of(), false, 0, ReportFormat.ABSENT);
 
   static ReadingHistory readFrom(Decoder decoder) {
     return new ReadingHistory(
         decoder.getList(MAX_READING_COUNT, Reading::readFrom),
         decoder.getBoolean(),
         decoder.getCounter(),
-        decoder.getCounter());
+        ReportFormat.readFrom(decoder));
   }
 
   /** Returns the latest reading of {@code connectionId} or an earlier connection, or null. */
@@ -57,7 +60,7 @@ record ReadingHistory(
       }
     }
     merged.add(insertionIndex, added);
-    return new ReadingHistory(merged, hasEvictedReading, maxTagMicros, untaggedConnectionId)
+    return new ReadingHistory(merged, hasEvictedReading, maxTagMicros, firstReportFormat)
         .limitReadings(MAX_READING_COUNT);
   }
 
@@ -67,22 +70,21 @@ record ReadingHistory(
     return count <= maxCount
         ? this
         : new ReadingHistory(
-            readings.subList(count - maxCount, count), true, maxTagMicros, untaggedConnectionId);
+            readings.subList(count - maxCount, count), true, maxTagMicros, firstReportFormat);
   }
 
   ReadingHistory withTaggedReport(long tagMicros) {
     return new ReadingHistory(
-        readings, hasEvictedReading, Math.max(maxTagMicros, tagMicros), untaggedConnectionId);
+        readings, hasEvictedReading, Math.max(maxTagMicros, tagMicros), firstReportFormat);
   }
 
-  ReadingHistory withUntaggedReport(long connectionId) {
-    return new ReadingHistory(
-        readings, hasEvictedReading, maxTagMicros, Math.max(untaggedConnectionId, connectionId));
+  ReadingHistory withFirstReport(ReportFormat format) {
+    return new ReadingHistory(readings, hasEvictedReading, maxTagMicros, format);
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putList(readings).putBoolean(hasEvictedReading);
-    encoder.putLong(maxTagMicros).putLong(untaggedConnectionId);
+    encoder.putLong(maxTagMicros).put(firstReportFormat);
   }
 }

@@ -7,8 +7,6 @@ import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointState;
-import io.gridcast.grid.message.PointUpdate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,15 +71,9 @@ final class StalePoints {
   }
 
   private void publishPoint(PointRow row, Transaction transaction) {
-    PointState state = row.getState(lease);
     transaction.put(
-        Table.POINTS.createKey(substation, state.point()),
+        Table.POINTS.createKey(substation, row.state().point()),
         row.withSource(PointRow.Source.UNVERIFIED_READING).encode());
-    transaction.appendStreamUpdate(
-        new PointUpdate(state.point(), state.value())
-            .withQuality(state.quality())
-            .withSourceTime(state.sourceTimeMicros())
-            .withType(state.type())
-            .encode());
+    transaction.appendStreamUpdate(row.createNotTopicalUpdate().encode());
   }
 }

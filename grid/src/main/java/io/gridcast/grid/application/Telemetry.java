@@ -25,6 +25,10 @@ final class Telemetry {
       throw new RejectedMessageException(
           "point=" + update.point() + " has a derivation, which only the group may set");
     }
+    if (AlarmRow.isReservedPoint(update.point())) {
+      throw new RejectedMessageException(
+          "point=" + update.point() + " is reserved for the group's own alarms: use another name");
+    }
     byte[] key = Table.POINTS.createKey(substation, update.point());
     PointRow previous = PointRow.readRow(transaction, key);
     PointState next = PointRow.createState(previous, update, message.timestampMicros());
@@ -36,7 +40,7 @@ final class Telemetry {
         alarms.getAccount().addPoint();
       }
       if (update.alarm()) {
-        alarms.raisePointAlarm(update, next.version(), true);
+        alarms.raisePointAlarm(update, next.version(), AlarmRow.PointChange.NONE);
       }
       alarms.saveAccount();
     }

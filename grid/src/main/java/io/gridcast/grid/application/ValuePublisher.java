@@ -9,6 +9,7 @@ import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValuePublisher {
   private final Transaction transaction;
+  private final int substation;
   private final long timestampMicros;
   private final GatewayLease lease;
   private final Alarms alarms;
@@ -38,12 +40,13 @@ final class ValuePublisher {
       boolean isConnectionRetained,
       boolean mayGrowState) {
     this.transaction = transaction;
+    this.substation = message.sender().index();
     this.timestampMicros = message.timestampMicros();
     this.lease = lease;
     this.alarms = alarms;
     this.isConnectionRetained = isConnectionRetained;
     this.mayGrowState = mayGrowState;
-    mapper = new PointMapper(transaction, message.sender().index());
+    mapper = new PointMapper(transaction, substation);
   }
 
   List<ConnectionAppend.Notice> getNotices() {
@@ -55,8 +58,13 @@ final class ValuePublisher {
     boolean hasCurrentType =
         !isLate
             && (values.evidence() == Evidence.INTERROGATION || connection.hasInterrogationEnded());
+    boolean isReinterrogated =
+        values.evidence() == Evidence.INTERROGATION
+            && connection.hasInterrogationEnded()
+            && connection.isSettled();
     for (PointUpdate object : values.objects()) {
-      PointMapper.Target target = mapper.mapObject(object, connectionId, hasCurrentType);
+      PointMapper.Target target =
+          mapper.mapObject(object, connectionId, hasCurrentType, isReinterrogated);
       Observation observation =
           new Observation(
               object.withPoint(target.point()),
@@ -86,13 +94,26 @@ final class ValuePublisher {
       return;
     }
     transaction.put(target.key(), row.encode());
+    if (target.replacedRow() != null) {
+      deletePoint(target.replacedRow());
+    }
     addNotices(previous, observation);
     PointUpdate update = createUpdate(observation, outcome.raisesAlarm(), outcome.possibleRepeat());
     if (update.alarm()) {
-      alarms.raisePointAlarm(update, row.state().version(), true);
+      PointState previousState = previous == null ? null : previous.state();
+      alarms.raisePointAlarm(
+          update,
+          row.state().version(),
+          new AlarmRow.PointChange(
+              previousState, outcome.changesState(), outcome.isOrderUncertain()));
+    } else if (observation.object().alarm() && outcome.isOrderUncertain()) {
+      AlarmList.extendUncertainty(substation, row.state(), transaction);
     }
     if (!outcome.changesState()) {
       transaction.appendStreamUpdate(new LateUpdate(update).encode());
+      if (previous != null && previous.source() != row.source()) {
+        transaction.appendStreamUpdate(row.createNotTopicalUpdate().encode());
+      }
     } else if (row.source() == PointRow.Source.VERIFIED_READING) {
       transaction.appendStreamUpdate(update.encode());
     } else {
@@ -100,12 +121,23 @@ final class ValuePublisher {
     }
   }
 
+  /** The point still counts towards the quota, which also bounds the alarm entries. */
+  private void deletePoint(PointRow row) {
+    transaction.delete(Table.POINTS.createKey(substation, row.state().point()));
+    transaction.appendStreamUpdate(row.createNotTopicalUpdate().encode());
+    AlarmList.deactivateEntry(substation, row.state().point(), transaction);
+  }
+
   /** Nothing shows that the value is unchanged, so at an alarm address it is a labelled alarm. */
   private void publishUnstoredValue(@Nullable PointRow row, Observation observation) {
     boolean raisesAlarm = observation.object().alarm();
     PointUpdate update = createUpdate(observation, raisesAlarm, raisesAlarm);
     if (raisesAlarm) {
-      alarms.raisePointAlarm(update, row == null ? 0 : row.state().version(), false);
+      PointState state = row == null ? null : row.state();
+      alarms.raisePointAlarm(
+          update,
+          state == null ? 0 : state.version(),
+          new AlarmRow.PointChange(state, false, true));
     }
     GridUpdate<?> published = row == null ? markNotTopical(update) : new LateUpdate(update);
     transaction.appendStreamUpdate(published.encode());

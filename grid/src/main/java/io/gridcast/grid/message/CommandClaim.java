@@ -24,7 +24,10 @@ public record CommandClaim(
   public enum Status {
     /** This is the first claim, and the command has not expired. */
     GRANTED,
-    /** An earlier claim was granted and no result followed: the outcome is unknown. */
+    /**
+     * An earlier claim was granted and no result followed, or a new epoch may have withdrawn one:
+     * the outcome is unknown.
+     */
     ALREADY_CLAIMED,
     /** The command expired before any claim, or before the grant reached the caller. */
     EXPIRED,

@@ -185,7 +185,7 @@ class CommandsTest {
   void outageOfUnknownLengthExpiresOnlyEarlierCommandsAndSelections() {
     group.applyUpdate(CONSOLE, SELECT);
     group.epochMicros = group.advanceTime(1);
-    assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.EXPIRED);
+    assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.ALREADY_CLAIMED);
     assertThatThrownBy(() -> group.applyUpdate(CONSOLE, OPERATE))
         .hasMessageContaining("not selected");
 

@@ -15,6 +15,18 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionAlarmTest extends ConnectionFixture {
   @Test
+  void leaseOfEarlierEpochEndsAsGroupLost() {
+    openSettledConnection();
+    group.epochMicros = group.advanceTime(1);
+
+    openConnection();
+
+    assertThat(listAlarms())
+        .map(GridEvent.Alarm::disconnectCause)
+        .containsExactly(DisconnectCause.GROUP_LOST);
+  }
+
+  @Test
   void lossIsRaisedOnceUntilConnectionHasRecordAgain() {
     openSettledConnection().appendEnd(false);
     openConnection().appendEnd(false);

@@ -55,7 +55,8 @@ class ControlRoomTest extends ConnectionFixture {
     TestConnection old = openSettledConnection();
     replaceConnection().appendRecords(createValues(Evidence.REPORT, 1));
     old.appendRecords(createValues(Evidence.REPORT, 0));
-    assertThat(readEntry(POINT).lastOccurrence().value()).isZero();
+    assertThat(readEntry(POINT).lastOccurrence().number()).isEqualTo(2);
+    assertThat(readEntry(POINT).lastOccurrence().value()).isEqualTo(1);
     assertThat(readEntry(POINT).isActive()).isTrue();
   }
 

@@ -41,7 +41,7 @@ public final class InMemoryGroup implements Transaction {
   final Set<ClientId> revokedClients = new HashSet<>();
   final Map<ClientId, Long> credentialGenerations = new HashMap<>();
   boolean refusesGrowth;
-  long epochMicros;
+  public long epochMicros;
   long restoreMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;

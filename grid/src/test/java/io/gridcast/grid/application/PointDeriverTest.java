@@ -5,6 +5,8 @@ import static io.gridcast.grid.message.Evidence.REPORT;
 import static io.gridcast.grid.message.Evidence.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.ConnectionStatus;
@@ -15,6 +17,8 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PointDeriverTest extends ConnectionFixture {
   @Test
@@ -50,7 +54,39 @@ class PointDeriverTest extends ConnectionFixture {
         .appendRecords(
             createTaggedReports(0, 1, 0), createValues(REPORT, 1), createTaggedReports(0, 1));
     replaceConnection().appendRecords(createTaggedReports(0, 1));
-    assertThat(formatAlarms()).isEqualTo("1 0 1 1? 1?");
+    assertThat(formatAlarms()).isEqualTo("1 0 1? 1 1?");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 24", "0, 56", "24, 0", "24, 56", "56, 0", "56, 24"})
+  void doubleTransmissionHasOneUnlabelledAlarmInAnyOrder(int firstTagBits, int secondTagBits) {
+    for (int tagMicros = 10; tagMicros <= 20; tagMicros += 10) {
+      openSettledConnection()
+          .appendRecords(
+              createReport(firstTagBits, tagMicros, 1),
+              createReport(firstTagBits, tagMicros + 1, 0),
+              createReport(secondTagBits, tagMicros, 1),
+              createReport(secondTagBits, tagMicros + 1, 0));
+    }
+    assertThat(formatAlarms()).isEqualTo("1 0 1? 0? 1 0 1? 0?");
+  }
+
+  @Test
+  void readsConnectionOfUntaggedReportAsRelease040StoredIt() {
+    byte[] stored = new Encoder(8).putLong(5).toBytes();
+    assertThat(ReportFormat.readFrom(new Decoder(stored)))
+        .isEqualTo(new ReportFormat(5, ReportFormat.TagKind.NONE));
+  }
+
+  @Test
+  void polledMeasurementThatTurnsInvalidRaisesAlarm() {
+    PointUpdate invalid =
+        new PointUpdate(PointId.ofNumber(ADDRESS), 60)
+            .withType(PointType.FLOAT)
+            .withQuality(Quality.GOOD.withFlag(Quality.Flag.INVALID))
+            .withAlarm(true);
+    openConnection().appendRecords(createMeasurement(60), createFrame(SCAN, invalid));
+    assertThat(formatAlarms()).isEqualTo("60?");
   }
 
   @Test
@@ -191,6 +227,12 @@ class PointDeriverTest extends ConnectionFixture {
             createFrame(SCAN, createObject(ADDRESS, 0).withAlarm(false)));
     assertThat(listAlarms()).isEmpty();
     assertThat(listStreamUpdates()).hasSize(3).noneMatch(PointUpdate::alarm);
+  }
+
+  private static ConnectionRecord createReport(int tagBits, long tagMicros, int reading) {
+    return tagBits == 0
+        ? createValues(REPORT, reading)
+        : createTaggedReports(tagBits == 56 ? tagMicros : 0, reading);
   }
 
   private static ConnectionRecord createMeasurement(double value) {

@@ -50,6 +50,37 @@ class PointMapperTest extends ConnectionFixture {
     assertThat(listPoints()).containsExactly("100=1.0");
   }
 
+  @Test
+  void namedTypeTakesNumberOnceInterrogationLacksStoredType() {
+    openConnection().appendRecords(createFrame(INTERROGATION, FLOAT));
+    TestConnection successor = replaceConnection();
+    successor.appendRecords(createFrame(REPORT, SINGLE));
+
+    interrogateTwice(successor, createFrame(INTERROGATION, SINGLE));
+
+    assertThat(listPoints()).containsExactly("100=1.0");
+    GridQuery.ReadAlarm query = new GridQuery.ReadAlarm(3, new PointId(-1, "100/single"));
+    assertThat(group.answerQuery(CONSOLE, query).orElseThrow().isActive()).isFalse();
+  }
+
+  @Test
+  void namedTypeKeepsItsNameWhileInterrogationsHaveBothTypes() {
+    openConnection()
+        .appendRecords(createFrame(INTERROGATION, FLOAT), createFrame(INTERROGATION, SINGLE));
+
+    interrogateTwice(
+        replaceConnection(), createFrame(INTERROGATION, SINGLE), createFrame(INTERROGATION, FLOAT));
+
+    assertThat(listPoints()).containsExactly("100=412.5", "100/single=1.0");
+  }
+
+  private static void interrogateTwice(TestConnection connection, ConnectionRecord... responses) {
+    connection.appendRecords(responses);
+    connection.appendRecords(new ConnectionRecord.InterrogationEnd());
+    connection.appendHeartbeats(40);
+    connection.appendRecords(responses);
+  }
+
   private List<String> listPoints() {
     return group.answerQuery(CONSOLE, new GridQuery.ListPoints(3, null)).stream()
         .map(state -> state.point() + "=" + state.value())

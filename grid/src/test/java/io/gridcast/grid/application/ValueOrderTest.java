@@ -1,0 +1,125 @@
+package io.gridcast.grid.application;
+
+import static io.gridcast.grid.message.Evidence.INTERROGATION;
+import static io.gridcast.grid.message.Evidence.REPORT;
+import static io.gridcast.grid.message.Evidence.SCAN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.grid.message.AlarmEntry;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.LateUpdate;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import org.junit.jupiter.api.Test;
+
+/** An older report replaces no newer value, and ends no alarm. */
+class ValueOrderTest extends ConnectionFixture {
+  @Test
+  void lateAlarmKeepsValueOfActiveMeasurement() {
+    TestConnection replaced = openConnection();
+    TestConnection successor = replaceConnection();
+    successor.appendHeartbeats(40);
+    successor.appendRecords(createMeasurement(120, 7), createMeasurement(150, 8));
+
+    replaced.appendRecords(createMeasurement(120, 7));
+
+    assertThat(readEntry().isActive()).isTrue();
+    assertThat(readEntry().lastOccurrence().value()).isEqualTo(150);
+    assertThat(readEntry().lastOccurrence().number()).isEqualTo(3);
+    successor.appendRecords(createFrame(SCAN, createFloat(80)));
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
+  void replayWithOlderTagKeepsValueAndAlarm() {
+    openSettledConnection();
+    TestConnection successor = replaceConnection();
+    successor.appendRecords(successor.createHeartbeat(), createTaggedReports(8, 1));
+    successor.appendRecords(createValues(INTERROGATION, 1));
+
+    successor.appendRecords(createTaggedReports(7, 0));
+
+    assertPoint(1, NOT_TOPICAL);
+    assertThat(readEntry().isActive()).isTrue();
+    assertThat(formatAlarms()).isEqualTo("1 0?");
+    assertThat(group.getGroupStream()).filteredOn(LateUpdate.class::isInstance).hasSize(1);
+    assertThat(listStreamUpdates())
+        .last()
+        .extracting(PointUpdate::value, PointUpdate::quality)
+        .containsExactly(1.0, NOT_TOPICAL);
+  }
+
+  @Test
+  void reportAfterClockWasSetBackIsActiveBeforeAndAfterItsInterrogation() {
+    openConnection().appendRecords(createMeasurement(150, 8));
+    TestConnection successor = replaceConnection();
+
+    successor.appendRecords(createMeasurement(170, 7));
+    assertThat(readEntry().isActive()).isTrue();
+    successor.appendRecords(
+        successor.createHeartbeat(), createFrame(INTERROGATION, createFloat(170)));
+
+    assertPoint(170, Quality.GOOD);
+    assertThat(readEntry().isActive()).isTrue();
+    assertThat(readEntry().lastOccurrence().value()).isEqualTo(170);
+  }
+
+  @Test
+  void settledConnectionStoresOlderTag() {
+    openSettledConnection().appendRecords(createTaggedReports(8, 1), createTaggedReports(7, 0));
+
+    assertPoint(0, Quality.GOOD);
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
+  void possibleReplayWithoutTagEndsNoAlarmUntilInterrogation() {
+    openSettledConnection().appendRecords(createValues(REPORT, 1));
+    TestConnection successor = replaceConnection();
+
+    successor.appendRecords(createValues(REPORT, 0), createValues(SCAN, 0));
+    assertThat(readEntry().isActive()).isTrue();
+
+    successor.appendRecords(createValues(INTERROGATION, 0));
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
+  void wholeReplayOfPulseLeavesAlarmInactive() {
+    ConnectionRecord[] pulse = {createTaggedReports(7, 1), createTaggedReports(8, 0)};
+    openSettledConnection().appendRecords(pulse);
+
+    replaceConnection().appendRecords(pulse);
+
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
+  void programCannotPublishReservedPoint() {
+    PointUpdate alarm = new PointUpdate(AlarmEntry.OVERFLOW_POINT, 5).withAlarm(true);
+
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, alarm))
+        .hasMessageContaining("point=alarms/overflow is reserved");
+  }
+
+  private AlarmEntry readEntry() {
+    return group
+        .answerQuery(
+            CONSOLE, new GridQuery.ReadAlarm(SUBSTATION.index(), PointId.ofNumber(ADDRESS)))
+        .orElseThrow();
+  }
+
+  private static ConnectionRecord createMeasurement(double value, long tagMicros) {
+    return createFrame(REPORT, createFloat(value).withSourceTime(tagMicros));
+  }
+
+  private static PointUpdate createFloat(double value) {
+    return new PointUpdate(PointId.ofNumber(ADDRESS), value)
+        .withType(PointType.FLOAT)
+        .withAlarm(true);
+  }
+}
