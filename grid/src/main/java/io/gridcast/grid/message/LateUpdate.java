@@ -4,7 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 
-/** A value of an ended connection. It has not changed its point, which has a newer value. */
+/** A late or replayed value. It has not changed its point, which has a newer value. */
 public record LateUpdate(PointUpdate update) implements DerivedUpdate {
   @Override
   public void writeTo(Encoder encoder) {
