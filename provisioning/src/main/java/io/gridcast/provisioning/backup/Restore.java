@@ -133,6 +133,9 @@ public final class Restore {
         throw new IOException(
             "nothing was changed, because of "
                 + change
+                + (snapshot.summary().application().equals(StateSummary.GRID_APPLICATION)
+                    ? ", without the extension whose rows the backup has"
+                    : "")
                 + "; roll out the application or extension that was pinned at the time of the"
                 + " backup, or pass --change-application to replace it");
       } else if (!snapshot.summary().application().equals(target.application())) {
