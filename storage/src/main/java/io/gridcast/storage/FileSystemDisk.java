@@ -3,6 +3,7 @@ package io.gridcast.storage;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import java.io.IOException;
@@ -189,13 +190,13 @@ public final class FileSystemDisk implements Disk {
    * descriptors, which may be the last copy.
    */
   private static <T> T retryWhileDeleted(PathOperation<T> operation) throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = BootClock.getNanos();
     while (true) {
       try {
         return operation.runOperation();
       } catch (NoSuchFileException | AccessDeniedException e) {
         // The second occurs while no directory is mounted.
-        if (System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS) {
+        if (BootClock.getNanos() - startNanos > RETRY_TIMEOUT_NANOS) {
           throw e;
         }
         LockSupport.parkNanos(RETRY_INTERVAL_NANOS);

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.api.ClientId;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +60,18 @@ class RevokedConsoleTest {
     claimCommand(1);
     group.revokedClients.add(REVOKED_CONSOLE);
     assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.ALREADY_CLAIMED);
+  }
+
+  @Test
+  @ExpectedFailure("revoked-command-stays-in-outbox")
+  void revocationRemovesTheCommandFromTheOutbox() {
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+    GridEvent command = group.getOutbox(SUBSTATION).get(0);
+
+    group.revokedClients.add(REVOKED_CONSOLE);
+    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(2), 1));
+
+    assertThat(group.getOutbox(SUBSTATION)).doesNotContain(command);
   }
 
   private CommandClaim.Status claimCommand(long commandNumber) {

@@ -3,6 +3,7 @@ package io.gridcast.replica.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,15 @@ class OverloadControllerTest {
   @Test
   void slowCommandsOfOneGroupStartNoBackoffAndKeepNone() {
     assertNoBackoff(command -> command % groupCount == 0);
+  }
+
+  /** Console 0 delays its commands in group 0, and console 1 in group 1. */
+  @Test
+  @ExpectedFailure("two-consoles-start-backoff")
+  void slowCommandsOfTwoConsolesInTwoGroupsStartNoBackoff() {
+    groupCount = CONSOLE_COUNT;
+
+    assertNoBackoff(command -> command % CONSOLE_COUNT < 2);
   }
 
   @Test
