@@ -36,6 +36,23 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
             .anyMatch(fork -> logIndex > fork.lastIndex() && timestampMicros < fork.startMicros());
   }
 
+  /**
+   * Returns this entry, which was read on the branch of {@code forks}, with the id of the branch
+   * that committed it. A backup of a sibling branch lists no fork by which to date the entry.
+   */
+  BranchPosition resolveBranch(List<Fork> forks) {
+    for (int index = forks.size() - 1; index >= 0; index--) {
+      Fork fork = forks.get(index);
+      if (fork.startMicros() <= branchMicros) {
+        break;
+      }
+      if (logIndex > fork.lastIndex()) {
+        return withBranch(fork.startMicros());
+      }
+    }
+    return this;
+  }
+
   BranchPosition withBranch(long value) {
     return new BranchPosition(value, logIndex, timestampMicros);
   }

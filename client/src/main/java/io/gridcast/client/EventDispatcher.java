@@ -4,8 +4,10 @@ import io.gridcast.base.BootClock;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -141,9 +143,10 @@ final class EventDispatcher implements Subscription, EventListener {
   public void onGap(long firstMissing, long nextSequence) {
     StreamProgress current = Objects.requireNonNull(progress);
     BranchPosition committedEntry = driver.getCore().getCommittedEntry();
+    List<Fork> forks = driver.getCore().getLease().getForks();
     addCall(
         () -> {
-          current.recordGap(nextSequence, committedEntry);
+          current.recordGap(nextSequence, committedEntry, forks);
           reportDiscontinuity(() -> listener.onGap(firstMissing, nextSequence));
         });
   }
@@ -212,9 +215,10 @@ final class EventDispatcher implements Subscription, EventListener {
   private void addEventCall(Event event, Runnable call) {
     OutboxAcknowledger target = acknowledger;
     StreamProgress current = Objects.requireNonNull(progress);
+    List<Fork> forks = driver.getCore().getLease().getForks();
     addCall(
         () -> {
-          current.recordEvent(event);
+          current.recordEvent(event, forks);
           if (binding == null) {
             call.run();
           } else {

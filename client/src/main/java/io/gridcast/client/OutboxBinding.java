@@ -37,6 +37,7 @@ final class OutboxBinding {
   // Guarded by this, and for the current history.
   private final SequenceSet unacknowledgedSequences = new SequenceSet();
   private final NavigableMap<Long, Integer> deliveredChecksums = new TreeMap<>();
+  private long startBranchMicros;
   private long requestedSequence;
   private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
 
@@ -64,6 +65,7 @@ final class OutboxBinding {
       unacknowledgedSequences.moveSequencesTo(staleSequences);
       deliveredChecksums.clear();
     }
+    startBranchMicros = cursor.lastEntry().branchMicros();
     requestedSequence = 0;
     lastRequest = CompletableFuture.completedFuture(null);
     checksums.clear();
@@ -174,9 +176,7 @@ final class OutboxBinding {
 
   /** Records that the acknowledgement of {@code cursor} has committed with {@code result}. */
   synchronized void confirmCursor(StreamCursor cursor, Result result) {
-    if (isCurrentHistory(result)
-        && cursor.lastEntry().branchMicros()
-            == Objects.requireNonNull(position).cursor.lastEntry().branchMicros()) {
+    if (isCurrentHistory(result) && cursor.lastEntry().branchMicros() >= startBranchMicros) {
       unacknowledgedSequences.removeRange(cursor.firstSequence(), cursor.nextSequence() - 1);
     }
   }

@@ -164,10 +164,16 @@ public final class StreamCursor {
 
   /** Returns the position after {@code event}. */
   public StreamCursor advancePast(Event event) {
+    StreamProgress source = progress != null ? progress : StreamProgress.findCurrent(this);
+    return advancePast(event, source == null ? List.of() : source.getForks());
+  }
+
+  /** Returns the position after {@code event}, which was read on the branch of {@code forks}. */
+  StreamCursor advancePast(Event event, List<Fork> forks) {
     return withPosition(event.sequence() + 1, event.timestampMicros())
         .withLastEntry(
-            new BranchPosition(
-                lastEntry.branchMicros(), event.logIndex(), event.timestampMicros()));
+            new BranchPosition(lastEntry.branchMicros(), event.logIndex(), event.timestampMicros())
+                .resolveBranch(forks));
   }
 
   /**
@@ -182,11 +188,9 @@ public final class StreamCursor {
       return createCopy(
           value, bound.maxPreviousMicros, Math.min(firstSequence, value), bound.lastEntry);
     }
-    StreamCursor reached = StreamProgress.findCurrentPosition();
-    if (reached == null
-        || value > reached.nextSequence
-        || findStreamMismatch(reached) != null
-        || !historyId.equals(reached.historyId)) {
+    StreamProgress current = StreamProgress.findCurrent(this);
+    StreamCursor reached = current == null ? null : current.findPosition(value);
+    if (reached == null) {
       throw new IllegalArgumentException(
           "nextSequence="
               + value

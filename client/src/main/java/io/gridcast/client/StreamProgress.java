@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.Event;
+import io.gridcast.wormhole.api.Fork;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ final class StreamProgress {
 
   private volatile StreamCursor position;
 
+  /** Those of the branch on which the last event was read. A subscription can outlive a fork. */
+  private volatile List<Fork> forks = List.of();
+
   StreamProgress(StreamCursor start) {
     position = start.withProgress(null);
   }
@@ -25,10 +30,21 @@ final class StreamProgress {
     return nextSequence <= current.nextSequence() ? current : null;
   }
 
-  /** Returns the position of the listener that this thread is calling, or null. */
-  static @Nullable StreamCursor findCurrentPosition() {
+  /**
+   * Returns the progress of the listener that this thread is calling, or null unless that follows
+   * the stream and history of {@code cursor}.
+   */
+  static @Nullable StreamProgress findCurrent(StreamCursor cursor) {
     StreamProgress current = CURRENT.get();
-    return current == null ? null : current.position;
+    return current != null
+            && cursor.findStreamMismatch(current.position) == null
+            && cursor.historyId().equals(current.position.historyId())
+        ? current
+        : null;
+  }
+
+  List<Fork> getForks() {
+    return forks;
   }
 
   /** Runs a {@code call} of the listener, which may advance a cursor that it has parsed. */
@@ -42,19 +58,24 @@ final class StreamProgress {
     }
   }
 
-  synchronized void recordEvent(Event event) {
-    position = position.advancePast(event);
+  synchronized void recordEvent(Event event, List<Fork> eventForks) {
+    forks = eventForks;
+    position = position.advancePast(event, eventForks);
   }
 
   /**
    * A gap names no log entry, so the latest that the client has seen stands for it. The timestamp
    * stays, so that a retained event with a missing number shows a restore of later entries.
    */
-  synchronized void recordGap(long nextSequence, BranchPosition committedEntry) {
+  synchronized void recordGap(
+      long nextSequence, BranchPosition committedEntry, List<Fork> gapForks) {
     position =
         position
             .withPosition(
                 nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
-            .withLastEntry(committedEntry.withBranch(position.lastEntry().branchMicros()));
+            .withLastEntry(
+                committedEntry
+                    .withBranch(position.lastEntry().branchMicros())
+                    .resolveBranch(gapForks));
   }
 }

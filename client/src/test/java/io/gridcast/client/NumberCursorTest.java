@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Fork;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +62,33 @@ class NumberCursorTest extends LoopbackFixture {
     commitEvents(1);
 
     assertThat(resumeAt(saved).join()).isEqualTo(4);
+  }
+
+  /** The backup is of the branch that a rollback of the disks has left, and lacks that fork. */
+  @Test
+  void backupOfSiblingBranchInvalidatesCursorOfSubscriptionThatOutlivedTheFork()
+      throws InterruptedException {
+    GroupClient client = subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    StreamCursor shared = waitForCursor(2);
+    forkLog(callGroup(() -> group.logIndex));
+    restartReplicas(client);
+    commitEvents(1);
+    StreamCursor byNumber = waitForCursor(3);
+    StreamCursor byEvent = start.join().advancePast(callGroup(() -> group.events.get(1)));
+
+    Fork arrival = callGroup(() -> new Fork(group.logIndex + 1000, group.getCellMicros()));
+    GroupLog restored = new GroupLog();
+    restored.adoptOrigin(
+        group.shardId,
+        GroupOrigin.INITIAL
+            .enterShard(List.of(), arrival, 0, 0, 0)
+            .withEarlierHistory(shared.historyId()),
+        List.of());
+
+    assertThat(shared.findMismatch(byEvent, restored)).isNull();
+    assertThat(byNumber.findMismatch(byEvent, restored)).contains("withdrawn");
+    assertThat(byEvent.findMismatch(byEvent, restored)).contains("withdrawn");
   }
 
   @Test
@@ -172,32 +202,46 @@ class NumberCursorTest extends LoopbackFixture {
     assertThat(callGroup(() -> List.copyOf(group.appliedOperations))).hasSize(1);
   }
 
-  private void subscribe(StreamStart position) {
-    runtime
-        .connect(bundle, 0)
-        .subscribe(
-            StreamId.OUTBOX,
-            position,
-            new EventListener() {
-              @Override
-              public void onStart(StreamCursor cursor) {
-                start.complete(cursor);
-              }
+  /** A real fork changes the view, so a client knows of it before it accepts a later event. */
+  private void restartReplicas(GroupClient client) {
+    runInGroup(
+        () -> {
+          group.view = group.view.replaceSlot(0, group.view.slots().get(0));
+          Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
+        });
+    ClientStatus status = client.getStatus();
+    while (!status.leased() || !status.view().equals(callGroup(() -> group.view))) {
+      LockSupport.parkNanos(ScriptedGroup.MILLI);
+      status = client.getStatus();
+    }
+  }
 
-              @Override
-              public void onEvent(Event event) {
-                savedTexts.add(start.join().withNextSequence(event.sequence() + 1).toString());
-              }
+  private GroupClient subscribe(StreamStart position) {
+    GroupClient client = runtime.connect(bundle, 0);
+    client.subscribe(
+        StreamId.OUTBOX,
+        position,
+        new EventListener() {
+          @Override
+          public void onStart(StreamCursor cursor) {
+            start.complete(cursor);
+          }
 
-              @Override
-              public void onGap(long firstMissing, long nextSequence) {
-                savedTexts.add(start.join().withNextSequence(nextSequence).toString());
-              }
+          @Override
+          public void onEvent(Event event) {
+            savedTexts.add(start.join().withNextSequence(event.sequence() + 1).toString());
+          }
 
-              @Override
-              public void onHistoryChange(StreamCursor cursor) {}
-            });
+          @Override
+          public void onGap(long firstMissing, long nextSequence) {
+            savedTexts.add(start.join().withNextSequence(nextSequence).toString());
+          }
+
+          @Override
+          public void onHistoryChange(StreamCursor cursor) {}
+        });
     start.join();
+    return client;
   }
 
   private StreamCursor waitForCursor(long nextSequence) throws InterruptedException {
