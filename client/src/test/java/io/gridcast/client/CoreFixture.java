@@ -47,17 +47,12 @@ final class CoreFixture implements Network {
     }
   }
 
-  /** The monotonic clock's origin is arbitrary, so it starts below zero. */
-  final Scheduler scheduler = new Scheduler(-5 * ScriptedGroup.SECOND);
-
-  final ScriptedGroup group = new ScriptedGroup(scheduler);
-  final GroupAccess access =
-      group.createAccess(
-          Collections.nCopies(
-              Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("unused", 1)));
+  final Scheduler scheduler;
+  final ScriptedGroup group;
+  final GroupAccess access;
 
   /** What each slot's address leads to. */
-  IntFunction<ScriptedReplica> router = slot -> group.replicas[slot];
+  IntFunction<ScriptedReplica> router = this::getReplica;
 
   final ClientCore core;
   final MemoryLink[] clientLinks = new MemoryLink[Thresholds.SLOT_COUNT];
@@ -75,6 +70,24 @@ final class CoreFixture implements Network {
   }
 
   CoreFixture(long seed, ClientSettings settings) {
+    // The monotonic clock's origin is arbitrary, so it starts below zero.
+    this(seed, settings, new ScriptedGroup(new Scheduler(-5 * ScriptedGroup.SECOND)));
+  }
+
+  /** Closes the client of {@code previous}, and starts another one of the same group. */
+  CoreFixture(CoreFixture previous) {
+    this(2, ClientSettings.createDefault(ScriptedGroup.HEDGE_NANOS), previous.group);
+    previous.core.close();
+    previous.runFor(100 * MILLI);
+  }
+
+  private CoreFixture(long seed, ClientSettings settings, ScriptedGroup group) {
+    this.group = group;
+    scheduler = group.scheduler;
+    access =
+        group.createAccess(
+            Collections.nCopies(
+                Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("unused", 1)));
     Verifier verifier = new Ed25519Verifier();
     core =
         new ClientCore(

@@ -214,6 +214,23 @@ class OriginTest extends CursorFixture {
     assertThat(fixture.getStatus().view()).isEqualTo(group.view);
   }
 
+  @Test
+  void cursorOfEmptyStreamResumesInClientWhoseLeasePrecedesItsOrigin() {
+    forkLog(group.logIndex);
+    subscribe(StreamStart.NOW);
+    CoreFixture restarted = new CoreFixture(fixture);
+    for (int slot = 2; slot < Thresholds.SLOT_COUNT; slot++) {
+      fixture.getReplica(slot).sendDelayNanos = 50 * MILLI;
+    }
+    recorder.calls.clear();
+
+    restarted.core.subscribe(
+        StreamId.ROLE, StreamStart.at(cursor), recorder, recorder::recordFailure);
+    restarted.runFor(SECOND);
+
+    assertThat(recorder.calls).containsExactly("start 1");
+  }
+
   private void assertEvictionLeavesOutcomeUnknown(CoreFixture.Call call) {
     for (ScriptedReplica replica : group.replicas) {
       replica.outputFilter = frame -> frame instanceof ReplicaFrame.Reply ? null : frame;
