@@ -233,7 +233,10 @@ public final class GroupClient implements AutoCloseable {
    */
   public SendOptions bindToOutbox(SendOptions options) {
     OutboxBinding.Position position = outbox.findPosition();
-    return position == null || options.historyId() != null || options.historyNumber() != 0
+    return position == null
+            || options.historyId() != null
+            || options.historyNumber() != 0
+            || options.basis() != null
         ? options
         : position.bindOptions(options);
   }

@@ -94,7 +94,8 @@ final class InFlightRequest {
   }
 
   /** Completes the messages from a reply that is APPLIED or EXPIRED. */
-  void completeMessages(ReplicaFrame.Reply reply, int historyNumber, Completions completions) {
+  void completeMessages(
+      ReplicaFrame.Reply reply, Lease lease, long firstSession, Completions completions) {
     for (int index = 0; index < messages.size(); index++) {
       PendingMessage message = messages.get(index);
       ReplyPart part = reply.findEarlierPart(index);
@@ -105,7 +106,10 @@ final class InFlightRequest {
               request.session(),
               request.sequence(),
               index,
-              historyNumber);
+              lease.getHistoryCount(),
+              firstSession,
+              lease.getHistoryId(),
+              BranchPosition.getBranchMicros(lease.getForks()));
       if (reply.status() == ReplicaFrame.Status.EXPIRED) {
         completions.failMessage(message, new ExpiredException(position));
       } else if (reply.outcomes().size() != messages.size()) {

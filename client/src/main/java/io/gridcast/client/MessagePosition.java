@@ -1,5 +1,8 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.HistoryId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a message stands in the group's order and in its client's session.
  *
@@ -10,6 +13,9 @@ package io.gridcast.client;
  * @param operationIndex its index among the messages of that request
  * @param historyNumber counts the histories that its client has seen, from 1. A restore or a replay
  *     that withdraws anything that the client has seen counts as one.
+ * @param firstSession that client's first session, which identifies it
+ * @param historyId the cell's history, or null for a position that no client has returned
+ * @param branchMicros see {@link BranchPosition#branchMicros}
  */
 public record MessagePosition(
     long logIndex,
@@ -17,4 +23,17 @@ public record MessagePosition(
     long session,
     long sequence,
     int operationIndex,
-    int historyNumber) {}
+    int historyNumber,
+    long firstSession,
+    @Nullable HistoryId historyId,
+    long branchMicros) {
+  public MessagePosition(
+      long logIndex,
+      long timestampMicros,
+      long session,
+      long sequence,
+      int operationIndex,
+      int historyNumber) {
+    this(logIndex, timestampMicros, session, sequence, operationIndex, historyNumber, 0, null, 0);
+  }
+}

@@ -106,10 +106,11 @@ final class MessageQueue {
   }
 
   /**
-   * Removes the longest prefix that fits one request with one expiry, and fails expired messages.
-   * Only a single message may exceed {@code maxBytes}.
+   * Removes the longest prefix that fits one request with one expiry, and fails the messages that
+   * have expired or are bound to another history. Only a single message may exceed {@code
+   * maxBytes}.
    */
-  List<PendingMessage> takeRequest(long maxBytes, long nowNanos) {
+  List<PendingMessage> takeRequest(long maxBytes, Lease lease, long nowNanos) {
     List<PendingMessage> taken = new ArrayList<>();
     int takenBytes = 0;
     int takenQueryCount = 0;
@@ -117,8 +118,12 @@ final class MessageQueue {
     long earliestExpiryNanos = Long.MIN_VALUE;
     while (hasSendableMessage() && taken.size() < Limits.MAX_OPERATIONS_PER_REQUEST) {
       PendingMessage message = messages.getFirst();
-      if (nowNanos >= message.expiryNanos) {
-        completions.failMessage(message, new ExpiredException(null));
+      GridcastException failure =
+          nowNanos >= message.expiryNanos
+              ? new ExpiredException(null)
+              : message.checkBeforeSigning(lease);
+      if (failure != null) {
+        completions.failMessage(message, failure);
       } else {
         takenBytes += getEncodedSize(message);
         takenQueryCount += isQuery(message) ? 1 : 0;

@@ -1,7 +1,9 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.Operation;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted message, until its listener has been told the outcome. */
@@ -22,6 +24,12 @@ final class PendingMessage {
 
   /** Whether it is never sent, and holds back later messages until it is replaced. */
   boolean isPlaceholder;
+
+  /** Whether its basis is a result of another client. Set before it is queued. */
+  boolean hasForeignBasis;
+
+  /** The epoch of an evicted session's request that carried it, with which it expires. */
+  long signedEpochMicros = Long.MAX_VALUE;
 
   PendingMessage(
       Operation operation, SendOptions options, long submittedAtNanos, ResultListener listener) {
@@ -67,12 +75,52 @@ final class PendingMessage {
     if (historyId == null) {
       return null;
     }
+    MessagePosition ownBasis = hasForeignBasis ? null : options.basis();
     if ((options.historyId() != null && !historyId.equals(options.historyId()))
-        || (options.historyNumber() != 0 && options.historyNumber() != lease.getHistoryCount())) {
+        || isOtherHistory(options.historyNumber(), lease)
+        || (ownBasis != null && isOtherHistory(ownBasis.historyNumber(), lease))) {
       return new HistoryChangedException(historyId);
     }
-    return options.basisMicros() != 0 && options.basisMicros() < lease.getClock().getEpochMicros()
+    return signedEpochMicros < lease.getClock().getEpochMicros()
+            || (!hasForeignBasis && hasExpiredBasis(lease))
         ? new ExpiredException(null)
         : null;
+  }
+
+  /**
+   * Like {@link #checkBinding}, for a message that is about to be signed. Only then is the lease
+   * known to be current, so that it can be compared with the result of another client.
+   */
+  @Nullable GridcastException checkBeforeSigning(Lease lease) {
+    GridcastException failure = checkBinding(lease);
+    MessagePosition basis = options.basis();
+    if (failure != null || basis == null || !hasForeignBasis) {
+      return failure;
+    }
+    List<Fork> forks = lease.getForks();
+    BranchPosition entry =
+        new BranchPosition(basis.branchMicros(), basis.logIndex(), basis.timestampMicros());
+    // The other client may be the first to learn of a move, which adds a fork.
+    boolean isKnownBranch = entry.branchMicros() <= BranchPosition.getBranchMicros(forks);
+    if (!lease.getHistoryId().equals(basis.historyId())
+        || (isKnownBranch && entry.isWithdrawn(forks))) {
+      return new HistoryChangedException(lease.getHistoryId());
+    }
+    if (hasExpiredBasis(lease)) {
+      return new ExpiredException(null);
+    }
+    if (isKnownBranch) {
+      // A fork that withdraws the basis must end the session, or the request would be sent again.
+      lease.getGroupLog().observeEntry(entry.logIndex(), entry.timestampMicros());
+    }
+    return null;
+  }
+
+  private boolean hasExpiredBasis(Lease lease) {
+    return options.basisMicros() != 0 && options.basisMicros() < lease.getClock().getEpochMicros();
+  }
+
+  private static boolean isOtherHistory(int historyNumber, Lease lease) {
+    return historyNumber != 0 && historyNumber != lease.getHistoryCount();
   }
 }

@@ -70,6 +70,9 @@ final class RequestPipeline {
   }
 
   void addMessage(PendingMessage message) {
+    MessagePosition basis = message.options.basis();
+    message.hasForeignBasis =
+        basis != null && basis.historyId() != null && basis.firstSession() != session.getFirstId();
     GridcastException refusal = message.checkBinding(lease);
     if (refusal != null) {
       completions.failMessage(message, refusal);
@@ -213,7 +216,7 @@ final class RequestPipeline {
       scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
     } else {
       lease.observeReply(reply, request.sentAtNanos, nowNanos);
-      request.completeMessages(reply, lease.getHistoryCount(), completions);
+      request.completeMessages(reply, lease, session.getFirstId(), completions);
       sender.recordReply(request, nowNanos);
       pacer.recordReply();
     }
@@ -263,7 +266,8 @@ final class RequestPipeline {
       if (!requestRate.tryTake(1, nowNanos)) {
         return nowNanos + requestRate.getWaitNanos(1, nowNanos);
       }
-      List<PendingMessage> messages = queue.takeRequest(estimate.getWindowBytes() / 2, nowNanos);
+      List<PendingMessage> messages =
+          queue.takeRequest(estimate.getWindowBytes() / 2, lease, nowNanos);
       if (!messages.isEmpty()) {
         sendRequest(messages, nowNanos);
       }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     replay change too, or 0 for any
  * @param basisMicros an agreed time from which the payload was computed, or 0. The message expires
  *     when the cell begins a later epoch.
+ * @param basis a result of any client of the group, to whose history the message is bound, or null
  */
 public record SendOptions(
     Duration expiry,
@@ -28,7 +29,8 @@ public record SendOptions(
     boolean urgent,
     @Nullable HistoryId historyId,
     int historyNumber,
-    long basisMicros) {
+    long basisMicros,
+    @Nullable MessagePosition basis) {
   static final Duration MAX_DURATION = Duration.ofDays(365);
 
   /** An expiry of 10 s and a timeout of 15 s. */
@@ -49,30 +51,40 @@ public record SendOptions(
     this(expiry, timeout, urgent, historyId, 0, 0);
   }
 
+  public SendOptions(
+      Duration expiry,
+      Duration timeout,
+      boolean urgent,
+      @Nullable HistoryId historyId,
+      int historyNumber,
+      long basisMicros) {
+    this(expiry, timeout, urgent, historyId, historyNumber, basisMicros, null);
+  }
+
   public SendOptions withExpiry(Duration value) {
-    return new SendOptions(value, timeout, urgent, historyId, historyNumber, basisMicros);
+    return new SendOptions(value, timeout, urgent, historyId, historyNumber, basisMicros, basis);
   }
 
   public SendOptions withTimeout(Duration value) {
-    return new SendOptions(expiry, value, urgent, historyId, historyNumber, basisMicros);
+    return new SendOptions(expiry, value, urgent, historyId, historyNumber, basisMicros, basis);
   }
 
   public SendOptions withUrgent(boolean value) {
-    return new SendOptions(expiry, timeout, value, historyId, historyNumber, basisMicros);
+    return new SendOptions(expiry, timeout, value, historyId, historyNumber, basisMicros, basis);
   }
 
   public SendOptions withHistoryId(HistoryId value) {
-    return new SendOptions(expiry, timeout, urgent, value, historyNumber, basisMicros);
+    return new SendOptions(expiry, timeout, urgent, value, historyNumber, basisMicros, basis);
   }
 
   public SendOptions withHistoryNumber(int value) {
-    return new SendOptions(expiry, timeout, urgent, historyId, value, basisMicros);
+    return new SendOptions(expiry, timeout, urgent, historyId, value, basisMicros, basis);
   }
 
   /** Returns options for a message that is valid only in the history and epoch of a result. */
   public SendOptions withBasis(MessagePosition position) {
     return new SendOptions(
-        expiry, timeout, urgent, historyId, position.historyNumber(), position.timestampMicros());
+        expiry, timeout, urgent, historyId, 0, position.timestampMicros(), position);
   }
 
   private static void checkDuration(String name, Duration value) {

@@ -28,6 +28,7 @@ final class Session {
   private final RandomGenerator random;
   private final ArrayDeque<InFlightRequest> requests = new ArrayDeque<>();
   private long id;
+  private long firstId;
   private long floor;
 
   /** 0 while no session is open. */
@@ -66,6 +67,11 @@ final class Session {
     return byteCount;
   }
 
+  /** Returns the id of this client's first session, or 0 before that. */
+  long getFirstId() {
+    return firstId;
+  }
+
   boolean isRevoked() {
     return isRevoked;
   }
@@ -77,6 +83,7 @@ final class Session {
     if (nextSequence == 0) {
       long timeBits = (clock.getEarliestMicros(nowNanos) / 1000) << RANDOM_BITS;
       id = Math.max(timeBits, Math.max(floor, id) + 1) + random.nextInt(1 << RANDOM_BITS);
+      firstId = firstId == 0 ? id : firstId;
       nextSequence = 1;
     }
     List<Operation> operations = new ArrayList<>(messages.size());
@@ -171,9 +178,11 @@ final class Session {
     List<PendingMessage> unapplied = new ArrayList<>();
     // priorIndex never decreases, so the requests that provably never applied are a suffix.
     while (!requests.isEmpty() && requests.getLast().priorIndex >= lastUsedIndex) {
+      InFlightRequest evicted = requests.removeLast();
+      evicted.messages.forEach(
+          message -> message.signedEpochMicros = evicted.request.epochMicros());
       unapplied.addAll(
-          0,
-          requests.removeLast().messages.stream().filter(message -> !message.isCompleted).toList());
+          0, evicted.messages.stream().filter(message -> !message.isCompleted).toList());
     }
     closeSession(
         new OutcomeUnknownException(

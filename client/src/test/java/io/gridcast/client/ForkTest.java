@@ -259,6 +259,73 @@ class ForkTest extends CursorFixture {
     assertThat(queued.failure).isInstanceOf(ExpiredException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageOfEvictedSessionExpiresWithTheEpochOfItsRequest(boolean hasBasis) {
+    CoreFixture.Call read = fixture.submitSpaced(1, 100 * MILLI).get(0);
+    group.evictSessions();
+    group.isCommitting = false;
+    CoreFixture.Call call =
+        fixture.submit(
+            hasBasis ? SendOptions.DEFAULT.withBasis(read.result.position()) : SendOptions.DEFAULT);
+    fixture.runFor(100 * MILLI);
+
+    group.epochMicros = group.getCellMicros();
+    group.isCommitting = true;
+    forkLog(group.logIndex);
+
+    assertThat(call.failure).isInstanceOf(ExpiredException.class);
+    assertThat(fixture.getAppliedNumbers()).containsExactly(0);
+  }
+
+  @Test
+  void appliesMessageWhoseBasisIsCurrentResultOfAnotherClient() {
+    fixture.submitSpaced(1, 100 * MILLI);
+    forkLog(0);
+    MessagePosition basis = fixture.submitSpaced(1, SECOND).get(0).result.position();
+    CoreFixture other = new CoreFixture(fixture);
+
+    CoreFixture.Call call = other.submit(SendOptions.DEFAULT.withBasis(basis));
+    other.runFor(SECOND);
+
+    assertThat(call.failure).isNull();
+    assertThat(call.result.position().historyNumber()).isLessThan(basis.historyNumber());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replay", "format", "replay while in flight"})
+  void refusesMessageWhoseBasisIsWithdrawnResultOfAnotherClient(String change) {
+    CoreFixture other = fixture;
+    MessagePosition earlier = other.submitSpaced(1, 100 * MILLI).get(0).result.position();
+    // The position of a later result that only another client has seen.
+    MessagePosition basis =
+        new MessagePosition(
+            ++group.logIndex, group.getCellMicros(), 1, 1, 0, 1, -1, group.historyId, 0);
+    other.runFor(MILLI);
+    boolean isInFlight = change.endsWith("in flight");
+    SendOptions options = SendOptions.DEFAULT.withBasis(basis);
+    group.isCommitting = false;
+    CoreFixture.Call call = isInFlight ? other.submit(options) : null;
+    other.runFor(10 * MILLI);
+
+    if (change.equals("format")) {
+      group.formatCell();
+    } else {
+      group.forkLog(earlier.logIndex());
+    }
+    group.appliedOperations.clear();
+    group.isCommitting = true;
+    if (!isInFlight) {
+      other = new CoreFixture(other);
+      call = other.submit(options);
+    }
+    other.runFor(3 * SECOND);
+
+    assertThat(call.failure)
+        .isInstanceOf(isInFlight ? OutcomeUnknownException.class : HistoryChangedException.class);
+    assertThat(group.appliedOperations).isEmpty();
+  }
+
   /** A hypervisor hides a pause of 20 s from the client's monotonic clock. */
   @Test
   void frozenClientWithholdsEventThatWasIssuedAndExpiredDuringThePause() {
