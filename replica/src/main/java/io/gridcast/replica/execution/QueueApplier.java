@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class QueueApplier {
   private final RequestRunner runner;
   private final LongSupplier epochMicros;
 
+  /** Gets the number after each request or view that has left the queue. */
+  private final LongConsumer removalListener;
+
   /** Whether {@link #applyHead} has yielded within the head's request. */
   private boolean hasYielded;
 
@@ -54,7 +58,9 @@ final class QueueApplier {
       Throttles throttles,
       Sessions sessions,
       RequestRunner runner,
-      LongSupplier epochMicros) {
+      LongSupplier epochMicros,
+      LongConsumer removalListener) {
+    this.removalListener = removalListener;
     this.queue = queue;
     this.expiry = expiry;
     this.revocations = revocations;
@@ -109,7 +115,7 @@ final class QueueApplier {
    * @return false if it has yielded, so that it must be called again with the same arguments
    */
   boolean applyHead(LogEntry entry, EffectsSource source, Executor.Listener listener) {
-    for (RequestQueue.Item item; (item = queue.findHead()) != null; queue.removeHead()) {
+    for (RequestQueue.Item item; (item = queue.findHead()) != null; removeHead(item)) {
       SignedRequest signed = item.signed();
       Origin origin =
           new Origin(
@@ -135,6 +141,13 @@ final class QueueApplier {
       }
     }
     return true;
+  }
+
+  private void removeHead(RequestQueue.Item head) {
+    queue.removeHead();
+    if (!head.isTimer()) {
+      removalListener.accept(head.firstNumber() + head.getOperationCount());
+    }
   }
 
   /** Returns whether the request is complete, and answered. */

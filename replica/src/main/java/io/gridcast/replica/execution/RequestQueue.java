@@ -12,11 +12,14 @@ import io.gridcast.protocol.ReplyPart;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.LogEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +106,9 @@ final class RequestQueue {
   /** The items below this number have a row. */
   private long storedEndNumber;
 
+  /** The items below this number have replaced others since the last checkpoint, and have none. */
+  private long replacedEndNumber;
+
   RequestQueue(RowStore store) {
     this.store = store;
   }
@@ -124,6 +130,45 @@ final class RequestQueue {
             timer.encode(),
             true));
     timerCount++;
+  }
+
+  /** Leaves the next {@code count} numbers unused, for {@link #replaceHeadTimers}. */
+  void reserveNumbers(int count) {
+    nextNumber += count;
+  }
+
+  /**
+   * Puts {@code dueTimers} in the position of the timers at the head, unless all are among those.
+   * Their numbers are at least {@code minNumber}. Returns whether the queue has changed.
+   */
+  boolean replaceHeadTimers(List<PendingTimer> dueTimers, long minNumber) {
+    List<Item> queued = items.stream().takeWhile(Item::isTimer).toList();
+    Item last = queued.get(queued.size() - 1);
+    long endNumber = last.firstNumber + 1;
+    List<byte[]> bodies =
+        dueTimers.stream().limit(endNumber - minNumber).map(PendingTimer::encode).toList();
+    Set<ByteBuffer> queuedBodies =
+        queued.stream().map(item -> ByteBuffer.wrap(item.body)).collect(Collectors.toSet());
+    if (bodies.stream().map(ByteBuffer::wrap).allMatch(queuedBodies::contains)) {
+      return false;
+    }
+    queued.forEach(item -> removeHead());
+    for (int index = bodies.size() - 1; index >= 0; index--) {
+      long number = endNumber - bodies.size() + index;
+      items.addFirst(
+          new Item(
+              number,
+              last.logIndex,
+              last.timestampMicros,
+              last.epochMicros,
+              null,
+              bodies.get(index),
+              true));
+      byteCount += items.getFirst().getByteCount();
+      timerCount++;
+    }
+    replacedEndNumber = endNumber;
+    return true;
   }
 
   boolean hasTimer() {
@@ -190,11 +235,12 @@ final class RequestQueue {
     obsoleteKeys.forEach(store::delete);
     obsoleteKeys.clear();
     for (Item item : items) {
-      if (item.firstNumber >= storedEndNumber) {
+      if (item.firstNumber >= storedEndNumber || item.firstNumber < replacedEndNumber) {
         store.put(StateKeys.getQueueKey(item.firstNumber), item.encode());
       }
     }
     storedEndNumber = nextNumber;
+    replacedEndNumber = 0;
     if (!headOutcomes.isEmpty()) {
       store.put(
           StateKeys.HEAD_OUTCOMES,

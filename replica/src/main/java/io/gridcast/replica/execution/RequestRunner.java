@@ -51,6 +51,7 @@ final class RequestRunner {
   private final CallRunner callRunner;
   private final WorkMeter meter;
   private final WorkLedger ledger;
+  private final Timers timers;
   private final StateStore store;
   private long chargedNanos;
 
@@ -66,8 +67,13 @@ final class RequestRunner {
     this.store = store;
     this.meter = meter;
     this.ledger = ledger;
+    this.timers = timers;
     operationRunner = new OperationRunner(store, sessions, streams, quota, timers, adoption);
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
+  }
+
+  Timers getTimers() {
+    return timers;
   }
 
   /**

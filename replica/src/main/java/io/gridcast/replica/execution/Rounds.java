@@ -62,6 +62,9 @@ public final class Rounds {
     private @Nullable Call faultyCall;
     private boolean isReplaced;
 
+    /** Whether other timers have replaced those of the remaining effects. */
+    private boolean hasObsoleteCalls;
+
     DecidedEffects(QueueApplier.EffectsSource source) {
       this.source = source;
     }
@@ -72,7 +75,7 @@ public final class Rounds {
 
     @Override
     public @Nullable Effects takeEffects(Call call) {
-      Effects effects = hasEndedEarly() ? null : source.takeEffects(call);
+      Effects effects = hasEndedEarly() || hasObsoleteCalls ? null : source.takeEffects(call);
       if (effects == null || effects.outcome.succeeded()) {
         return effects;
       }
@@ -132,7 +135,15 @@ public final class Rounds {
     expiry = new QueueExpiry(queue);
     revocations = new QueueRevocations(queue, sessions);
     applier =
-        new QueueApplier(queue, expiry, revocations, throttles, sessions, runner, epochMicros);
+        new QueueApplier(
+            queue,
+            expiry,
+            revocations,
+            throttles,
+            sessions,
+            runner,
+            epochMicros,
+            this::refreshHeadTimers);
   }
 
   public void addListener(DecisionListener listener) {
@@ -237,7 +248,29 @@ public final class Rounds {
   }
 
   void addTimer(PendingTimer timer, LogEntry entry) {
+    if (hasRevisedRules.getAsBoolean() && !queue.isEmpty() && !queue.hasTimer()) {
+      queue.reserveNumbers(Timers.MAX_TIMERS_PER_RECORD - 1); // For refreshHeadTimers.
+    }
     queue.addTimer(entry, epochMicros.getAsLong(), timer);
+  }
+
+  /**
+   * Lists a record's timers again when they reach the head, since the calls before them may have
+   * set timers that are due earlier. Postponing the queued ones instead could starve them.
+   */
+  private void refreshHeadTimers(long minNumber) {
+    RequestQueue.Item head = queue.findHead();
+    if (head != null
+        && head.isTimer()
+        && hasRevisedRules.getAsBoolean()
+        && queue.replaceHeadTimers(
+            runner.getTimers().listDueTimers(head.timestampMicros(), this::getFiringMicros),
+            minNumber)) {
+      invalidationCount++;
+      if (headRun != null && headRun.source instanceof DecidedEffects decided) {
+        decided.hasObsoleteCalls = true;
+      }
+    }
   }
 
   /** Returns {@code timer.orderMicros()}, or the end of its owner's throttle if that is later. */
@@ -436,7 +469,7 @@ public final class Rounds {
     if (unappliedCount == 0) {
       roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
       expiry.resetMargin();
-    } else if (!decided.hasEndedEarly()) {
+    } else if (!decided.hasEndedEarly() && !decided.hasObsoleteCalls) {
       expiry.increaseMargin(entry.timestampMicros());
     }
     if (decided.faultyCall != null) {

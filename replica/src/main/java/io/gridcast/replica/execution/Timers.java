@@ -16,7 +16,7 @@ public final class Timers {
   public static final long NONE_DUE = Long.MAX_VALUE;
 
   /** Bounds the calls that one record puts before the group's next request. */
-  private static final int MAX_TIMERS_PER_RECORD = 256;
+  static final int MAX_TIMERS_PER_RECORD = 256;
 
   private final TreeSet<PendingTimer> schedule =
       new TreeSet<>(
@@ -74,6 +74,11 @@ public final class Timers {
       long usedSubject, long timestampMicros, ToLongFunction<PendingTimer> firingMicros) {
     subject = Math.max(usedSubject + 1, timestampMicros);
     rows.writeSubject(subject);
+    return listDueTimers(timestampMicros, firingMicros);
+  }
+
+  List<PendingTimer> listDueTimers(
+      long timestampMicros, ToLongFunction<PendingTimer> firingMicros) {
     return schedule.stream()
         .takeWhile(timer -> timer.orderMicros() <= timestampMicros)
         .filter(timer -> firingMicros.applyAsLong(timer) <= timestampMicros)
