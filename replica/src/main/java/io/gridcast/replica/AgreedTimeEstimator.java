@@ -32,7 +32,7 @@ final class AgreedTimeEstimator {
         * Math.max(0, Math.min(maxMicros, dueMicros - estimateMicros(nowNanos)));
   }
 
-  private long estimateMicros(long nowNanos) {
+  long estimateMicros(long nowNanos) {
     return sampleMicros == 0
         ? 0
         : sampleMicros + (nowNanos - sampleNanos) / NANOS_PER_ESTIMATED_MICRO;

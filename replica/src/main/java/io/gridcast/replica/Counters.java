@@ -33,7 +33,6 @@ public final class Counters {
 
   void recordLatency(long latencyNanos) {
     latencies.recordLatency(latencyNanos);
-    set(ReplicaCounter.LATE_REQUESTS, latencies.getLateCount());
   }
 
   void reportChanges(WormholePort wormhole, long nowNanos) {

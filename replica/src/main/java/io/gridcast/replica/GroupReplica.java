@@ -41,6 +41,7 @@ final class GroupReplica implements GroupStatus {
   private final MaintenanceVoter maintenanceVoter;
   private final TimerVoter timerVoter;
   private final LatencyWindow latencies;
+  private final LateMessageCounter lateMessages;
   private final OpenTransfers transfers;
   private final GroupAdopter adopter;
   private long appliedMessageCount;
@@ -87,6 +88,8 @@ final class GroupReplica implements GroupStatus {
     maintenanceVoter = new MaintenanceVoter(context, ordering.getRecordVoter());
     timerVoter = new TimerVoter(context, executor, ordering.getRecordVoter());
     latencies = new LatencyWindow(shard.context().getPorts().clock().getAsLong());
+    lateMessages =
+        new LateMessageCounter(shard.context().getCounters(), shard.context().getStalls());
   }
 
   @Override
@@ -119,6 +122,14 @@ final class GroupReplica implements GroupStatus {
   @Override
   public long getBacklogStartNanos() {
     return Math.min(queue.getBacklogStartNanos(), shard.undispatchedStartNanos().getAsLong());
+  }
+
+  @Override
+  public void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {
+    // After a move, the other shard has answered it.
+    if (executor.getOwnership().isServing()) {
+      lateMessages.recordRequest(signed.request(), arrivalNanos, nowNanos);
+    }
   }
 
   GroupContext getContext() {
@@ -181,6 +192,7 @@ final class GroupReplica implements GroupStatus {
 
   void runTick(long nowNanos) {
     clients.removeIdleAccounts(nowNanos);
+    lateMessages.removeIdleSessions(nowNanos);
     roundDriver.runTick(nowNanos);
     context.requestPoll();
   }
@@ -194,7 +206,7 @@ final class GroupReplica implements GroupStatus {
     return new GroupCounters(
         getGroup(),
         appliedMessageCount,
-        latencies.getLateCount(),
+        lateMessages.getLateCount(),
         latencies.getP50Micros(),
         latencies.getP99Micros(),
         context.getStore().getStateBytes(),
@@ -234,14 +246,17 @@ final class GroupReplica implements GroupStatus {
       appliedMessageCount += messageCount;
       replica.getCounters().add(ReplicaCounter.APPLIED_MESSAGES, messageCount);
       if (replica.isMember()) {
+        long arrivalNanos = replica.getPollNanos();
         if (!arrivals.isEmpty() && arrivals.element().requestId == request.getId()) {
-          long latencyNanos = replica.getPollNanos() - arrivals.remove().arrivalNanos;
+          arrivalNanos = arrivals.remove().arrivalNanos;
+          long latencyNanos = replica.getPollNanos() - arrivalNanos;
           latencies.recordLatency(latencyNanos);
           if (RequestCosts.isCommand(request)) {
             shard.clients().recordCommandLatency(request.request().credential(), latencyNanos);
           }
           replica.getCounters().recordLatency(latencyNanos);
         }
+        lateMessages.recordRequest(request.request(), arrivalNanos, replica.getPollNanos());
         transfers.handleReply(request.request(), reply, replica.getPollNanos());
         clients.sendReply(request, reply);
       }

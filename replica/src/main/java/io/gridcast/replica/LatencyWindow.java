@@ -3,15 +3,13 @@ package io.gridcast.replica;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.IntCountsHistogram;
 
-/** The percentiles of the latencies in the last few seconds, and the count of late requests. */
+/** The percentiles of the latencies in the last few seconds. */
 final class LatencyWindow {
-  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_LATENCY_MICROS = TimeUnit.SECONDS.toMicros(60);
 
   private final IntCountsHistogram latencies = new IntCountsHistogram(16, MAX_LATENCY_MICROS, 2);
   private long startNanos;
-  private long lateCount;
   private long p50Micros;
   private long p99Micros;
 
@@ -21,7 +19,6 @@ final class LatencyWindow {
 
   void recordLatency(long latencyNanos) {
     latencies.recordValue(Math.max(0, Math.min(MAX_LATENCY_MICROS, latencyNanos / 1000)));
-    lateCount += latencyNanos > LATE_NANOS ? 1 : 0;
   }
 
   /** Computes the percentiles, if a window has ended. */
@@ -32,10 +29,6 @@ final class LatencyWindow {
       latencies.reset();
       startNanos = nowNanos;
     }
-  }
-
-  long getLateCount() {
-    return lateCount;
   }
 
   long getP50Micros() {

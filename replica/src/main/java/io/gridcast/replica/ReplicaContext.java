@@ -11,6 +11,7 @@ public final class ReplicaContext {
   private final Counters counters;
   private final CongestionMeter congestion;
   private final AgreedTimeEstimator agreedTime = new AgreedTimeEstimator();
+  private final StallDetector stalls = new StallDetector();
   private View view = View.INITIAL;
   private boolean isMember;
   private long admissionMicros;
@@ -40,6 +41,10 @@ public final class ReplicaContext {
 
   public CongestionMeter getCongestion() {
     return congestion;
+  }
+
+  public StallDetector getStalls() {
+    return stalls;
   }
 
   public int getSlot() {
@@ -95,6 +100,7 @@ public final class ReplicaContext {
 
   void setPollNanos(long nowNanos) {
     pollNanos = nowNanos;
+    stalls.detectPause(nowNanos);
   }
 
   /** Returns the agreed time of the view that made this incarnation a member. */
@@ -114,6 +120,7 @@ public final class ReplicaContext {
   long takeNextPollNanos() {
     long deadlineNanos = nextPollNanos;
     nextPollNanos = Long.MAX_VALUE;
+    stalls.finishPoll(pollNanos, agreedTime.estimateMicros(pollNanos), deadlineNanos);
     return deadlineNanos;
   }
 }

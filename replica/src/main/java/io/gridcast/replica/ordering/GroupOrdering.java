@@ -222,7 +222,10 @@ public final class GroupOrdering {
   void runTick(long nowNanos) {
     for (PendingRequest pending : pool.listRequests()) {
       boolean isOld = nowNanos - pending.arrivalNanos > OrderingLimits.MAX_REQUEST_AGE_NANOS;
-      if ((isOld && pending.state != State.PROPOSED) || !canApply(pending.signed)) {
+      if (!canApply(pending.signed)) {
+        removeRequest(pending);
+      } else if (isOld && pending.state != State.PROPOSED) {
+        status.recordDroppedRequest(pending.signed, pending.arrivalNanos, nowNanos);
         removeRequest(pending);
       }
     }

@@ -1,5 +1,6 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Sessions;
 
 /** What the ordering reads of one group of its shard. */
@@ -13,4 +14,7 @@ public interface GroupStatus {
 
   /** Returns when the group's oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
   long getBacklogStartNanos();
+
+  /** Takes a request that is dropped for its age, without a reply. Its client may repeat it. */
+  default void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {}
 }

@@ -71,6 +71,7 @@ public final class Ordering {
     if (!(entry instanceof LogEntry.BatchCommitted commit)) {
       return null;
     }
+    shard.context.getStalls().recordBatch(entry.timestampMicros(), nowNanos);
     PendingRequest pending = shard.requestIndex.findRequest(commit.digest());
     if (pending == null) {
       shardRecordVoter.handleCommit(commit.digest());

@@ -1,0 +1,21 @@
+# The dashboard counted 4 late messages of 151
+
+Found by an independent tester (a model), with 25 messages/s and 4 replicas stopped for 6 s. With 5 stopped, the count did not change at all.
+
+**Causes and fixes.**
+
+| cause | fix |
+| --- | --- |
+| A replica counted requests, and one holds up to 256 messages. | It counts messages. |
+| A client sends 4 requests, and queues the rest. Those arrive after the stall, and are answered at once. | After a full window of late requests, `LateMessageCounter` takes the next messages as submitted at a steady rate during the stall. |
+| A stopped replica saw a request arrive when it resumed. | If its shard committed nothing meanwhile, `StallDetector` dates those requests from the stop. |
+| A request that was dropped after 10 s never counted. | It counts at the drop, and not again at its reply. |
+| After a move, the dashboard hid the new shard's count until it passed the old one's. | It keeps a reading for each shard. |
+
+An exact count needs the time of submission in each request. That changes the protocol, and lets any client state a figure, so it was rejected.
+Dating all requests of the first 100 ms from the stop counted 20 for 11; only one window can have waited in the socket.
+
+**Cost.** The count is an estimate: a burst at the end of a stall is overcounted. Messages that time out in a client's queue are unknown, and so is most of the queue of a client that its window of bytes holds back.
+A replica notices its own stop by a missed deadline, which can be 1 s away, so a shorter stop of 5 or more replicas can still be missed.
+
+**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages; before, it was 0 or 4. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.

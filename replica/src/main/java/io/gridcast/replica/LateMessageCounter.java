@@ -1,0 +1,105 @@
+package io.gridcast.replica;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.Request;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Counts one group's messages that had no reply within 200 ms. A request has no send time, so the
+ * messages that a client queued behind a full window of late requests are estimated: they count as
+ * submitted at a steady rate since the last of those requests.
+ */
+final class LateMessageCounter {
+  static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int MAX_SESSION_COUNT = 1024;
+
+  /** Exceeds the time from one drop of an unanswered request to the drop of its next copy. */
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final Counters shardCounters;
+  private final StallDetector stalls;
+  private final Map<SessionKey, Delay> delays = new HashMap<>();
+  private long lateCount;
+
+  private record SessionKey(ClientId client, long session) {
+    SessionKey(Request request) {
+      this(request.getClient(), request.session());
+    }
+  }
+
+  /** The consecutive late requests of one session. The times and the sequence are the last's. */
+  private static final class Delay {
+    int requestCount;
+    long sequence;
+    long startNanos;
+    long endNanos;
+    long queuedCount;
+    long lateQueuedCount;
+  }
+
+  LateMessageCounter(Counters shardCounters, StallDetector stalls) {
+    this.stalls = stalls;
+    this.shardCounters = shardCounters;
+  }
+
+  long getLateCount() {
+    return lateCount;
+  }
+
+  /** Takes a request at its reply, or at its drop. */
+  void recordRequest(Request request, long arrivalNanos, long nowNanos) {
+    Delay delay = delays.isEmpty() ? null : delays.get(new SessionKey(request));
+    boolean followsFullWindow =
+        delay != null
+            && delay.requestCount >= Limits.SESSION_WINDOW
+            && arrivalNanos - delay.endNanos <= LATE_NANOS;
+    // Only one window of requests can have waited in the socket.
+    long startNanos = followsFullWindow ? arrivalNanos : stalls.getWaitStartNanos(arrivalNanos);
+    if (delay != null && request.sequence() <= delay.sequence) {
+      delay.endNanos = nowNanos; // It was counted at its drop.
+    } else if (nowNanos - startNanos > LATE_NANOS) {
+      addMessages(request.operations().size());
+      if (delay != null || delays.size() < MAX_SESSION_COUNT) {
+        delay = delays.computeIfAbsent(new SessionKey(request), key -> new Delay());
+        delay.requestCount = delay.queuedCount == 0 ? delay.requestCount + 1 : 1;
+        delay.sequence = request.sequence();
+        delay.startNanos = startNanos;
+        delay.endNanos = nowNanos;
+        delay.queuedCount = 0;
+        delay.lateQueuedCount = 0;
+      }
+    } else if (delay != null) {
+      if (followsFullWindow) {
+        addQueuedMessages(delay, request.operations().size(), startNanos);
+      } else {
+        delays.remove(new SessionKey(request));
+      }
+    }
+  }
+
+  void removeIdleSessions(long nowNanos) {
+    delays.values().removeIf(delay -> nowNanos - delay.endNanos > MAX_IDLE_NANOS);
+  }
+
+  private void addQueuedMessages(Delay delay, int messageCount, long arrivalNanos) {
+    delay.queuedCount += messageCount;
+    double lateFraction =
+        (double) (delay.endNanos - LATE_NANOS - delay.startNanos)
+            / (double) Math.max(1, arrivalNanos - delay.startNanos);
+    long estimate = (long) ((double) delay.queuedCount * Math.min(1, lateFraction));
+    if (estimate > delay.lateQueuedCount) {
+      addMessages(estimate - delay.lateQueuedCount);
+      delay.lateQueuedCount = estimate;
+    }
+  }
+
+  private void addMessages(long messageCount) {
+    lateCount += messageCount;
+    shardCounters.add(ReplicaCounter.LATE_REQUESTS, messageCount);
+  }
+}

@@ -1,0 +1,54 @@
+package io.gridcast.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Request;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.VerificationKey;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class LateMessageCounterTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final LateMessageCounter counter =
+      new LateMessageCounter(new Counters(0), new StallDetector());
+
+  @Test
+  void countsEachMessageOfDroppedRequestOnce() {
+    recordRequest(1, 7, 0, 10_000);
+    assertThat(counter.getLateCount()).isEqualTo(7);
+
+    recordRequest(1, 7, 11_000, 12_000);
+    assertThat(counter.getLateCount()).isEqualTo(7);
+  }
+
+  @Test
+  void countsNoQueuedMessageOfClientThatAwaitsEachReply() {
+    recordRequest(1, 100, 0, 6000);
+    recordRequest(2, 100, 6001, 6005);
+
+    assertThat(counter.getLateCount()).isEqualTo(100);
+  }
+
+  private void recordRequest(long sequence, int messageCount, long arrivalMillis, long nowMillis) {
+    Request request =
+        new Request(
+            new Credential(
+                0,
+                ClientId.ofSubstation(0),
+                1,
+                VerificationKey.NONE,
+                new byte[Signer.SIGNATURE_BYTES]),
+            1,
+            sequence,
+            0,
+            0,
+            false,
+            Collections.nCopies(messageCount, new Operation(Operation.Kind.UPDATE, new byte[0])));
+    counter.recordRequest(request, arrivalMillis * MILLISECOND, nowMillis * MILLISECOND);
+  }
+}

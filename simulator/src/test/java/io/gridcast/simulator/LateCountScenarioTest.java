@@ -1,0 +1,79 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The replicas' count of late messages, against the latencies that a client measures. */
+class LateCountScenarioTest {
+  private static final long MESSAGE_INTERVAL_NANOS = 40 * Nanos.MILLISECOND;
+
+  private final Scenario scenario = new Scenario();
+  private long clientLateCount;
+
+  @ParameterizedTest
+  @CsvSource({"4, 6000", "4, 600", "5, 5000", "7, 3000", "4, 13000"})
+  void thirdHighestCountMatchesClient(int pausedCount, long pauseMillis) {
+    runPause(pausedCount, pauseMillis);
+
+    assertThat(clientLateCount).isGreaterThan(5);
+    // A message that times out in the client's queue reaches no replica.
+    int unsentCount = Math.max(0, scenario.workload.getFailureCount() - Limits.SESSION_WINDOW);
+    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .as("the third-highest of %s", listLateCounts())
+        .isCloseTo(clientLateCount - unsentCount, within(5L));
+  }
+
+  @Test
+  void pausedReplicasCountNothingWhileOthersServe() {
+    runPause(2, 1500);
+
+    assertThat(clientLateCount).isZero();
+    assertThat(listLateCounts()).containsOnly(0L);
+  }
+
+  private void runPause(int pausedCount, long pauseMillis) {
+    SimulatedClient client = scenario.workload.getClients().get(0);
+    client.setLatencyListener(nanos -> clientLateCount += nanos > Scenario.DEADLINE_NANOS ? 1 : 0);
+    sendMessages(client, 1000);
+    Fault pause =
+        Fault.combineFaults(
+            IntStream.range(0, pausedCount)
+                .mapToObj(slot -> scenario.faults.pauseReplica(0, slot))
+                .toList());
+    sendMessages(client, pauseMillis);
+    pause.end();
+    sendMessages(client, 3000);
+  }
+
+  private void sendMessages(SimulatedClient client, long durationMillis) {
+    for (long nanos = 0;
+        nanos < durationMillis * Nanos.MILLISECOND;
+        nanos += MESSAGE_INTERVAL_NANOS) {
+      client.submitMessage(
+          Operation.Kind.UPDATE, TestMessage.Action.PUT, 0, new byte[8], SendOptions.DEFAULT);
+      scenario.cell.runFor(MESSAGE_INTERVAL_NANOS);
+    }
+  }
+
+  private List<Long> listLateCounts() {
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .mapToObj(slot -> scenario.getReplica(slot).getCounter(ReplicaCounter.LATE_REQUESTS))
+        .sorted()
+        .toList();
+  }
+}
