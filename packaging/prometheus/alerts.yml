@@ -19,7 +19,7 @@ groups:
         expr: max by (cell, group) (increase(gridcast_audit_events_total{event="excluded"}[15m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Group {{ $labels.group }} excluded a replica; gridcast audit gives the reason.
+          summary: Group {{ or $labels.group "(none, an empty shard)" }} excluded a replica; gridcast audit gives the reason.
 
       - alert: GridcastRebuildDeadlineMissed
         expr: >-
@@ -27,7 +27,7 @@ groups:
           or max by (cell, group) (increase(gridcast_audit_events_total{event="overdue"}[15m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: A slot of group {{ $labels.group }} missed its rebuild deadline.
+          summary: A slot of group {{ or $labels.group "(none, an empty shard)" }} missed its rebuild deadline.
 
       - alert: GridcastNoFaultToSpare
         expr: min by (cell, group) (gridcast_group_tolerable_faults) == 0

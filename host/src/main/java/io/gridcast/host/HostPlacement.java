@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.base.Decoder;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
@@ -33,6 +34,7 @@ final class HostPlacement {
   HostPlacement(HostBundle bundle, Consumer<String> log) {
     this.bundle = bundle;
     this.log = log;
+    recordHistory(bundle, bundle, log);
     reader = new ReplicaFileReader(Placement.MAX_ENCODED_BYTES, log);
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       reader.addFile(
@@ -80,10 +82,20 @@ final class HostPlacement {
   private synchronized void offerPlacement(Placement candidate) throws IOException {
     if (candidate.isIssuedBy(bundle.authorityKey(), new Ed25519Verifier())
         && continuesPlacement(candidate, bundle.findPlacement().orElseThrow())) {
+      recordHistory(bundle, bundle.withPlacement(candidate), log);
       PlacementFile.writeFile(bundle.getStoredPlacementFile(), candidate);
       PlacementFile.writePlacement(bundle.directory(), candidate);
       bundle = bundle.withPlacement(candidate);
       log.accept(bundle.host().name() + " has the placement with version=" + candidate.version());
+    }
+  }
+
+  /** Only `audit` and the dashboard need the history, so a full disk must not stop the host. */
+  private static void recordHistory(HostBundle previous, HostBundle next, Consumer<String> log) {
+    try {
+      PlacementHistory.recordPlacement(previous, next);
+    } catch (IOException e) {
+      log.accept("warning: cannot record the placement's history: " + e.getMessage());
     }
   }
 

@@ -3,6 +3,7 @@ package io.gridcast.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Identity;
@@ -13,21 +14,27 @@ import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A host never returns to a placement from before a move. */
 class HostPlacementTest {
-  @TempDir Path directory;
+  private HostBundle bundle;
+  private Identity authority;
 
-  @Test
-  void keepsTheMoveAgainstAnOldBundleAndAnOldDirectory() throws IOException {
-    HostBundle bundle =
+  @BeforeEach
+  void createDeployment(@TempDir Path directory) throws IOException {
+    bundle =
         Deployment.createDevelopment(directory, Inventory.createLocal(2, 7400), null)
             .getHostBundles()
             .get(0);
-    Identity authority =
-        Identity.parsePrivateKey(Files.readString(directory.resolve("authority.key")));
+    authority = Identity.parsePrivateKey(Files.readString(directory.resolve("authority.key")));
+  }
+
+  @Test
+  void keepsTheMoveAgainstAnOldBundleAndAnOldDirectory() throws IOException {
     Placement initial = bundle.getPlacement();
     Placement moved =
         initial
@@ -49,5 +56,29 @@ class HostPlacementTest {
     assertThat(running.getBundle().getPlacement()).isEqualTo(moved);
     assertThatThrownBy(() -> HostPlacement.selectPlacement(HostBundle.open(bundle.directory())))
         .hasMessageContaining("other shards than the stored data");
+  }
+
+  @Test
+  void recordsEachMoveOfAGroup() throws IOException {
+    Files.createDirectories(bundle.getStateDirectory());
+    HostPlacement running = new HostPlacement(HostPlacement.selectPlacement(bundle), line -> {});
+    for (int source = 0; source < 2; source++) {
+      long version = 100L * (source + 1);
+      PlacementFile.writePlacement(
+          bundle.directory(),
+          running
+              .getBundle()
+              .getPlacement()
+              .withAssignment(
+                  new GroupAssignment(
+                      0, version, source, 1 - source, GroupAssignment.Phase.COMPLETE))
+              .signVersion(authority, version));
+      Files.setLastModifiedTime(bundle.getPlacementFile(), FileTime.fromMillis(version * 1000));
+      running.pollFiles();
+    }
+
+    PlacementHistory history = PlacementHistory.readHistory(bundle.withStoredPlacement());
+    assertThat(history.listGroups(0, 50)).containsExactly(0);
+    assertThat(history.listGroups(0, 150)).isEmpty();
   }
 }

@@ -12,11 +12,13 @@ import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -104,7 +106,99 @@ class DashboardTest {
     }
   }
 
+  @Test
+  void browserPlotsLatenciesBesideStallAndNamesOutage() throws Exception {
+    AtomicLong nowMillis = new AtomicLong(1_000_000);
+    List<HostReport> reports = new ArrayList<>();
+    Dashboard dashboard =
+        new Dashboard(() -> StatusCollector.mergeReports(reports), nowMillis::get);
+    // 0 stands for an interval without a coordinator.
+    for (long micros : new long[] {2000, 6_000_000, 2000, 2000, 2000, 2000, 8000, 0, 2000}) {
+      reports.clear();
+      for (int slot = 0; slot < 7; slot++) {
+        reports.add(
+            StatusFixtures.createReport(
+                StatusFixtures.createBundle(StatusFixtures.createInventory(1, 1), slot, directory),
+                micros,
+                StatusFixtures.createLog(micros == 0 ? -1 : 0, 7),
+                index -> 1));
+      }
+      nowMillis.addAndGet(10_000);
+      dashboard.pollStatus();
+    }
+
+    try (ReadOnlyServer server = StatusFixtures.startServer(dashboard.createResources())) {
+      String page = renderPage(ListenAddress.toUri(server.getAddress(), "/").toString());
+      String path = page.split("id=\"latency-plot\"", -1)[1].split("<path", -1)[1];
+      List<Double> heights =
+          Pattern.compile(",([\\d.]+)h0")
+              .matcher(path)
+              .results()
+              .map(match -> Double.valueOf(match.group(1)))
+              .toList();
+      assertThat(heights.get(4) - heights.get(5)).as("pixels from 2 to 8 ms").isGreaterThan(10);
+      assertThat(page)
+          .contains("at least 8 (outage) in the last minute, 6,000 in the one before; peak 6,000");
+    }
+  }
+
+  @Test
+  void browserKeepsSelectedTextWhileDurationsChange() throws Exception {
+    HostBundle host =
+        StatusFixtures.createBundle(
+            StatusFixtures.createInventory(StatusFixtures.SUSPECT_GROUP + 1, 1), 0, directory);
+    AtomicLong nowMillis = new AtomicLong();
+    Map<String, ReadOnlyServer.Resource> resources =
+        new HashMap<>(
+            new Dashboard(
+                    () -> StatusFixtures.createStatus(host, 0), () -> nowMillis.addAndGet(1000))
+                .createResources());
+    String html =
+        new String(resources.get("/").source().createBody(), StandardCharsets.UTF_8)
+            .replace("</head>", "<script src=\"select.js\" type=\"module\"></script></head>");
+    String script =
+        """
+        const ranges = [];
+        let firstText;
+        setInterval(() => {
+          const alarms = document.getElementById("alarms");
+          if (alarms.textContent === "") return;
+          if (ranges.length === 0) {
+            firstText = alarms.textContent;
+            for (const selector of ["#alarms strong", "#events td:last-child", "#groups th", "#schedule"]) {
+              const range = new Range();
+              range.selectNodeContents(document.querySelector(selector).firstChild);
+              ranges.push([range, range.toString()]);
+            }
+            getSelection().addRange(ranges[0][0]);
+          }
+          const keptCount = ranges.filter(([range, text]) => text !== "" && range.toString() === text).length;
+          document.body.dataset.result = `changed=${alarms.textContent !== firstText} kept=${keptCount}`;
+        }, 100);
+        """;
+    resources.put("/", createResource("text/html", html));
+    resources.put("/select.js", createResource("text/javascript", script));
+
+    try (ReadOnlyServer server = StatusFixtures.startServer(resources)) {
+      assertThat(
+              renderPage(ListenAddress.toUri(server.getAddress(), "/").toString(), 5000)
+                  .lines()
+                  .filter(line -> line.contains("data-result")))
+          .singleElement()
+          .asString()
+          .contains("changed=true kept=4");
+    }
+  }
+
+  private static ReadOnlyServer.Resource createResource(String mediaType, String body) {
+    return new ReadOnlyServer.Resource(mediaType, () -> body.getBytes(StandardCharsets.UTF_8));
+  }
+
   private String renderPage(String url) throws Exception {
+    return renderPage(url, 1500);
+  }
+
+  private String renderPage(String url, int durationMillis) throws Exception {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -117,7 +211,7 @@ class DashboardTest {
                 "--disable-component-update",
                 "--disable-sync",
                 "--user-data-dir=" + directory.resolve("profile"),
-                "--virtual-time-budget=1500",
+                "--virtual-time-budget=" + durationMillis,
                 "--dump-dom",
                 url));
     if (System.getProperty("user.name").equals("root")) {

@@ -11,22 +11,29 @@ import io.gridcast.monitoring.status.AlarmAdvice;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostHistory;
 import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.Incident;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.monitoring.status.StatusTable;
 import io.gridcast.monitoring.status.Timeline;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The events, durations and plotted points in the dashboard's document. */
 class HistoryTest {
@@ -171,6 +178,105 @@ class HistoryTest {
     assertThat(getOverview().get("events")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 1", "7, 1"})
+  void listsWholeOutageAfterDashboardRestart(int silentCount, int outageCount) throws IOException {
+    List<HostMonitor> monitors = createHostMonitors();
+    for (long millis = 2000; millis <= 40_000; millis += 2000) {
+      reportCounters(0, 0, 0, 0, 0, 0, 0);
+      for (int slot = 0; slot < 7 && millis >= 4000 && millis < 34_000; slot++) {
+        if (millis == 32_000 && silentCount > 3) { // The election.
+          reports.set(slot, createReportWithoutCoordinator(slot, 7));
+        } else if (slot < silentCount) {
+          reports.set(slot, new HostReport(createBundle(slot), 1L, null, "timeout"));
+        } else if (silentCount > 3) {
+          reports.set(slot, createReportWithoutCoordinator(slot, 7 - silentCount));
+        }
+      }
+      recordHistories(monitors, millis);
+    }
+
+    assertThat(listOutageDurations()).isEqualTo(Collections.nCopies(outageCount, 30_000L));
+  }
+
+  @Test
+  void listsOutageInWhichAllHostsRestarted() throws IOException {
+    reportCounters(0, 0, 0, 0, 0, 0, 0);
+    recordHistories(createHostMonitors(), 2000);
+    recordHistories(createHostMonitors(), 32_000);
+    recordHistories(createHostMonitors(), 34_000);
+
+    assertThat(listOutageDurations()).containsExactly(30_000L);
+  }
+
+  @Test
+  void marksOutageThatBeganBeforeDashboardStarted() throws IOException {
+    reports.add(new HostReport(createBundle(0), null, null, "refused"));
+    reports.add(new HostReport(createBundle(1), null, null, "refused"));
+
+    assertThat(getOverview().at("/events/0/start_known").asText()).isEqualTo("false");
+  }
+
+  @Test
+  void keepsEventsWhileNoWormholeAnswers() throws IOException {
+    Files.createDirectories(createBundle(0).getRunDirectory());
+    Incident.Key alarm = new Incident.Key("clock_skew", 0, -1, 0);
+    new HostHistory(
+            List.of(AuditParser.parseLine(formatEvent(1, AuditEvent.Type.EXCLUDED))),
+            List.of(new Incident(alarm, "ended", 2000, 3000), new Incident(alarm, "open", 4000, 0)))
+        .publishHistory(createBundle(0));
+    reports.add(new HostReport(createBundle(0), 1L, null, "timeout"));
+
+    assertThat(getOverview().get("events").findValuesAsText("reason"))
+        .containsExactly("ended", "Removed from the view: bad data.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HOST_UNREACHABLE, failure", "NO_COORDINATOR, alarm"})
+  void listsNoOutageForOneWormhole(AlarmType type, String expectedKind) throws IOException {
+    reportCounters(0, 0, 0, 0, 0, 0, 0);
+    reports.set(
+        6,
+        new HostReport(
+            createBundle(6),
+            1L,
+            reports.get(6).status(),
+            "",
+            List.of(new CellStatus.Alarm(type, -1, 5, ""))));
+
+    assertThat(getOverview().get("events").findValuesAsText("kind")).containsExactly(expectedKind);
+  }
+
+  private List<Long> listOutageDurations() throws IOException {
+    return getOverview().get("events").findParents("kind").stream()
+        .filter(event -> event.get("kind").asText().equals("outage"))
+        .map(event -> event.get("end_ms").asLong() - event.get("time_ms").asLong())
+        .toList();
+  }
+
+  private HostReport createReportWithoutCoordinator(int slot, int reachableCount) {
+    return StatusFixtures.createReport(
+        createBundle(slot), 0, StatusFixtures.createLog(-1, reachableCount), index -> 1);
+  }
+
+  /** Each one sees only its own wormhole, as on a real host. */
+  private List<HostMonitor> createHostMonitors() throws IOException {
+    List<HostMonitor> monitors = new ArrayList<>();
+    for (int slot : IntStream.range(0, 7).toArray()) {
+      Files.createDirectories(createBundle(slot).getRunDirectory());
+      monitors.add(
+          new HostMonitor(
+              createBundle(slot), () -> StatusCollector.mergeReports(List.of(reports.get(slot)))));
+    }
+    return monitors;
+  }
+
+  private static void recordHistories(List<HostMonitor> monitors, long millis) throws IOException {
+    for (HostMonitor monitor : monitors) {
+      monitor.recordHistory(millis);
+    }
+  }
+
   private static String formatEvent(long seconds, AuditEvent.Type type) {
     return new AuditEvent(
             seconds, seconds * 1_000_000, type, 0, 3, 1, seconds, RebuildKind.REACTIVE, "BAD_DATA")
@@ -195,7 +301,7 @@ class HistoryTest {
   }
 
   private HostBundle createBundle(int slot) {
-    return StatusFixtures.createBundle(inventory, slot, directory);
+    return StatusFixtures.createBundle(inventory, slot, directory.resolve("host-" + slot));
   }
 
   private JsonNode getOverview() throws IOException {

@@ -7,6 +7,8 @@ import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.protocol.CellKeys;
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
@@ -73,6 +75,23 @@ final class StatusFixtures {
         List.of());
   }
 
+  /** Returns {@code host} with an unsigned placement that has {@code assignment}. */
+  static HostBundle assignGroup(HostBundle host, long version, GroupAssignment assignment) {
+    Placement next =
+        host.findPlacement()
+            .orElse(new Placement(1, List.of(), host.getShards(), CellKeys.INITIAL, new byte[0]))
+            .withAssignment(assignment);
+    return host.withPlacement(
+        new Placement(
+            version,
+            host.inventory().getCellAddresses(host.host().cell()),
+            next.shards(),
+            next.assignments(),
+            List.of(),
+            next.keys(),
+            next.signature()));
+  }
+
   /** Returns the report of a host whose replicas give {@code counterValue} for every counter. */
   static HostReport createReport(HostBundle host, long counterValue) {
     return createReport(host, counterValue, createLog(0, 7), slot -> 1);
@@ -117,6 +136,9 @@ final class StatusFixtures {
             new Diagnostics(0, 500, "", "", Map.of(), "", List.of(), List.of()));
     Map<ReplicaEndpoint, List<GroupCounters>> counters = new HashMap<>();
     for (Placement.Shard shard : host.getShards()) {
+      if (shard.groups().isEmpty()) {
+        continue;
+      }
       int group = shard.groups().get(0); // The shard's other groups are idle.
       counters.put(
           new ReplicaEndpoint(shard.id(), 0),

@@ -3,6 +3,7 @@ package io.gridcast.cli.operations;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.monitoring.status.AuditReader;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AuditEvent;
@@ -29,7 +30,7 @@ public final class AuditCommand extends OperatorCommand {
   @Option(
       names = "--group",
       paramLabel = "G",
-      description = "Only the events of this group's shard.")
+      description = "Only the events of the shard that held this group at their time.")
   private @Nullable Integer group;
 
   @Option(
@@ -62,10 +63,10 @@ public final class AuditCommand extends OperatorCommand {
     Map<AuditEvent, Placement.Shard> events = new LinkedHashMap<>();
     for (HostBundle host : hosts) {
       try (AuditReader reader = new AuditReader(host.getLogDirectory())) {
-        List<Placement.Shard> shards = host.getShards();
+        PlacementHistory history = PlacementHistory.readHistory(host.withStoredPlacement());
         for (AuditReader.Entry entry : reader.readNewEntries()) {
           entry
-              .findShard(shards)
+              .findShard(history)
               .filter(shard -> isSelected(entry.event(), shard))
               .ifPresent(shard -> events.put(entry.event(), shard));
         }
@@ -94,6 +95,9 @@ public final class AuditCommand extends OperatorCommand {
     if (!json) {
       printLine(AuditFormat.formatText(event, shard));
       return;
+    }
+    if (shard.groups().isEmpty()) {
+      printLine(AuditFormat.formatJson(event, shard.id(), null));
     }
     for (int affectedGroup : group == null ? shard.groups() : List.of(group)) {
       printLine(AuditFormat.formatJson(event, shard.id(), affectedGroup));

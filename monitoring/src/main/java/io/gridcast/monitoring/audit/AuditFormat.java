@@ -39,10 +39,12 @@ public final class AuditFormat {
         Labels.formatLabel(event.type()),
         Objects.requireNonNullElse(findKind(event), "-"),
         Objects.requireNonNullElse(findReason(event), "-").replaceAll("[^\\p{Graph}]", "?"),
-        shard.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        shard.groups().isEmpty()
+            ? "-"
+            : shard.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
-  public static String formatJson(AuditEvent event, int shard, int group) {
+  public static String formatJson(AuditEvent event, int shard, @Nullable Integer group) {
     return JsonNodeFactory.instance
         .objectNode()
         .put("version", JSON_VERSION)

@@ -5,14 +5,19 @@ import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
 import io.gridcast.monitoring.source.StatusSource;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostHistory;
+import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.IncidentLog;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.monitoring.status.Timeline;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The dashboard's resources: a static page, and the JSON document that its script polls. */
@@ -22,6 +27,7 @@ public final class Dashboard {
   private final IncidentLog incidents = new IncidentLog();
   private final LateRequestTotals lateTotals = new LateRequestTotals();
   private final TrafficSeries traffic = new TrafficSeries(lateTotals);
+  private long firstPollMillis;
 
   public Dashboard(StatusSource statusSource) {
     this(statusSource, System::currentTimeMillis);
@@ -36,6 +42,7 @@ public final class Dashboard {
   public synchronized DeploymentStatus pollStatus() {
     DeploymentStatus status = statusSource.get();
     long nowMillis = wallClockMillis.getAsLong();
+    firstPollMillis = firstPollMillis == 0 ? nowMillis : firstPollMillis;
     lateTotals.recordStatus(status);
     incidents.recordStatus(status, nowMillis);
     traffic.recordStatus(status, statusSource, nowMillis);
@@ -63,9 +70,29 @@ public final class Dashboard {
                 incidents.listIncidents().stream()),
             wallClockMillis.getAsLong());
     ObjectNode root = OverviewJson.toJson(status, lateTotals, timeline);
-    EventsJson.writeEvents(status, histories, timeline, root.putArray("events"));
+    EventsJson.writeEvents(
+        status,
+        histories,
+        selectPlacements(status),
+        timeline,
+        firstPollMillis,
+        root.putArray("events"));
     traffic.writePoints(root.putArray("traffic"));
     return root.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** A host that was down, or has lost its disk, knows fewer of its cell's changes. */
+  private Map<Integer, PlacementHistory> selectPlacements(DeploymentStatus status) {
+    Comparator<PlacementHistory> order =
+        Comparator.<PlacementHistory>comparingLong(PlacementHistory::getLastChangeId)
+            .thenComparingInt(history -> history.changes().size());
+    return status.hosts().stream()
+        .sorted(Comparator.comparing(host -> host.status() == null))
+        .collect(
+            Collectors.toMap(
+                HostReport::getCell,
+                statusSource::getPlacementHistory,
+                BinaryOperator.maxBy(order)));
   }
 
   private static Resource createAsset(String name, String mediaType) {

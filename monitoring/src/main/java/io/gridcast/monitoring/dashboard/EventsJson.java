@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.monitoring.Labels;
 import io.gridcast.monitoring.status.DeploymentStatus;
-import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.HostHistory;
 import io.gridcast.monitoring.status.Incident;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.monitoring.status.Timeline;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the page's list of events, newest first. A rebuild is one entry from start to finish. */
 final class EventsJson {
@@ -24,14 +25,24 @@ final class EventsJson {
 
   private EventsJson() {}
 
+  /** An incident that began at {@code firstPollMillis} may have begun before the dashboard ran. */
   static void writeEvents(
-      DeploymentStatus status, List<HostHistory> histories, Timeline timeline, ArrayNode array) {
+      DeploymentStatus status,
+      List<HostHistory> histories,
+      Map<Integer, PlacementHistory> placementsByCell,
+      Timeline timeline,
+      long firstPollMillis,
+      ArrayNode array) {
     List<ObjectNode> nodes = new ArrayList<>();
-    timeline
-        .listIncidents()
-        .forEach(incident -> nodes.add(writeIncident(incident, array.objectNode())));
+    for (Incident incident : timeline.listIncidents()) {
+      nodes.add(
+          writeIncident(incident, array.objectNode())
+              .put("start_known", incident.startMillis() != firstPollMillis));
+    }
     Map<Integer, Integer> cellsByShard = new HashMap<>();
-    status.groups().forEach(group -> cellsByShard.put(group.getShard(), group.cell()));
+    placementsByCell.forEach(
+        (cell, placements) ->
+            placements.shards().forEach(shard -> cellsByShard.put(shard.id(), cell)));
     Map<List<Integer>, ObjectNode> startedRebuilds = new HashMap<>();
     for (AuditEvent event : mergeEvents(histories)) {
       List<Integer> slot = List.of(event.shard(), event.slot());
@@ -48,9 +59,10 @@ final class EventsJson {
         startedRebuilds.put(slot, node);
       }
     }
-    for (GroupReport shard : status.listShards()) {
-      for (ShardStatus.Slot slot : shard.committed().slots()) {
-        ObjectNode started = startedRebuilds.get(List.of(shard.getShard(), slot.slot()));
+    for (ShardStatus shard :
+        status.cells().values().stream().flatMap(cell -> cell.shards().stream()).toList()) {
+      for (ShardStatus.Slot slot : shard.slots()) {
+        ObjectNode started = startedRebuilds.get(List.of(shard.shard(), slot.slot()));
         if (started != null) {
           started.put("active", slot.rebuildKind() != RebuildKind.NONE);
         }
@@ -62,7 +74,18 @@ final class EventsJson {
     for (ObjectNode node : nodes) {
       if (countsByKind.merge(node.path("kind").asText(), 1, Integer::sum) <= MAX_COUNT_PER_KIND) {
         array.add(node);
+        writeGroups(placementsByCell.get(node.path("cell").asInt(-1)), node);
       }
+    }
+  }
+
+  /** Adds the groups that the event's shard held when the event began. */
+  private static void writeGroups(@Nullable PlacementHistory placements, ObjectNode node) {
+    ArrayNode groups = node.putArray("groups");
+    if (placements != null) {
+      placements
+          .listGroups(node.path("shard").asInt(-1), node.path("time_ms").asLong())
+          .forEach(groups::add);
     }
   }
 
@@ -80,8 +103,8 @@ final class EventsJson {
     Incident.Key key = incident.key();
     String kind =
         switch (key.type()) {
-          case Incident.OUTAGE, "no_coordinator", "host_unreachable" -> "outage";
-          case Incident.SLOT_FAILURE -> "failure";
+          case Incident.OUTAGE -> "outage";
+          case Incident.SLOT_FAILURE, "host_unreachable" -> "failure";
           default -> "alarm";
         };
     node.put("kind", kind).put("reason", incident.reason()).put("cell", key.cell());

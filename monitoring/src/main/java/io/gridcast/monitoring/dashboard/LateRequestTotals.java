@@ -10,8 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts each group's late requests across rebuilds, which reset a replica's counter. A group's
- * total is the (f+1)-th highest of its slots' totals, and never falls. Thread-safe.
+ * Counts each group's late requests across rebuilds and moves, which reset a replica's counter. A
+ * group's total is the (f+1)-th highest of its slots' totals, and never falls. Thread-safe.
  */
 final class LateRequestTotals {
   /** Far above any true count, and keeps a false one from overflowing a sum. */
@@ -19,13 +19,18 @@ final class LateRequestTotals {
 
   private final Map<Integer, Map<Integer, SlotTotal>> slotsByGroup = new HashMap<>();
 
+  /** The highest count that one incarnation has reported. */
+  private record Reading(long incarnation, long count) {}
+
   private static final class SlotTotal {
-    long incarnation = -1;
-    long earlierCount;
-    long currentCount;
+    /** A shard's replica keeps its count while the group is in another shard. */
+    final Map<Integer, Reading> readingsByShard = new HashMap<>();
+
+    int shard = -1;
+    long total;
 
     long getTotal() {
-      return earlierCount + currentCount;
+      return total;
     }
   }
 
@@ -54,15 +59,20 @@ final class LateRequestTotals {
         slotsByGroup
             .computeIfAbsent(group.getGroup(), key -> new HashMap<>())
             .computeIfAbsent(replica.committed().slot(), key -> new SlotTotal());
-    if (local.incarnation() != slot.incarnation) {
+    Reading previous = slot.readingsByShard.get(group.getShard());
+    boolean isSameReplica = previous != null && previous.incarnation() == local.incarnation();
+    if (!isSameReplica || slot.shard != group.getShard()) {
       // A successor continues from the group's total: with the slot's own, successive liars would
       // add up to f+1. The first replica of a slot has counted that total's requests itself.
-      slot.earlierCount = slot.incarnation < 0 || earlierTotal == null ? 0 : earlierTotal;
-      slot.currentCount = 0;
-      slot.incarnation = local.incarnation();
+      slot.total = slot.shard < 0 || earlierTotal == null ? 0 : earlierTotal;
+      slot.shard = group.getShard();
     }
+    long previousCount = previous != null && isSameReplica ? previous.count() : 0;
     long count =
-        Math.min(group.getCounter(replica, ReplicaCounter.LATE_REQUESTS), MAX_REPORTED_COUNT);
-    slot.currentCount = Math.max(slot.currentCount, count);
+        Math.max(
+            previousCount,
+            Math.min(group.getCounter(replica, ReplicaCounter.LATE_REQUESTS), MAX_REPORTED_COUNT));
+    slot.total += count - previousCount;
+    slot.readingsByShard.put(group.getShard(), new Reading(local.incarnation(), count));
   }
 }

@@ -7,6 +7,7 @@ import io.gridcast.monitoring.status.AlarmAdvice;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.Health;
+import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.monitoring.status.StatusJson;
 import io.gridcast.monitoring.status.Timeline;
@@ -16,6 +17,8 @@ import io.gridcast.wormhole.admin.ShardStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The document that the dashboard shows, with groups in display order. Unknown values are null. */
 final class OverviewJson {
@@ -53,23 +56,33 @@ final class OverviewJson {
 
     ArrayNode groups = root.putArray("groups");
     // A cell in which no wormhole answers has no report, but its groups are the most urgent.
-    status.hosts().stream()
-        .filter(host -> !status.cells().containsKey(host.getCell()))
-        .flatMap(host -> host.bundle().getGroups().stream())
-        .distinct()
-        .sorted()
+    listUnreportedGroups(status)
         .forEach(
-            group ->
+            (group, cell) ->
                 groups
                     .addObject()
                     .put("group", group)
-                    .put("cell", status.hosts().get(0).bundle().inventory().getCell(group))
+                    .put("cell", cell)
                     .put("health", Health.UNKNOWN.getLabel())
                     .putArray("slots"));
     status.groups().stream()
         .sorted(UNHEALTHY_FIRST)
         .forEach(group -> writeGroup(group, lateTotals, timeline, groups.addObject()));
     return root;
+  }
+
+  /** Returns the cell of each such group, by the hosts' last known placements. */
+  private static Map<Integer, Integer> listUnreportedGroups(DeploymentStatus status) {
+    Map<Integer, Integer> cellsByGroup = new TreeMap<>();
+    for (HostReport host : status.hosts()) {
+      if (!status.cells().containsKey(host.getCell())) {
+        host.shards().stream()
+            .flatMap(shard -> shard.groups().stream())
+            .forEach(group -> cellsByGroup.put(group, host.getCell()));
+      }
+    }
+    status.groups().forEach(group -> cellsByGroup.remove(group.getGroup()));
+    return cellsByGroup;
   }
 
   /** A suspect needs attention even while it is still a member. */

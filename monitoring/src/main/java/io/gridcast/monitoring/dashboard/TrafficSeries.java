@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.gridcast.monitoring.source.StatusSource;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.ShardStatus;
@@ -34,12 +35,16 @@ final class TrafficSeries {
   private long p50Micros;
   private long p99Micros;
 
+  /** Whether a group did not serve, so that the interval's latency omits its waiting messages. */
+  private boolean hadOutage;
+
   private record Point(
       long timeMillis,
       @Nullable Double ratePerSecond,
       @Nullable Long lateCount,
       long p50Micros,
-      long p99Micros) {}
+      long p99Micros,
+      boolean hadOutage) {}
 
   private record Reporter(int group, int shard, int slot, long incarnation) {}
 
@@ -63,6 +68,7 @@ final class TrafficSeries {
                 - Objects.requireNonNullElse(
                     previousLateTotals.put(group.getGroup(), total), total);
       }
+      hadOutage |= group.getHealth() == Health.UNAVAILABLE;
       p50Micros = Math.max(p50Micros, getLatency(group, ReplicaCounter.LATENCY_P50_MICROS));
       p99Micros = Math.max(p99Micros, getLatency(group, ReplicaCounter.LATENCY_P99_MICROS));
     }
@@ -71,7 +77,7 @@ final class TrafficSeries {
     }
     Map<Reporter, Counts> counts = collectCounts(status, source, nowMillis);
     if (intervalStartMillis != 0) {
-      points.add(createPoint(counts, nowMillis));
+      points.add(createPoint(status, counts, nowMillis));
     }
     if (points.size() > MAX_POINT_COUNT) {
       points.remove();
@@ -81,6 +87,7 @@ final class TrafficSeries {
     lateCount = 0;
     p50Micros = 0;
     p99Micros = 0;
+    hadOutage = false;
   }
 
   void writePoints(ArrayNode array) {
@@ -91,11 +98,12 @@ final class TrafficSeries {
           .put("rate", point.ratePerSecond())
           .put("late", point.lateCount())
           .put("p50_us", point.p50Micros())
-          .put("p99_us", point.p99Micros());
+          .put("p99_us", point.p99Micros())
+          .put("outage", point.hadOutage());
     }
   }
 
-  private Point createPoint(Map<Reporter, Counts> counts, long nowMillis) {
+  private Point createPoint(DeploymentStatus status, Map<Reporter, Counts> counts, long nowMillis) {
     Map<Integer, List<Counts>> deltasByGroup = new HashMap<>();
     counts.forEach(
         (reporter, current) -> {
@@ -107,17 +115,18 @@ final class TrafficSeries {
           }
         });
     double ratePerSecond = 0;
-
-    boolean isKnown = false;
-    for (List<Counts> deltas : deltasByGroup.values()) {
+    // A sum that lacks a group, as after its move, would read as a drop in the rate.
+    boolean isKnown =
+        status.hosts().stream().allMatch(host -> status.cells().containsKey(host.getCell()));
+    for (GroupReport group : status.groups()) {
       Long millihertz =
           ReplicaReport.findCorroboratedValue(
-              deltas.stream().map(delta -> delta.appliedCount() * 1_000_000 / delta.millis()));
-
+              deltasByGroup.getOrDefault(group.getGroup(), List.of()).stream()
+                  .map(delta -> delta.appliedCount() * 1_000_000 / delta.millis()));
       if (millihertz != null) {
         ratePerSecond += millihertz / 1e3;
-
-        isKnown = true;
+      } else if (group.getHealth() != Health.UNAVAILABLE) {
+        isKnown = false;
       }
     }
     return new Point(
@@ -125,7 +134,8 @@ final class TrafficSeries {
         isKnown ? Double.valueOf(ratePerSecond) : null,
         isKnown || lateCount > 0 ? Long.valueOf(lateCount) : null,
         p50Micros,
-        p99Micros);
+        p99Micros,
+        hadOutage);
   }
 
   private static Map<Reporter, Counts> collectCounts(

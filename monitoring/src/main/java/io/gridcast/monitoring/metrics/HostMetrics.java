@@ -6,6 +6,7 @@ import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.ReplicaReport;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
@@ -56,6 +57,15 @@ final class HostMetrics {
         addReplica(metrics, groupLabels, group, replica);
         if (group.hasCurrentLatency(replica)) {
           addLatency(metrics, groupLabels, group, replica);
+        }
+      }
+      // The replicas of a shard without groups run too, and can be excluded.
+      for (Placement.Shard shard : host.shards()) {
+        if (shard.groups().isEmpty()) {
+          addEvents(
+              metrics,
+              labels.add("group", "").add("shard", String.valueOf(shard.id())),
+              shard.id());
         }
       }
     }
@@ -220,7 +230,7 @@ final class HostMetrics {
         group.getCounter(replica, ReplicaCounter.APPLIED_MESSAGES));
     metrics.addCounter(
         "replica_late_requests",
-        "Requests answered after over 200 ms, as the replica reports.",
+        "Messages without a reply within 200 ms, as the replica estimates.",
         labels,
         group.getCounter(replica, ReplicaCounter.LATE_REQUESTS));
     metrics.addCounter(

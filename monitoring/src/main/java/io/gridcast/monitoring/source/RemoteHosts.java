@@ -3,8 +3,10 @@ package io.gridcast.monitoring.source;
 import io.gridcast.base.Digest;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.monitoring.status.HostHistory;
 import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
@@ -14,11 +16,13 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.tools.AdminDecoder;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,10 +34,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Polls the status endpoint of every host in an inventory. A slow host delays no other. */
 public final class RemoteHosts implements StatusSource {
   public static final String STATUS_PATH = "/status";
+
+  /** Answers also while the host's wormhole does not. */
+  public static final String HISTORY_PATH = "/history";
 
   private static final int POLL_INTERVAL_MILLIS = 2000;
   private static final int TIMEOUT_MILLIS = 3000;
@@ -44,7 +52,12 @@ public final class RemoteHosts implements StatusSource {
   private final Map<URI, InetAddress> lastAddresses = new ConcurrentHashMap<>();
   private final ScheduledExecutorService pollers;
 
-  private record Sample(HostReport report, HostHistory history, long receivedNanos) {}
+  /** {@code history} and {@code placements} are the last known ones, however old. */
+  private record Sample(
+      HostReport report, HostHistory history, PlacementHistory placements, long receivedNanos) {}
+
+  /** {@code details} is null from a host of release 0.4.0. */
+  private record Response<T>(T answer, @Nullable HostDetails details) {}
 
   private RemoteHosts(Inventory inventory) {
     pollers = Executors.newScheduledThreadPool(inventory.hosts().size());
@@ -99,6 +112,11 @@ public final class RemoteHosts implements StatusSource {
   }
 
   @Override
+  public PlacementHistory getPlacementHistory(HostReport host) {
+    return getLastPlacements(host.bundle());
+  }
+
+  @Override
   public long getReportAgeMillis(HostBundle host) {
     Sample sample = samples.get(host.host().name());
     return sample == null
@@ -115,43 +133,94 @@ public final class RemoteHosts implements StatusSource {
     Sample sample = samples.get(host.host().name());
     return sample != null && System.nanoTime() - sample.receivedNanos() < MAX_AGE_NANOS
         ? sample.report()
-        : new HostReport(host, null, null, "no recent answer");
+        : createFailedReport(host, getLastPlacements(host), "no recent answer");
+  }
+
+  private PlacementHistory getLastPlacements(HostBundle host) {
+    Sample sample = samples.get(host.host().name());
+    return sample == null ? new PlacementHistory(host.getShards(), List.of()) : sample.placements();
+  }
+
+  private static HostReport createFailedReport(
+      HostBundle host, PlacementHistory placements, String error) {
+    return new HostReport(
+        host, null, null, error, List.of(), placements.shards(), HostCounters.EMPTY);
   }
 
   private void pollHost(HostBundle host, URI uri) {
-    HostHistory history = HostHistory.EMPTY;
-    HostReport report;
+    Sample sample;
     try {
-      HostAnswer answer = fetchStatusFromAnyAddress(uri);
-      checkAnswer(host, answer);
-      history = answer.history();
-      WormholeStatus status = answer.status();
-      report =
-          new HostReport(
-              host,
-              status.pid(),
-              status,
-              "",
-              status.cell().alarms(),
-              answer.shards(),
-              answer.counters());
+      sample = fetchSample(host, uri);
     } catch (IOException e) {
-      report = new HostReport(host, null, null, uri + ": " + e.getMessage());
+      // A second timeout would delay the next poll.
+      sample =
+          createFailedSample(
+              host,
+              e instanceof SocketTimeoutException ? null : findHistory(host, uri),
+              uri + ": " + e.getMessage());
     }
-    samples.put(host.host().name(), new Sample(report, history, System.nanoTime()));
+    samples.put(host.host().name(), sample);
+  }
+
+  private Sample fetchSample(HostBundle host, URI uri) throws IOException {
+    Response<HostAnswer> response = fetchFromAnyAddress(uri, STATUS_PATH, HostAnswer.class);
+    HostAnswer answer = response.answer();
+    HostDetails details = response.details();
+    WormholeStatus status = answer.status();
+    checkOrigin(host, status.host(), details == null ? host.host().cell() : details.cell());
+    StatusCollector.checkShards(status, answer.shards());
+    return new Sample(
+        new HostReport(
+            host,
+            status.pid(),
+            status,
+            "",
+            status.cell().alarms(),
+            answer.shards(),
+            answer.counters()),
+        answer.history(),
+        details == null ? new PlacementHistory(answer.shards(), List.of()) : details.placements(),
+        System.nanoTime());
+  }
+
+  private Sample createFailedSample(
+      HostBundle host, @Nullable Response<HostHistory> response, String error) {
+    HostDetails details = response == null ? null : response.details();
+    PlacementHistory placements = details == null ? getLastPlacements(host) : details.placements();
+    return new Sample(
+        createFailedReport(host, placements, error),
+        response == null ? getHistory(host) : response.answer(),
+        placements,
+        System.nanoTime());
+  }
+
+  private @Nullable Response<HostHistory> findHistory(HostBundle host, URI uri) {
+    try {
+      Response<HostHistory> response = fetchFromAnyAddress(uri, HISTORY_PATH, HostHistory.class);
+      HostDetails details = response.details();
+      if (details == null) {
+        return null;
+      }
+      checkOrigin(host, details.slot(), details.cell());
+      return response;
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   /** Begins with the address that answered last, so that a silent one delays only one poll. */
-  private HostAnswer fetchStatusFromAnyAddress(URI uri) throws IOException {
+  private <T> Response<T> fetchFromAnyAddress(URI uri, String path, Class<T> type)
+      throws IOException {
     List<InetAddress> addresses = new ArrayList<>(HostAddresses.listAll(uri.getHost()));
     Collections.rotate(addresses, -Math.max(0, addresses.indexOf(lastAddresses.get(uri))));
     for (int index = 0; ; index++) {
       InetAddress address = addresses.get(index);
       try {
-        HostAnswer answer =
-            fetchStatus(
+        Response<T> answer =
+            fetchResponse(
                 ListenAddress.toUri(
-                    new InetSocketAddress(address.getHostAddress(), uri.getPort()), STATUS_PATH));
+                    new InetSocketAddress(address.getHostAddress(), uri.getPort()), path),
+                type);
         lastAddresses.put(uri, address);
         return answer;
       } catch (IOException e) {
@@ -162,7 +231,7 @@ public final class RemoteHosts implements StatusSource {
     }
   }
 
-  private static HostAnswer fetchStatus(URI uri) throws IOException {
+  private static <T> Response<T> fetchResponse(URI uri, Class<T> type) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
@@ -171,21 +240,24 @@ public final class RemoteHosts implements StatusSource {
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
         throw new IOException("HTTP status=" + connection.getResponseCode());
       }
-      return AdminDecoder.readMessage(
-          new DataInputStream(connection.getInputStream()), HostAnswer.class);
+      DataInputStream input = new DataInputStream(connection.getInputStream());
+      T answer = AdminDecoder.readMessage(input, type);
+      try {
+        return new Response<>(answer, AdminDecoder.readMessage(input, HostDetails.class));
+      } catch (EOFException e) {
+        return new Response<>(answer, null);
+      }
     } finally {
       connection.disconnect();
     }
   }
 
-  /** Rejects the answer of another host, and one that the merge could not index. */
-  private static void checkAnswer(HostBundle host, HostAnswer answer) throws IOException {
-    List<Integer> groups =
-        answer.shards().stream().flatMap(shard -> shard.groups().stream()).sorted().toList();
-    if (answer.status().host() != host.getSlot() || !groups.equals(host.getGroups())) {
+  /** The groups identify no host, since the inventory lacks those that were added. */
+  private static void checkOrigin(HostBundle host, int slot, int cell) throws IOException {
+    if (slot != host.getSlot() || cell != host.host().cell()) {
       throw new IOException(
-          "the answer's slot or groups are not those of host=" + host.host().name());
+          "the answer's slot=%s and cell=%s are not those of host=%s"
+              .formatted(slot, cell, host.host().name()));
     }
-    StatusCollector.checkShards(answer.status(), answer.shards());
   }
 }

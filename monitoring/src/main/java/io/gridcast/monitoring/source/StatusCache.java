@@ -2,6 +2,8 @@ package io.gridcast.monitoring.source;
 
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostHistory;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.provisioning.bundle.HostBundle;
 import java.util.List;
@@ -26,6 +28,11 @@ public final class StatusCache implements StatusSource {
   @Override
   public HostHistory getHistory(HostBundle host) {
     return HostHistory.readHistory(host);
+  }
+
+  @Override
+  public PlacementHistory getPlacementHistory(HostReport host) {
+    return PlacementHistory.readHistory(host.bundle());
   }
 
   @Override

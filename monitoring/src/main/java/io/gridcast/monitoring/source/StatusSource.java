@@ -2,6 +2,8 @@ package io.gridcast.monitoring.source;
 
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostHistory;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.PlacementHistory;
 import io.gridcast.provisioning.bundle.HostBundle;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,11 +19,17 @@ public interface StatusSource extends Supplier<DeploymentStatus>, AutoCloseable 
     return 0;
   }
 
-  /** Omits hosts that do not answer, whose incidents may have ended since. */
+  default PlacementHistory getPlacementHistory(HostReport host) {
+    return new PlacementHistory(host.shards(), List.of());
+  }
+
   default List<HostHistory> listHistories(DeploymentStatus status) {
     return status.hosts().stream()
-        .filter(host -> host.status() != null)
-        .map(host -> getHistory(host.bundle()))
+        .map(
+            host ->
+                host.status() == null
+                    ? getHistory(host.bundle()).dropUnconfirmedIncidents()
+                    : getHistory(host.bundle()))
         .toList();
   }
 

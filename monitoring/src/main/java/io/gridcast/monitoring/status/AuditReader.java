@@ -27,17 +27,20 @@ public final class AuditReader implements AutoCloseable {
 
   /** {@code namesGroup} holds for a line from before shards, whose id is that of one group. */
   public record Entry(AuditEvent event, boolean namesGroup) {
-    /** Returns the event's shard with the groups that it concerns, unless the cell lacks it. */
-    public Optional<Placement.Shard> findShard(List<Placement.Shard> shards) {
+    /** Returns the event's shard with its groups at that time, unless the cell lacks it. */
+    public Optional<Placement.Shard> findShard(PlacementHistory history) {
       int id = event.shard();
-      return shards.stream()
-          .filter(shard -> namesGroup ? shard.groups().contains(id) : shard.id() == id)
-          .map(
-              shard ->
-                  namesGroup
-                      ? new Placement.Shard(shard.id(), List.of(id), shard.portOffsets())
-                      : shard)
-          .findFirst();
+      for (Placement.Shard shard : history.shards()) {
+        if (namesGroup || shard.id() == id) {
+          List<Integer> groups = history.listGroups(shard.id(), event.timestampMicros() / 1000);
+          if (!namesGroup || groups.contains(id)) {
+            return Optional.of(
+                new Placement.Shard(
+                    shard.id(), namesGroup ? List.of(id) : groups, shard.portOffsets()));
+          }
+        }
+      }
+      return Optional.empty();
     }
   }
 

@@ -129,15 +129,15 @@ public record GroupReport(
         && pausedCount >= Math.min(Thresholds.MATCHING_COPIES, countersBySlot.size());
   }
 
+  boolean isShardStopped() {
+    return getMemberCount() < Thresholds.QUORUM || committed.stalled() || committed.throttled();
+  }
+
   public Health getHealth() {
     if (logState == CellLogState.UNKNOWN) {
       return Health.UNKNOWN;
     }
-    if (!isCurrent()
-        || getMemberCount() < Thresholds.QUORUM
-        || committed.stalled()
-        || committed.throttled()
-        || isPaused()) {
+    if (!isCurrent() || isShardStopped() || isPaused()) {
       return Health.UNAVAILABLE;
     }
     int absentCount = Thresholds.SLOT_COUNT - getMemberCount();

@@ -1,6 +1,8 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AuditEvent;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -11,8 +13,21 @@ public final class HistoryRecorder {
   /** For each type, so that planned rebuilds cannot evict an exclusion. */
   private static final int MAX_EVENT_COUNT = 50;
 
+  private static final StatusFile<Long> OBSERVED_MILLIS_FILE =
+      new StatusFile<>("history-time", Long.class, 0L);
+
   private final Map<AuditEvent.Type, Deque<AuditEvent>> eventsByType = new LinkedHashMap<>();
   private final IncidentLog incidents = new IncidentLog();
+  private final HostBundle host;
+
+  /** Continues the incidents that {@code host} recorded before its restart. */
+  public HistoryRecorder(HostBundle host) {
+    this.host = host;
+    long observedMillis = OBSERVED_MILLIS_FILE.readValue(host);
+    if (observedMillis != 0) {
+      incidents.restoreIncidents(HostHistory.readHistory(host).incidents(), observedMillis);
+    }
+  }
 
   public void recordEvent(AuditEvent event) {
     if (event.type() == AuditEvent.Type.VIEW || event.type() == AuditEvent.Type.SUCCESSOR) {
@@ -27,7 +42,12 @@ public final class HistoryRecorder {
   }
 
   public void recordStatus(DeploymentStatus status, long nowMillis) {
-    incidents.recordStatus(status, nowMillis);
+    incidents.recordOwnStatus(status, host, nowMillis);
+  }
+
+  public void publishHistory() throws IOException {
+    getHistory().publishHistory(host);
+    OBSERVED_MILLIS_FILE.writeValue(host, incidents.getObservedMillis());
   }
 
   public HostHistory getHistory() {

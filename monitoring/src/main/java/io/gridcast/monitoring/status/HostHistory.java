@@ -12,6 +12,15 @@ public record HostHistory(List<AuditEvent> events, List<Incident> incidents) {
   private static final StatusFile<HostHistory> FILE =
       new StatusFile<>("history", HostHistory.class, EMPTY);
 
+  /** For a host that does not answer: its active incidents may have ended since. */
+  public HostHistory dropUnconfirmedIncidents() {
+    return new HostHistory(
+        events,
+        incidents.stream()
+            .filter(incident -> !incident.isActive() || incident.isHostOffline())
+            .toList());
+  }
+
   public void publishHistory(HostBundle bundle) throws IOException {
     FILE.writeValue(bundle, this);
   }

@@ -1,6 +1,7 @@
 package io.gridcast.monitoring.status;
 
 import io.gridcast.monitoring.Labels;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.ShardStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,24 +16,70 @@ public final class IncidentLog {
   /** For each type, so that a replica that fails repeatedly cannot evict an outage. */
   private static final int MAX_ENDED_COUNT = 50;
 
+  /** After a longer one, the observer was stopped or paused. */
+  private static final long MAX_OBSERVATION_INTERVAL_MILLIS = 6000;
+
+  private static final String OFFLINE_REASON = "The host is not known to follow a coordinator.";
+
   private final Map<Incident.Key, Incident> active = new LinkedHashMap<>();
   private final Map<String, Deque<Incident>> endedByType = new LinkedHashMap<>();
+  private long observedMillis;
+
+  /** Continues an earlier log, whose last observation was at {@code lastObservedMillis}. */
+  void restoreIncidents(List<Incident> incidents, long lastObservedMillis) {
+    observedMillis = lastObservedMillis;
+    incidents.forEach(
+        incident ->
+            addEndedIncident(
+                incident.isActive() ? incident.withEnd(lastObservedMillis) : incident));
+  }
 
   public void recordStatus(DeploymentStatus status, long nowMillis) {
+    recordConditions(collectReasons(status), nowMillis);
+  }
+
+  /** Like {@link #recordStatus}, and records when {@code host}, the observer, was offline. */
+  void recordOwnStatus(DeploymentStatus status, HostBundle host, long nowMillis) {
+    Incident.Key key =
+        new Incident.Key(Incident.HOST_OFFLINE, host.host().cell(), -1, host.getSlot());
+    if (hasObservationGap(nowMillis)) {
+      addEndedIncident(new Incident(key, OFFLINE_REASON, observedMillis, nowMillis));
+    }
     Map<Incident.Key, String> reasons = collectReasons(status);
+    if (status.hosts().stream().noneMatch(HostReport::hasCoordinator)) {
+      reasons.put(key, OFFLINE_REASON);
+    }
+    recordConditions(reasons, nowMillis);
+  }
+
+  long getObservedMillis() {
+    return observedMillis;
+  }
+
+  private void recordConditions(Map<Incident.Key, String> reasons, long nowMillis) {
+    long endMillis = hasObservationGap(nowMillis) ? observedMillis : nowMillis;
     for (Incident incident : List.copyOf(active.values())) {
       if (!reasons.containsKey(incident.key())) {
         active.remove(incident.key());
-        Deque<Incident> ended =
-            endedByType.computeIfAbsent(incident.key().type(), type -> new ArrayDeque<>());
-        ended.add(incident.withEnd(nowMillis));
-        if (ended.size() > MAX_ENDED_COUNT) {
-          ended.remove();
-        }
+        addEndedIncident(incident.withEnd(endMillis));
       }
     }
     reasons.forEach(
         (key, reason) -> active.putIfAbsent(key, new Incident(key, reason, nowMillis, 0)));
+    observedMillis = nowMillis;
+  }
+
+  private boolean hasObservationGap(long nowMillis) {
+    return observedMillis != 0 && nowMillis - observedMillis > MAX_OBSERVATION_INTERVAL_MILLIS;
+  }
+
+  private void addEndedIncident(Incident incident) {
+    Deque<Incident> ended =
+        endedByType.computeIfAbsent(incident.key().type(), type -> new ArrayDeque<>());
+    ended.add(incident);
+    if (ended.size() > MAX_ENDED_COUNT) {
+      ended.remove();
+    }
   }
 
   public List<Incident> listIncidents() {
@@ -54,12 +101,14 @@ public final class IncidentLog {
       // A single host whose own wormhole does not answer knows nothing about its cell.
       if (status.hosts().size() > 1 && !status.cells().containsKey(host.getCell())) {
         reasons.put(
-            new Incident.Key(Incident.OUTAGE, host.getCell(), -1, -1),
+            Incident.Key.createForOutage(host.getCell()),
             "No host of the cell answers the dashboard.");
       }
     }
     for (GroupReport shard : status.listShards()) {
-      if (shard.getHealth() == Health.UNAVAILABLE) {
+      if (shard.logState() == CellLogState.STOPPED) {
+        reasons.put(Incident.Key.createForOutage(shard.cell()), "The cell's log commits nothing.");
+      } else if (shard.isCurrent() && shard.isShardStopped()) {
         reasons.put(
             new Incident.Key(Incident.OUTAGE, shard.cell(), shard.getShard(), -1),
             describeOutage(shard));
@@ -74,9 +123,6 @@ public final class IncidentLog {
   }
 
   private static String describeOutage(GroupReport shard) {
-    if (!shard.isCurrent()) {
-      return "The cell's log commits nothing.";
-    }
     if (shard.committed().throttled()) {
       return "Messages are held back until a checkpoint commits.";
     }

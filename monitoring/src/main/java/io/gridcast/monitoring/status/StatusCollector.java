@@ -87,10 +87,11 @@ public final class StatusCollector {
               .filter(host -> host.getCell() == cell)
               .forEach(host -> hostsBySlot.put(host.bundle().getSlot(), host));
           CellLogState logState = CellLogState.classifyLog(status.log(), hostsBySlot.size());
+          // A host that is cut off may have an old placement.
           HostReport source =
               hostsBySlot.values().stream()
                   .filter(host -> host.status() != null)
-                  .findFirst()
+                  .max(Comparator.comparing(HostReport::hasCoordinator))
                   .orElseThrow();
           for (ShardStatus shard : status.shards()) {
             List<ReplicaReport> replicas =

@@ -11,8 +11,8 @@ import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a status, which docs/reference/cli.md describes. Unknown values are null. */
@@ -67,6 +67,11 @@ public final class StatusJson {
     return digest.equals(Digest.ZERO) ? null : digest.toString();
   }
 
+  /** A host of an inventory has no known directory, so its paths are relative. */
+  private static @Nullable String formatDirectory(@Nullable Path directory) {
+    return directory != null && directory.isAbsolute() ? directory.toString() : null;
+  }
+
   private static void writeRollout(RolloutStatus rollout, ObjectNode node) {
     node.put("pinned_image", formatDigest(rollout.pinnedImage()));
     node.put("pinned_application", formatDigest(rollout.application()));
@@ -80,8 +85,8 @@ public final class StatusJson {
         .put("cell", host.getCell());
     node.put("state", host.describeState()).put("pid", host.pid());
     node.put("coordinator", host.isCoordinator());
-    node.put("data_directory", bundle.getWormholeDataDirectory().toString());
-    node.put("log_directory", bundle.getLogDirectory().toString());
+    node.put("data_directory", formatDirectory(bundle.getWormholeDataDirectory()));
+    node.put("log_directory", formatDirectory(bundle.getLogDirectory()));
     WormholeStatus status = host.status();
     if (status == null) {
       node.put("error", host.error());
@@ -131,7 +136,7 @@ public final class StatusJson {
     ShardStatus.Local local = successor.local();
     node.put("incarnation", successor.committed().incarnation()).put("pid", successor.pid());
     node.put("progress", formatLabel(successor.committed().progress()));
-    node.put("data_directory", Objects.toString(successor.dataDirectory(), null));
+    node.put("data_directory", formatDirectory(successor.dataDirectory()));
     node.put("applied_index", local == null ? null : Long.valueOf(local.appliedIndex()));
     node.put(
         "fetched_bytes",
@@ -154,7 +159,7 @@ public final class StatusJson {
     node.put("incarnation", slot.incarnation());
     node.put("state", formatLabel(slot.state())).put("pid", replica.pid());
     node.put("progress", replica.isMember() ? formatLabel(slot.progress()) : null);
-    node.put("data_directory", Objects.toString(replica.dataDirectory(), null));
+    node.put("data_directory", formatDirectory(replica.dataDirectory()));
     node.put("applied_index", local == null ? null : Long.valueOf(local.appliedIndex()));
     node.put("image", formatDigest(slot.image()));
   }

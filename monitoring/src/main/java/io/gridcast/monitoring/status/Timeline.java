@@ -15,9 +15,14 @@ public final class Timeline {
 
   public Timeline(Stream<Incident> observations, long nowMillis) {
     this.nowMillis = nowMillis;
-    observations
-        .sorted(Comparator.comparingLong(Incident::startMillis))
-        .forEachOrdered(this::addIncident);
+    List<Incident> incidents = observations.toList();
+    addIncidents(incidents.stream().filter(Incident::isHostOffline));
+    List<Incident> outages = CellOutages.listOutages(listIncidents());
+    earlier.clear();
+    latest.clear();
+    addIncidents(
+        Stream.concat(
+            incidents.stream().filter(incident -> !incident.isHostOffline()), outages.stream()));
   }
 
   public long getNowMillis() {
@@ -42,6 +47,12 @@ public final class Timeline {
     return incident != null && incident.isActive()
         ? Math.max(0, nowMillis - incident.startMillis())
         : 0;
+  }
+
+  private void addIncidents(Stream<Incident> incidents) {
+    incidents
+        .sorted(Comparator.comparingLong(Incident::startMillis))
+        .forEachOrdered(this::addIncident);
   }
 
   private void addIncident(Incident incident) {

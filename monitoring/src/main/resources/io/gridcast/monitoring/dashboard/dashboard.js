@@ -1,4 +1,4 @@
-import { createBadge, createElement, formatDuration, getElement } from "./elements.js";
+import { createBadge, createElement, formatDuration, getElement, updateChildren } from "./elements.js";
 import { renderAlarms, renderEvents } from "./events.js";
 import { renderPlots } from "./plots.js";
 
@@ -101,24 +101,25 @@ function markSelectedRow() {
 }
 
 function renderGroups({ groups, exposure_bound_s: exposureBoundSeconds }) {
-  getElement("group-counts").textContent = HEALTH_LABELS
+  updateChildren(getElement("group-counts"), HEALTH_LABELS
     .map((health) => [groups.filter((group) => group.health === health).length, health])
     .filter(([count]) => count > 0)
     .map((entry) => entry.join(" "))
-    .join(" · ");
+    .join(" · "));
   const focusedId = document.activeElement?.id;
-  getElement("tiles").replaceChildren(...groups.map(({ group, health }) =>
+  updateChildren(getElement("tiles"), ...groups.map(({ group, health }) =>
     createElement("a", { id: `tile-${group}`, className: `tile ${health}`, href: `#group-${group}`, ariaLabel: `group ${group}, ${health}` }, `${HEALTH_SYMBOLS[health]}${group}`)));
   if (focusedId) getElement(focusedId)?.focus({ preventScroll: true });
-  getElement("groups").replaceChildren(...groups.map((group) => createGroupRow(group, exposureBoundSeconds)));
+  updateChildren(getElement("groups"), ...groups.map((group) => createGroupRow(group, exposureBoundSeconds)));
   markSelectedRow();
 }
 
 function renderHosts(hosts) {
   const isHealthy = (host) => host.state === "coordinator" || host.state === "follower";
   const healthyHosts = hosts.filter(isHealthy);
-  getElement("host-counts").textContent = `${healthyHosts.length} of ${hosts.length} healthy`;
-  getElement("hosts").replaceChildren(
+  updateChildren(getElement("host-counts"), `${healthyHosts.length} of ${hosts.length} healthy`);
+  updateChildren(
+    getElement("hosts"),
     ...hosts.filter((host) => !isHealthy(host)).map((host) => host.error == null
       ? createBadge("degraded", `${host.name}: ${host.state}`)
       : createElement("div", { className: "muted host-error" }, createBadge("unavailable", `${host.name}: no answer`), ` ${host.error}`)),
@@ -137,9 +138,9 @@ function formatSchedule(overview) {
 
 function renderOverview(overview) {
   document.title = `Gridcast: ${overview.health}`;
-  getElement("health").replaceChildren(createBadge(overview.health, overview.health));
-  getElement("schedule").textContent = formatSchedule(overview);
-  getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString()}`;
+  updateChildren(getElement("health"), createBadge(overview.health, overview.health));
+  updateChildren(getElement("schedule"), formatSchedule(overview));
+  updateChildren(getElement("updated"), `Updated ${new Date().toLocaleTimeString()}`);
   renderAlarms(overview);
   renderPlots(overview);
   renderEvents(overview);
@@ -158,7 +159,8 @@ async function refreshPage() {
     failure = `This page is out of date: the dashboard server does not answer (${error.message}).`;
     document.title = "Gridcast: out of date";
   }
-  Object.assign(getElement("stale"), { hidden: failure === null, textContent: failure ?? "" });
+  getElement("stale").hidden = failure === null;
+  updateChildren(getElement("stale"), failure ?? "");
   document.body.classList.toggle("stale", failure !== null);
   setTimeout(refreshPage, POLL_INTERVAL_MILLIS);
 }

@@ -1,4 +1,4 @@
-import { createBadge, createElement, formatDuration, formatTime, getElement } from "./elements.js";
+import { createBadge, createElement, formatDuration, formatTime, getElement, setKey, updateChildren } from "./elements.js";
 
 const MAX_ALARM_COUNT = 100;
 const HEALTH_BY_KIND = { outage: "unavailable", rebuild: "rebuilding" };
@@ -9,8 +9,10 @@ function formatGroups(ids) {
   return `${ids.length === 1 ? "group" : `${ids.length} groups:`} ${shown.join(", ")}`;
 }
 
-function describeSubject({ cell, shard, group, slot }, { groups, wormholes }) {
-  const ids = group != null ? [group] : groups.filter((found) => shard != null && found.shard === shard).map((found) => found.group);
+const listAlarmGroups = ({ shard, group }, { groups }) =>
+  group != null ? [group] : groups.filter((found) => shard != null && found.shard === shard).map((found) => found.group);
+
+function describeSubject({ cell, shard, slot }, ids, { wormholes }) {
   const host = wormholes.find((found) => found.cell === cell && found.host === slot);
   return [
     cell != null && `cell ${cell}`,
@@ -22,22 +24,25 @@ function describeSubject({ cell, shard, group, slot }, { groups, wormholes }) {
 export function renderAlarms(overview) {
   const { alarms, time_ms: nowMillis } = overview;
   getElement("alarm-section").hidden = alarms.length === 0;
-  getElement("alarm-count").textContent = `${alarms.length} active`;
+  updateChildren(getElement("alarm-count"), `${alarms.length} active`);
   const items = [...Map.groupBy(alarms, (alarm) => alarm.type)].map(([type, instances]) => {
-    const lines = instances.slice(0, MAX_ALARM_COUNT).map((alarm) =>
-      `Since ${formatTime(alarm.since_ms)} (${formatDuration((nowMillis - alarm.since_ms) / 1000)}), ${describeSubject(alarm, overview)}: ${alarm.message}`);
-    if (instances.length > MAX_ALARM_COUNT) lines.push(`and ${instances.length - MAX_ALARM_COUNT} more`);
-    return createElement("li", {},
+    // The duration has its own text node, so that its change leaves a selection in the message.
+    const lines = instances.slice(0, MAX_ALARM_COUNT).map((alarm) => setKey(createElement("div", { className: "muted" },
+      `Since ${formatTime(alarm.since_ms)} (`,
+      formatDuration((nowMillis - alarm.since_ms) / 1000),
+      `), ${describeSubject(alarm, listAlarmGroups(alarm, overview), overview)}: ${alarm.message}`), alarm.cell, alarm.shard, alarm.group, alarm.slot));
+    if (instances.length > MAX_ALARM_COUNT) lines.push(createElement("div", { className: "muted" }, `and ${instances.length - MAX_ALARM_COUNT} more`));
+    return setKey(createElement("li", {},
       createBadge("unavailable", type.replaceAll("_", " ")),
       createElement("strong", {}, instances[0].problem),
       ` What to do: ${instances[0].action}`,
-      ...lines.map((line) => createElement("div", { className: "muted" }, line)));
+      ...lines), type);
   });
-  getElement("alarms").replaceChildren(...items);
+  updateChildren(getElement("alarms"), ...items);
 }
 
 function describeDuration(event, nowMillis) {
-  const duration = formatDuration(Math.max(0, (event.end_ms ?? nowMillis) - event.time_ms) / 1000);
+  const duration = (event.start_known === false ? "at least " : "") + formatDuration(Math.max(0, (event.end_ms ?? nowMillis) - event.time_ms) / 1000);
   if (event.active) return `${duration}, ongoing`;
   return event.end_ms == null ? "–" : duration;
 }
@@ -46,11 +51,11 @@ export function renderEvents(overview) {
   const kind = getElement("event-kind").value;
   const events = overview.events.filter((event) => kind === "" || event.kind === kind);
   getElement("no-events").hidden = events.length > 0;
-  getElement("events").replaceChildren(...events.map((event) => createElement("tr", {}, ...[
-    formatTime(event.time_ms),
+  updateChildren(getElement("events"), ...events.map((event) => setKey(createElement("tr", {}, ...[
+    `${event.start_known === false ? "before " : ""}${formatTime(event.time_ms)}`,
     createBadge(HEALTH_BY_KIND[event.kind] ?? "degraded", event.kind),
     describeDuration(event, overview.time_ms),
-    describeSubject(event, overview),
+    describeSubject(event, event.groups, overview),
     event.reason,
-  ].map((content) => createElement("td", {}, content)))));
+  ].map((content) => createElement("td", {}, content))), event.kind, event.time_ms, event.cell, event.shard, event.slot, event.reason)));
 }
