@@ -7,7 +7,7 @@
 **Cause.** "All groups" meant those of the bundle.
 
 **Fix.** `BackupCoverage` compares the bundle with the placements in the groups' replies, and with the cells in the [roster markers](../roster-markers.md). A
-bundle that lacks a group is refused. A directory fetches the placements and issues the missing credentials; only then is it locked and changed.
+bundle that lacks a group is refused. A directory fetches the placements and issues the missing credentials; only then is it locked and changed. `restore` renews the bundle in the same way.
 
 **Cost.** One more request to each group. A scheduled backup fails after `group add` until its bundle is copied again.
 

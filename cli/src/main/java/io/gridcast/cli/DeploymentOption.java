@@ -2,8 +2,10 @@ package io.gridcast.cli;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +34,18 @@ public final class DeploymentOption {
   public DirectoryLock lockDeployment(Consumer<String> log)
       throws IOException, InterruptedException {
     return DirectoryLock.acquireForChange(openDeployment().getDirectory(), log);
+  }
+
+  /**
+   * Updates the deployment from its cells, and returns an administrator's bundle for all groups.
+   */
+  public ClientBundle renewAdministratorBundle(Consumer<String> log)
+      throws IOException, InterruptedException {
+    DirectoryLock lock = lockDeployment(log);
+    try (lock) {
+      return CellPlacements.fetchPlacements(openDeployment())
+          .getClientBundle(Provisioner.ADMINISTRATOR);
+    }
   }
 
   /** Returns the bundles of the hosts that the directory holds. */

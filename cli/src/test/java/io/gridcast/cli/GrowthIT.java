@@ -13,7 +13,9 @@ import io.gridcast.client.StreamStart;
 import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
 import io.gridcast.host.Ports;
+import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
@@ -103,10 +105,22 @@ class GrowthIT {
       Path oneCellFleet = scratch.resolve("one-cell-fleet");
       FileTrees.copyTree(fleet, oneCellFleet);
       addCell();
+      Path interruptedFleet = scratch.resolve("interrupted-fleet");
+      FileTrees.copyTree(fleet, interruptedFleet);
+      UnsentPlacement.writePlacement(
+          interruptedFleet,
+          placement ->
+              placement.withAssignment(
+                  new GroupAssignment(
+                      3, placement.version() + 1, 0, 0, GroupAssignment.Phase.COMPLETE)));
       assertThat(gridcast.getOutput("group", "add", "--dir", fleet, "--cell", 1))
           .isEqualTo("added group=3 shard=2");
       addSubstations();
       assertRefusedWithoutAddedCell(oneCellFleet);
+      gridcast.getOutput("client", "list", "--dir", interruptedFleet);
+      assertThat(Deployment.open(interruptedFleet).getInventory().getCellGroups(0))
+          .as("the groups of cell=0, after cell=1 has taken the number of an unsent one")
+          .containsExactly(0, 1, 2);
 
       load.cancel(false);
       sender.submit(() -> {}).get();

@@ -9,10 +9,19 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.RevokedException;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.SubstationAssignment;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.bundle.CellPlacements;
+import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
@@ -67,6 +76,9 @@ class OutdatedDirectoryIT {
         .singleElement()
         .asString()
         .startsWith("backed up groups=3");
+    assertThat(runCommand(2, copyDirectory(originalFleet), "restore --from " + backup).getErrors())
+        .as("the refusal of a restore into groups that were written")
+        .doesNotContain("group add");
   }
 
   @Test
@@ -150,6 +162,65 @@ class OutdatedDirectoryIT {
     assertThat(listUsableGroups(readBundle(fleet, "console-6"))).containsExactly(0, 1);
   }
 
+  @Test
+  void repeatedAdditionOfASubstationSendsItsAssignment() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    SubstationAssignment assignment = new SubstationAssignment(102, 2);
+    UnsentPlacement.writePlacement(copy, placement -> placement.withSubstation(assignment));
+
+    runCommand(0, copy, "client add --substation 102 --groups 2");
+
+    assertThat(fetchPlacement().substations()).contains(assignment);
+  }
+
+  @Test
+  void interruptedAuthorityRotationStopsNewBundles() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    runCommand(0, copy, "client add --substation 8");
+    Files.writeString(copy.resolve("authority.key.next"), Identity.generate().formatPrivateKey());
+
+    for (String command :
+        List.of("client add --substation 9", "client rotate --all", "group add")) {
+      runCommand(2, copy, command).waitForNotice("was interrupted");
+    }
+    runCommand(0, copy, "client revoke --substation 8");
+  }
+
+  @Test
+  void noCommandPublishesAWormholeKeyBeforeItsHostHasIt() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    List<VerificationKey> keys =
+        new ArrayList<>(Deployment.open(copy).getGroupDescriptor(0).wormholeKeys());
+    keys.set(0, Identity.generate().getKey());
+    UnsentPlacement.writePlacement(
+        copy, placement -> placement.withKeys(placement.keys().replaceWormholeKeys(keys)));
+
+    runCommand(2, copy, "group add").waitForNotice("key rotate --host");
+
+    assertThat(fetchPlacement().keys().wormholeKeys()).isEmpty();
+  }
+
+  /** It follows the tests that count the groups. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void nextCommandSendsAnUnsentGroupAndAnUnsentAddress() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    UnsentPlacement.writePlacement(
+        copy,
+        placement ->
+            placement.withAssignment(
+                new GroupAssignment(
+                    3, placement.version() + 1, 0, 0, GroupAssignment.Phase.COMPLETE)));
+    runCommand(0, copy, "client list");
+    assertThat(fetchPlacement().findShardOfGroup(3)).isNotNull();
+
+    List<InetSocketAddress> hosts = new ArrayList<>(fetchPlacement().hosts());
+    hosts.set(6, InetSocketAddress.createUnresolved("127.0.0.2", hosts.get(6).getPort()));
+    UnsentPlacement.writePlacement(copy, placement -> placement.withHosts(hosts));
+    runCommand(0, copy, "client list");
+    assertThat(fetchPlacement().hosts()).isEqualTo(hosts);
+  }
+
   /** It runs last, since it invalidates {@link #originalFleet}. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -166,6 +237,10 @@ class OutdatedDirectoryIT {
   private static CommandRun runCommand(int expectedExitCode, Path directory, String command)
       throws Exception {
     return new CommandRun(command, "--dir", directory.toString()).expectExitCode(expectedExitCode);
+  }
+
+  private static Placement fetchPlacement() throws IOException {
+    return new CellPlacements(Deployment.open(copyDirectory(originalFleet)), 0).fetchPlacement();
   }
 
   private static ClientBundle readBundle(Path directory, String client) throws IOException {

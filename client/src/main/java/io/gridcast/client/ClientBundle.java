@@ -5,6 +5,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.CellKeys;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -91,15 +92,20 @@ public record ClientBundle(
 
   /** Replaces {@code file} atomically with this bundle, readable by its owner alone. */
   public void write(Path file) throws IOException {
-    byte[] content =
+    // Until its last cell is upgraded, an earlier release must read the administrator's directory.
+    boolean hasInitialKeys =
+        groups.stream()
+            .allMatch(access -> access.descriptor().rotatedKeys().equals(CellKeys.INITIAL));
+    Encoder encoder =
         new Encoder(1024)
             .putFixedBytes(MAGIC)
-            .putByte(VERSION)
+            .putByte(hasInitialKeys ? 1 : VERSION)
             .putBytes(privateKey.getBytes(StandardCharsets.UTF_8))
             .putInt(groupCount)
             .putLong(hedgeDelayNanos)
-            .putList(groups)
-            .toBytes();
+            .putInt(groups.size());
+    groups.forEach(hasInitialKeys ? access -> access.writeInitialFields(encoder) : encoder::put);
+    byte[] content = encoder.toBytes();
     byte[] fileBytes =
         new Encoder(content.length + Digest.BYTES)
             .putFixedBytes(content)

@@ -71,15 +71,17 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
 
   @Override
   public void writeTo(Encoder encoder) {
+    writeInitialFields(encoder).put(descriptor.rotatedKeys());
+  }
+
+  /** Writes the fields of a bundle with version 1, which has no rotated keys. */
+  Encoder writeInitialFields(Encoder encoder) {
     encoder.put(credential).putInt(descriptor.addresses().size());
     for (InetSocketAddress address : descriptor.addresses()) {
       encoder.putBytes(address.getHostString().getBytes(StandardCharsets.UTF_8));
       encoder.putInt(address.getPort());
     }
-    encoder
-        .putList(descriptor.wormholeKeys())
-        .put(descriptor.authorityKey())
-        .put(descriptor.rotatedKeys());
+    return encoder.putList(descriptor.wormholeKeys()).put(descriptor.authorityKey());
   }
 
   private static InetSocketAddress readAddress(Decoder decoder) {

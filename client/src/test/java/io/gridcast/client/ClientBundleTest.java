@@ -3,6 +3,7 @@ package io.gridcast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.protocol.CellKeys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +41,25 @@ class ClientBundleTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
     assertThat(bundle.toString()).isEqualTo("ClientBundle[client=console-0, groups=[0]]");
+  }
+
+  @Test
+  void hasTheVersionOfEarlierReleasesUntilAKeyIsRotated() throws IOException {
+    int versionOffset = "gridcast client bundle\n".length();
+    assertThat(Files.readAllBytes(file)[versionOffset]).isEqualTo((byte) 1);
+
+    GroupAccess access = bundle.getGroup(0);
+    CellKeys keys = CellKeys.INITIAL.replaceWormholeKeys(access.descriptor().wormholeKeys());
+    ClientBundle rotated =
+        new ClientBundle(
+            bundle.privateKey(),
+            1,
+            0,
+            List.of(
+                new GroupAccess(access.credential(), access.descriptor().withRotatedKeys(keys))));
+    rotated.write(file);
+
+    assertThat(ClientBundle.read(file)).isEqualTo(rotated);
   }
 
   @Test

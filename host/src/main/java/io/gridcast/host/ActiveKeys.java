@@ -31,14 +31,27 @@ final class ActiveKeys {
   private int rotatedHostMask;
   private String lastProgress = "";
 
-  /** The key file of {@code bundle} must have been checked. */
-  ActiveKeys(HostBundle bundle, Consumer<String> log) throws IOException {
+  /** Takes {@code configured} from {@link #selectStartKeys}. */
+  ActiveKeys(HostBundle bundle, WormholeKeys configured, Consumer<String> log) throws IOException {
     this.bundle = bundle;
     this.log = log;
-    WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
     active = Files.exists(getFile(bundle)) ? WormholeKeys.read(getFile(bundle)) : configured;
     adoptKeys(configured);
     isLoaded = true; // The wormhole reads the file at its start.
+  }
+
+  /**
+   * Returns the keys that the placement names, since clients would reject the views of any other.
+   * Between the two copies of a rotation, those are still the active ones.
+   */
+  static WormholeKeys selectStartKeys(HostBundle bundle) throws IOException {
+    WormholeKeys keys = WormholeKeys.read(bundle.getKeyFile());
+    if (!bundle.getCurrentWormholeKeys().contains(keys.getKey()) && Files.exists(getFile(bundle))) {
+      WormholeKeys active = WormholeKeys.read(getFile(bundle));
+      keys = bundle.getCurrentWormholeKeys().contains(active.getKey()) ? active : keys;
+    }
+    bundle.checkKeys(keys);
+    return keys;
   }
 
   /** Its name has the cell's id, so that a new deployment inherits no key. */

@@ -73,7 +73,8 @@ public final class Host implements AutoCloseable {
     this.appliedVersion = bundle.getPlacement().version();
     Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
     syncBundle(bundle);
-    ActiveKeys activeKeys = new ActiveKeys(bundle, options.log());
+    ActiveKeys activeKeys =
+        new ActiveKeys(bundle, ActiveKeys.selectStartKeys(bundle), options.log());
     this.rosterCollector = new RosterCollector(bundle, options.log());
     rosterCollector.collectUpdates();
     ImageCaches.prepareImages(bundle, options.log());
@@ -273,7 +274,7 @@ public final class Host implements AutoCloseable {
   }
 
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {
-    bundle.checkKeyFile();
+    ActiveKeys.selectStartKeys(bundle);
     bundle.checkRelease();
     bundle.getPlacement();
     FileTrees.createPrivateDirectory(bundle.directory());

@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
@@ -75,13 +76,28 @@ class ActiveKeysTest {
     assertThat(readActiveKeys().controlKeys()).containsExactly(secondKey, firstKey);
   }
 
+  @Test
+  void startsWithItsActiveKeyUntilThePlacementNamesTheNewOne() throws IOException {
+    WormholeKeys initial = WormholeKeys.read(bundle.getKeyFile());
+    startHost();
+    Files.writeString(
+        bundle.getKeyFile(),
+        ConfigWriter.formatKeys(ConfigWriter.generateKeys(initial.controlKeys().get(0), 0)));
+
+    assertThat(ActiveKeys.selectStartKeys(bundle).getKey()).isEqualTo(initial.getKey());
+
+    Files.delete(ActiveKeys.getFile(bundle));
+    assertThatThrownBy(() -> ActiveKeys.selectStartKeys(bundle))
+        .hasMessageContaining("another version of");
+  }
+
   private byte[] rotateControlKey() throws IOException {
     HostKeyRotation.rotateControlKey(deployment, 0);
     return WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0);
   }
 
   private ActiveKeys startHost() throws IOException {
-    return new ActiveKeys(bundle, logLines::add);
+    return new ActiveKeys(bundle, WormholeKeys.read(bundle.getKeyFile()), logLines::add);
   }
 
   private void pollKeys(ActiveKeys keys) throws IOException {

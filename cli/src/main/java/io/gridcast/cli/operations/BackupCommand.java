@@ -4,10 +4,8 @@ import io.gridcast.cli.DeploymentOption;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.provisioning.backup.Backup;
 import io.gridcast.provisioning.backup.BackupCoverage;
-import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
-import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,21 +58,22 @@ public final class BackupCommand extends OperatorCommand {
   /** Returns a bundle with all selected groups. It changes the directory only if that lacks one. */
   private ClientBundle fetchAdministratorBundle() throws IOException, InterruptedException {
     ClientBundle bundle = directory.getClientBundle(Provisioner.ADMINISTRATOR);
-    Optional<String> missing = findMissingGroups(bundle);
-    if (missing.isEmpty()) {
-      return bundle;
-    }
-    if (!Deployment.isDeployment(directory.getDirectory())) {
+    try {
+      Optional<String> missing = findMissingGroups(bundle);
+      if (missing.isEmpty()) {
+        return bundle;
+      }
       throw new IOException(
           ("bundle=%s lacks %s; run `gridcast client list` in the administrator's directory, and"
                   + " copy clients/administrator-0.bundle again")
               .formatted(directory.getDirectory(), missing.get()));
+    } catch (IOException e) {
+      // A directory can repair that, and also a group that an interrupted command has not sent.
+      if (!Deployment.isDeployment(directory.getDirectory())) {
+        throw e;
+      }
     }
-    DirectoryLock lock = directory.lockDeployment(this::printNote);
-    try (lock) {
-      return CellPlacements.fetchPlacements(directory.openDeployment())
-          .getClientBundle(Provisioner.ADMINISTRATOR);
-    }
+    return directory.renewAdministratorBundle(this::printNote);
   }
 
   private Optional<String> findMissingGroups(ClientBundle bundle) throws IOException {

@@ -95,6 +95,7 @@ public final class ClientCommand {
     }
 
     private Provisioner openProvisioner(Deployment deployment) throws IOException {
+      deployment.checkNoInterruptedRotation();
       return isOffline ? Provisioner.open(deployment) : Provisioner.connect(deployment);
     }
 

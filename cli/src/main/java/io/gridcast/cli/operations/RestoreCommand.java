@@ -1,7 +1,10 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.provisioning.backup.Restore;
+import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,18 +51,25 @@ public final class RestoreCommand extends OperatorCommand {
   private boolean changesApplication;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Restore restore = new Restore(backupDirectory);
     int groupCount = restore.selectGroups(requestedGroups);
     String digest = restore.getIndex().computeDigest().toString();
     if (expectedDigest != null && !expectedDigest.strip().equalsIgnoreCase(digest)) {
       throw new IOException("the backup has digest=" + digest + ", expected " + expectedDigest);
     }
-    int restoredCount =
-        restore.restoreGroups(
-            directory.getClientBundle(Provisioner.ADMINISTRATOR),
-            changesApplication,
-            this::printNote);
+    ClientBundle administrator = directory.getClientBundle(Provisioner.ADMINISTRATOR);
+    List<Integer> groups =
+        requestedGroups.isEmpty()
+            ? restore.getIndex().snapshots().stream().map(GroupSnapshot::group).toList()
+            : requestedGroups;
+    int knownGroupCount = administrator.groups().size();
+    // An old copy would otherwise advise adding groups that exist.
+    if (Deployment.isDeployment(directory.getDirectory())
+        && groups.stream().anyMatch(group -> group >= knownGroupCount)) {
+      administrator = directory.renewAdministratorBundle(this::printNote);
+    }
+    int restoredCount = restore.restoreGroups(administrator, changesApplication, this::printNote);
     printFormatted(
         "restored groups=%d already_restored=%d digest=%s",
         restoredCount, groupCount - restoredCount, digest);

@@ -72,7 +72,7 @@ public final class CommandRun implements AutoCloseable {
     return output.toString().lines().toList();
   }
 
-  String getErrors() {
+  public String getErrors() {
     return errors.toString();
   }
 

@@ -83,9 +83,7 @@ public final class AuthorityRotation {
    */
   public static void finishRotation(Deployment opened, boolean isForced) throws IOException {
     Deployment deployment = CellPlacements.fetchPlacements(opened);
-    List<CellKeys.Succession> successions =
-        deployment.getGroupDescriptor(0).rotatedKeys().successions();
-    if (successions.isEmpty()
+    if (deployment.getGroupDescriptor(0).rotatedKeys().successions().isEmpty()
         || Files.exists(deployment.getDirectory().resolve(Deployment.NEXT_AUTHORITY_FILE))) {
       throw new ConfigurationException(
           "run `gridcast key rotate --authority` without --finish first");
@@ -93,7 +91,7 @@ public final class AuthorityRotation {
     Provisioner provisioner = Provisioner.open(deployment);
     provisioner.synchronizeRosters();
     ClientList clients = new ClientList(deployment);
-    long firstGeneration = successions.get(successions.size() - 1).firstGeneration();
+    long firstGeneration = clients.getAuthorityGeneration();
     if (!isForced) {
       checkClients(clients, firstGeneration);
     }

@@ -5,7 +5,6 @@ import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
-import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.ConfigurationException;
@@ -107,17 +106,24 @@ public final class ClientList {
    * issued without the network.
    */
   long getNextGeneration(Collection<ClientId> clients) throws IOException {
-    long generation = getRosterGeneration(RosterMarkers.ISSUED_GENERATION);
-    for (Placement placement : deployment.getInventory().placements().values()) {
-      for (CellKeys.Succession succession : placement.keys().successions()) {
-        generation = Math.max(generation, succession.firstGeneration());
-      }
-    }
+    long generation =
+        Math.max(getRosterGeneration(RosterMarkers.ISSUED_GENERATION), getAuthorityGeneration());
     for (ClientId client : clients) {
       generation = Math.max(generation, getRosterGeneration(client));
       generation = Math.max(generation, getBundleGeneration(client));
     }
     return Math.max(System.currentTimeMillis(), generation + 1);
+  }
+
+  /**
+   * Returns the generation from which all cells have the authority's present key, or 0. After an
+   * interrupted rotation, each cell has its own.
+   */
+  long getAuthorityGeneration() {
+    return deployment.getInventory().placements().values().stream()
+        .flatMap(placement -> placement.keys().successions().stream())
+        .mapToLong(CellKeys.Succession::firstGeneration)
+        .reduce(0, Math::max);
   }
 
   /**

@@ -113,14 +113,19 @@ public final class Deployment {
     Identity authority = readAuthority(directory, getGroupDescriptor(0));
     for (Map.Entry<Integer, Placement> entry :
         PlacementFile.signPlacements(inventory, authority).placements().entrySet()) {
-      InheritedOwnership.createDirectories(getCellDirectory(directory, entry.getKey()));
-      for (Path bundle : listBundleDirectories(directory, inventory, entry.getKey())) {
-        if (Files.isDirectory(bundle)) {
-          PlacementFile.writePlacement(bundle, entry.getValue());
-        }
-      }
+      writePlacement(entry.getKey(), entry.getValue());
     }
     return open(directory);
+  }
+
+  /** Stores {@code placement} for the cell and its hosts, even if theirs supersedes it. */
+  void writePlacement(int cell, Placement placement) throws IOException {
+    InheritedOwnership.createDirectories(getCellDirectory(directory, cell));
+    for (Path bundle : listBundleDirectories(directory, inventory, cell)) {
+      if (Files.isDirectory(bundle)) {
+        PlacementFile.writePlacement(bundle, placement);
+      }
+    }
   }
 
   /** The same, with {@code shardCount} shards in each new placement, or the default for 0. */
@@ -182,6 +187,15 @@ public final class Deployment {
 
   public boolean isDevelopment() {
     return Files.exists(directory.resolve(DEVELOPMENT_MARKER));
+  }
+
+  /** Throws while only some cells may know the authority key that would sign a new bundle. */
+  public void checkNoInterruptedRotation() {
+    if (Files.exists(directory.resolve(NEXT_AUTHORITY_FILE))) {
+      throw new ConfigurationException(
+          "directory=%s holds a deployment whose `gridcast key rotate --authority` was interrupted; repeat that first"
+              .formatted(directory));
+    }
   }
 
   public synchronized HostBundle getHostBundle(String name) throws IOException {

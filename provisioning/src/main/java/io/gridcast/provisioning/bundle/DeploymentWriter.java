@@ -179,10 +179,7 @@ final class DeploymentWriter {
       throws IOException {
     Inventory previous = deployment.getInventory();
     String prefix = "directory=" + directory + " holds a deployment ";
-    if (Files.exists(directory.resolve(Deployment.NEXT_AUTHORITY_FILE))) {
-      throw new ConfigurationException(
-          prefix + "whose `gridcast key rotate --authority` was interrupted; repeat that first");
-    }
+    deployment.checkNoInterruptedRotation();
     if (deployment.isDevelopment() != development) {
       throw new ConfigurationException(
           prefix + "that `gridcast " + (development ? "init" : "dev") + "` created");

@@ -4,28 +4,42 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * An administrator's directory, which may be an old copy, after it has asked each of its cells for
  * the placement.
  *
- * @param failureCauses by cell, for those that did not answer
+ * @param runningPlacements by cell, as it has sent it. The directory's may be newer.
+ * @param failureCauses by cell, for those that did not answer, or did not take a placement
  */
-record FetchedPlacements(Deployment deployment, Map<Integer, String> failureCauses) {
+record FetchedPlacements(
+    Deployment deployment,
+    Map<Integer, Placement> runningPlacements,
+    Map<Integer, String> failureCauses) {
+  private static final int MAX_KEY_POLL_COUNT = 5;
+  private static final long KEY_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * Stores the newer placements, and reopens the deployment.
    *
    * @throws ConfigurationException if the directory precedes a new authority key, or lacks a cell
    */
   static FetchedPlacements fetchPlacements(Deployment stored) throws IOException {
+    Map<Integer, Placement> runningPlacements = new TreeMap<>();
     Map<Integer, String> failureCauses = new TreeMap<>();
     for (int cell = 0; cell < stored.getInventory().getCellCount(); cell++) {
       try {
         if (stored.getInventory().placements().containsKey(cell)) {
-          new CellPlacements(stored, cell).fetchPlacement();
+          runningPlacements.put(cell, new CellPlacements(stored, cell).fetchPlacement());
         } else {
           new CellPlacements(stored, cell).fetchFirstPlacement();
         }
@@ -34,10 +48,61 @@ record FetchedPlacements(Deployment deployment, Map<Integer, String> failureCaus
       }
     }
     FetchedPlacements fetched =
-        new FetchedPlacements(Deployment.open(stored.getDirectory()), failureCauses);
+        new FetchedPlacements(
+                Deployment.open(stored.getDirectory()), runningPlacements, failureCauses)
+            .discardConflictingPlacements();
     fetched.checkAuthority();
     fetched.checkGroupNumbers();
     return fetched;
+  }
+
+  /** Returns the cells that lack a change of the directory. A move sends its own steps. */
+  List<Integer> listUnsentCells() {
+    return runningPlacements.keySet().stream()
+        .filter(
+            cell -> {
+              Placement stored = getStoredPlacement(cell);
+              Placement running = Objects.requireNonNull(runningPlacements.get(cell));
+              return hasUnsentAdditions(cell)
+                  || !stored.hosts().equals(running.hosts())
+                  || stored.keys().getAuthorityNumber() != running.keys().getAuthorityNumber()
+                  || stored.keys().minAuthorityNumber() != running.keys().minAuthorityNumber();
+            })
+        .toList();
+  }
+
+  /** Returns whether the directory gives {@code cell} a group or a substation that it lacks. */
+  boolean hasUnsentAdditions(int cell) {
+    return !listMembers(Objects.requireNonNull(runningPlacements.get(cell)))
+        .containsAll(listMembers(getStoredPlacement(cell)));
+  }
+
+  /** Clients would refuse the host, and its next start would fail, until it has its new key. */
+  void checkKeysArePublished(int cell) throws IOException {
+    Placement running = runningPlacements.get(cell);
+    for (int count = 0;
+        running != null
+            && !running
+                .keys()
+                .wormholeKeys()
+                .equals(getStoredPlacement(cell).keys().wormholeKeys());
+        count++) {
+      if (count == MAX_KEY_POLL_COUNT) {
+        throw new IOException(
+            ("cell=%s lacks the key of the last `gridcast key rotate --host`; first copy wormhole.key and"
+                    + " placement to that host, or placement to another if that one is down")
+                .formatted(cell));
+      }
+      LockSupport.parkNanos(KEY_POLL_NANOS); // The files may have been copied a moment ago.
+      running = new CellPlacements(deployment, cell).fetchPlacement();
+    }
+  }
+
+  void recordFailure(int cell, IOException failure) {
+    failureCauses.put(
+        cell,
+        "cell=%s lacks the change of an interrupted command: %s"
+            .formatted(cell, failure.getMessage()));
   }
 
   /** Throws if {@code cell} did not answer. */
@@ -68,6 +133,41 @@ record FetchedPlacements(Deployment deployment, Map<Integer, String> failureCaus
       }
     }
     return occupiedCells;
+  }
+
+  /** Drops an unsent placement if another copy has given its additions to another cell. */
+  private FetchedPlacements discardConflictingPlacements() throws IOException {
+    Set<String> runningMembers = new HashSet<>();
+    runningPlacements.values().forEach(placement -> runningMembers.addAll(listMembers(placement)));
+    Deployment current = deployment;
+    for (Map.Entry<Integer, Placement> running : runningPlacements.entrySet()) {
+      Set<String> additions = listMembers(getStoredPlacement(running.getKey()));
+      additions.removeAll(listMembers(running.getValue()));
+      if (!Collections.disjoint(additions, runningMembers)) {
+        deployment.writePlacement(running.getKey(), running.getValue());
+        current = Deployment.open(deployment.getDirectory());
+      }
+    }
+    if (!current.equals(deployment)) { // Its credentials may name the wrong cell.
+      current.issueClientBundle(
+          Provisioner.ADMINISTRATOR,
+          current.getInventory().getClientGroups(Provisioner.ADMINISTRATOR));
+    }
+    return new FetchedPlacements(current, runningPlacements, failureCauses);
+  }
+
+  private Placement getStoredPlacement(int cell) {
+    return Objects.requireNonNull(deployment.getInventory().placements().get(cell));
+  }
+
+  /** Names the groups and the assigned substations, each of which only one cell may have. */
+  private static Set<String> listMembers(Placement placement) {
+    Set<String> members = new HashSet<>();
+    placement
+        .shards()
+        .forEach(shard -> shard.groups().forEach(group -> members.add("group-" + group)));
+    placement.substations().forEach(assigned -> members.add("substation-" + assigned.substation()));
+    return members;
   }
 
   private void checkAuthority() throws IOException {

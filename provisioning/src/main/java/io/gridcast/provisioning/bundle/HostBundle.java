@@ -287,12 +287,7 @@ public record HostBundle(
     return directory.resolve(KEY_FILE);
   }
 
-  /** With another key the host would run, but clients would reject its view certificates. */
-  public void checkKeyFile() throws IOException {
-    checkKeys(WormholeKeys.read(getKeyFile()));
-  }
-
-  /** The same for {@code keys}, which were read from that file. */
+  /** With other {@code keys} the host would run, but clients would reject its view certificates. */
   public void checkKeys(WormholeKeys keys) {
     int keySlot = getCurrentWormholeKeys().indexOf(keys.getKey());
     if (keySlot != getSlot()) {

@@ -48,7 +48,7 @@ public final class Provisioner {
   }
 
   Provisioner(Deployment deployment) {
-    this(new FetchedPlacements(deployment, Map.of()));
+    this(new FetchedPlacements(deployment, Map.of(), Map.of()));
   }
 
   private Provisioner(FetchedPlacements placements) {
@@ -63,15 +63,28 @@ public final class Provisioner {
   }
 
   /**
-   * Fetches the placements of all cells, since {@code stored} may be an old copy. A cell that does
-   * not answer fails the later calls that depend on it, after they have done what they can.
+   * Fetches the placements of all cells, since {@code stored} may be an old copy, and sends those
+   * that an interrupted command has left. A cell that does not answer fails the later calls that
+   * depend on it, after they have done what they can.
    *
    * @throws ConfigurationException if the directory precedes a new authority key
    */
   public static Provisioner connect(Deployment stored) throws IOException {
     FetchedPlacements placements = FetchedPlacements.fetchPlacements(stored);
     placements.deployment().writeRosters();
-    return new Provisioner(placements);
+    Provisioner provisioner = new Provisioner(placements);
+    for (int cell : placements.listUnsentCells()) {
+      try {
+        if (placements.hasUnsentAdditions(cell)) {
+          provisioner.checkAllCells(); // Another cell may have got the same numbers since.
+        }
+        placements.checkKeysArePublished(cell);
+        new CellPlacements(placements.deployment(), cell).sendPlacement();
+      } catch (IOException e) {
+        placements.recordFailure(cell, e);
+      }
+    }
+    return provisioner;
   }
 
   /** Returns the deployment with the fetched placements. */
@@ -79,11 +92,12 @@ public final class Provisioner {
     return deployment;
   }
 
-  /** Throws unless the directory has all cells, and each has sent its placement. */
+  /** Throws unless the directory has all cells, and each has the directory's placement. */
   void checkAllCells() throws IOException {
     Inventory inventory = deployment.getInventory();
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       placements.checkAnswer(cell);
+      placements.checkKeysArePublished(cell);
     }
     // Every roster has the cells' markers, but a moving group may be paused.
     Set<Integer> movingGroups =
@@ -212,6 +226,7 @@ public final class Provisioner {
    * so that any copy of the directory can revoke it. Fetch the clients' entries before.
    */
   public void rotateClients(List<ClientId> clients) throws IOException {
+    deployment.checkNoInterruptedRotation();
     deployment.writeRosters(); // Completes the earlier rotations that a group has seen.
     ClientList list = new ClientList(deployment);
     long generation = list.recordRotation(clients);

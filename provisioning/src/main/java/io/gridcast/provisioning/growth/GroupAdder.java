@@ -32,6 +32,7 @@ public final class GroupAdder {
    */
   public static List<GroupAssignment> addGroups(
       Deployment stored, int count, @Nullable Integer requestedCell) throws IOException {
+    stored.checkNoInterruptedRotation();
     int cellCount = stored.getInventory().getCellCount();
     if (requestedCell != null && (requestedCell < 0 || requestedCell >= cellCount)) {
       throw new ConfigurationException(
