@@ -175,7 +175,7 @@ The [bug entries](#bugs) follow the design entries.
 
 ## Bugs
 
-Each entry has a bug's cause, and its fix if it has one. [Known issues](../docs/known-issues.md) lists those that are open.
+Each entry has a bug's cause, and its fix if it has one. The [known issues](../README.md#known-issues) are those that are open.
 
 ### Ordering, links and limits
 
@@ -582,7 +582,5 @@ Each entry has a bug's cause, and its fix if it has one. [Known issues](../docs/
 - [After an upgrade from 0.1.0, `client add` gave a console an additional group](bugs/upgrade-widens-console-groups.md)
 - [After an upgrade from 0.1.0, `image build` inherited an abandoned jar](bugs/upgraded-fleet-builds-abandoned-jar.md)
 - [After an upgrade, votes were void until the first checkpoint](bugs/votes-void-after-upgrade.md)
-
-### Not yet traced
 
 - [Simulator seeds that fail](bugs/failing-seeds.md)

@@ -1,6 +1,6 @@
 # Simulator seeds that fail
 
-**This bug is open.** Of 88,000 seeds, 18 failed. [The independent check](../independent-audit.md) has each range's commit; a seed replays only on that commit.
+Of 88,000 seeds, 18 failed. [The independent check](../independent-audit.md) has each range's commit; a seed replays only on that commit.
 
 | seeds | failure |
 | --- | --- |
@@ -11,6 +11,15 @@
 | 60917, and 7 with `--restore`, such as 13926 | The cell does not converge. |
 | 6, such as 57521 with `--verified` | A damaged pack index throws an unexpected type of exception. `ac9d3008` reports it as damage. |
 
-**Cause.** Not established, except for the last row.
+**Causes.** An independent tester (a model) traced 11 of the seeds at ed36de5c, and confirmed each cause with a patch.
 
-**Test.** None for the open rows.
+| seeds | cause |
+| --- | --- |
+| 16660 | [false-subscription-denial](false-subscription-denial.md) |
+| 68055 | [extension-call-applies-after-expiry](extension-call-applies-after-expiry.md) |
+| 73468 | [late-epoch-announcement](late-epoch-announcement.md) |
+| 33065, 53021, 60917, 63686, 83069 | [kh5-slow-log-disk-stays-behind](kh5-slow-log-disk-stays-behind.md) |
+| 13926, 63553 | The simulator's operator omits the runbook's step of pinning an image with the backup's version. **Not corrected.** |
+| 60652 | The checker takes a permanently slow disk for an instantaneous fault. **Not corrected.** |
+
+The last two rows are faults of the simulator, so a long run of seeds can still report them. One more seed with `--restore` was counted without its number.

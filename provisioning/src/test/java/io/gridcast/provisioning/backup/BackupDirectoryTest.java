@@ -1,5 +1,6 @@
 package io.gridcast.provisioning.backup;
 
+import io.gridcast.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -51,6 +52,15 @@ class BackupDirectoryTest {
 
     assertThatThrownBy(() -> new BackupDirectory(path).openFiles(snapshot))
         .hasMessageContainingAll("is damaged", "invalid reference to a file");
+  }
+
+  @Test
+  @ExpectedFailure("forged-backup-plants-data")
+  void refusesAnIndexThatNoBackupWrote() throws IOException {
+    GroupSnapshot forged = writeSnapshot(0, writer -> writer.addValue(APPLICATION_KEY, new byte[1]));
+    Files.write(path.resolve("backup.index"), new BackupIndex(1, List.of(forged)).encodeFile());
+
+    assertThatThrownBy(() -> new BackupDirectory(path).readIndex()).isInstanceOf(IOException.class);
   }
 
   @Test
