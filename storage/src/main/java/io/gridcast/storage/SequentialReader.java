@@ -16,6 +16,7 @@ public final class SequentialReader {
   private final byte[] chunk;
   private long chunkPosition = -1;
   private long repeatedBytes;
+  private boolean hasFailedRead;
 
   public SequentialReader(DiskFile file) {
     this.file = file;
@@ -41,6 +42,11 @@ public final class SequentialReader {
     return repeatedBytes;
   }
 
+  /** Returns whether zeros have stood for a block, which a later read may find intact. */
+  public boolean hasFailedRead() {
+    return hasFailedRead;
+  }
+
   private void loadChunk(long position) {
     if (position != chunkPosition) {
       int length = (int) Math.min(CHUNK_BYTES, fileBytes - position);
@@ -61,6 +67,7 @@ public final class SequentialReader {
       try {
         file.readForRecovery(position + offset, ByteBuffer.wrap(chunk, offset, blockBytes));
       } catch (UncheckedIOException e) {
+        hasFailedRead = true;
         Arrays.fill(chunk, offset, offset + blockBytes, (byte) 0);
       }
     }

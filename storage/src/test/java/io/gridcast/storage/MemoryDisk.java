@@ -123,7 +123,7 @@ public final class MemoryDisk implements Disk {
     file.durableBytes[(int) position] = file.bytes[(int) position];
   }
 
-  /** Makes every read fail that includes the byte at {@code position}. */
+  /** Makes every read fail that includes the byte at {@code position}, or none for -1. */
   public void failReads(String name, long position) {
     files.get(name).unreadablePosition = position;
   }

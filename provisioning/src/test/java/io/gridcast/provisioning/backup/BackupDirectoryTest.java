@@ -1,6 +1,5 @@
 package io.gridcast.provisioning.backup;
 
-import io.gridcast.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -18,6 +17,7 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableWriter;
 import io.gridcast.storage.table.ValueReference;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -57,7 +57,8 @@ class BackupDirectoryTest {
   @Test
   @ExpectedFailure("forged-backup-plants-data")
   void refusesAnIndexThatNoBackupWrote() throws IOException {
-    GroupSnapshot forged = writeSnapshot(0, writer -> writer.addValue(APPLICATION_KEY, new byte[1]));
+    GroupSnapshot forged =
+        writeSnapshot(0, writer -> writer.addValue(APPLICATION_KEY, new byte[1]));
     Files.write(path.resolve("backup.index"), new BackupIndex(1, List.of(forged)).encodeFile());
 
     assertThatThrownBy(() -> new BackupDirectory(path).readIndex()).isInstanceOf(IOException.class);

@@ -91,8 +91,12 @@ final class Segment {
     this.mayHaveHoles = file.getSize() > 0;
   }
 
-  /** Adds to {@code index} every record that verifies and that it lacks. Damage hides no other. */
-  void indexRecords(Map<Digest, Location> index) {
+  /**
+   * Adds to {@code index} every record that verifies and that it lacks. Damage hides no other.
+   *
+   * @return false if a block was unreadable, so that the file may hold further records
+   */
+  boolean indexRecords(Map<Digest, Location> index) {
     SequentialReader reader = new SequentialReader(file);
     long fileBytes = file.getSize();
     for (long position = 0; position < fileBytes; ) {
@@ -110,6 +114,7 @@ final class Segment {
       writePosition = position + Math.floorMod(-position, DiskFile.BLOCK_BYTES);
       usedBytes = position;
     }
+    return !reader.hasFailedRead();
   }
 
   byte @Nullable [] readBatch(Location location, Digest digest) {
@@ -181,6 +186,11 @@ final class Segment {
   /** Returns the size of the records, and of the gaps between those that were recovered. */
   long getUsedBytes() {
     return usedBytes;
+  }
+
+  /** Keeps the file from being written until it is rewound. */
+  void markFull(int segmentBytes) {
+    usedBytes = Math.max(usedBytes, segmentBytes);
   }
 
   void rewind() {

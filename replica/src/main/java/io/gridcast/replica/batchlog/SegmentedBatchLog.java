@@ -315,7 +315,10 @@ public final class SegmentedBatchLog implements BatchLog {
           disk.renameFile(name, segmentName);
         }
         Segment segment = new Segment(disk, segmentName);
-        segment.indexRecords(index);
+        if (!segment.indexRecords(index)) {
+          // The error may pass, and the block may be the last copy of a batch.
+          segment.markFull(segmentBytes);
+        }
         segments.add(segment);
       }
     }

@@ -78,6 +78,19 @@ class SegmentedBatchLogTest {
   }
 
   @Test
+  void overwritesNoBlockThatIsUnreadableForAWhile() {
+    MemoryDisk disk = new MemoryDisk();
+    byte[] batch = appendBatches(new SegmentedBatchLog(disk, null, SEGMENT_BYTES), 1).get(0);
+    disk.failReads("batches-0", 50);
+    appendBatches(new SegmentedBatchLog(disk, null, SEGMENT_BYTES), 1);
+
+    disk.failReads("batches-0", -1);
+
+    assertThat(new SegmentedBatchLog(disk, null, SEGMENT_BYTES).read(Digest.compute(batch)))
+        .isEqualTo(batch);
+  }
+
+  @Test
   void keepsTheBatchesOfAnInterruptedRestoreThroughTheNextOne() throws IOException {
     List<byte[]> batches = appendBatches(openLog(), 1);
     Files.move(directory.resolve("batches-0"), directory.resolve("batches-0.tmp"));
