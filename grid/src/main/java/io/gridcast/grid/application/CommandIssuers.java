@@ -14,18 +14,30 @@ import io.gridcast.grid.message.GridFormat;
  * cannot, because replacing a stolen bundle revokes and provisions a console in one step.
  */
 final class CommandIssuers {
-  /** The console's commands to the substation have had {@code generation} from that number on. */
+  /**
+   * From that number on, the console's commands to the substation have had {@code generation}, or
+   * one that was rotated to it.
+   */
   private record Row(long generation, long firstCommandNumber) {}
 
   private CommandIssuers() {}
 
   /** Writes only for a console's first command to a substation under a new credential. */
   static void recordIssuer(GridEvent.CommandIssued issued, Transaction transaction) {
-    long generation = transaction.getCredentialGeneration(ClientId.ofConsole(issued.console()));
-    if (generation != 0 && generation != readRow(issued, transaction).generation()) {
+    ClientId console = ClientId.ofConsole(issued.console());
+    long generation = transaction.getCredentialGeneration(console);
+    if (generation == 0) {
+      return;
+    }
+    Row row = readRow(issued, transaction);
+    if (generation != row.generation()) {
+      long firstNumber =
+          isOnlyRotated(console, row.generation(), generation, transaction)
+              ? row.firstCommandNumber()
+              : issued.commandNumber();
       Encoder encoder = GridFormat.putVersion(new Encoder(17));
       transaction.put(
-          createKey(issued), encoder.putLong(generation).putLong(issued.commandNumber()).toBytes());
+          createKey(issued), encoder.putLong(generation).putLong(firstNumber).toBytes());
     }
   }
 
@@ -46,7 +58,23 @@ final class CommandIssuers {
       return false;
     }
     Row row = readRow(issued, state);
-    return generation != row.generation() || issued.commandNumber() < row.firstCommandNumber();
+    return issued.commandNumber() < row.firstCommandNumber()
+        || (generation != row.generation()
+            && !isOnlyRotated(console, row.generation(), generation, state));
+  }
+
+  /**
+   * Returns whether only rotations have led from {@code oldGeneration} to {@code generation}. A
+   * revocation exceeds the end marker, and the next rotation raises the start marker above it.
+   */
+  private static boolean isOnlyRotated(
+      ClientId console, long oldGeneration, long generation, StateReader state) {
+    long startGeneration =
+        state.getCredentialGeneration(ConsoleMarkers.getRotationStartId(console));
+    return startGeneration > 0
+        && oldGeneration >= startGeneration - 1
+        && oldGeneration < generation
+        && generation <= state.getCredentialGeneration(ConsoleMarkers.getRotationEndId(console));
   }
 
   private static Row readRow(GridEvent.CommandIssued issued, StateReader state) {

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevokedConsoleTest {
   private static final ClientId SUBSTATION = ClientId.ofSubstation(3);
@@ -72,6 +73,44 @@ class RevokedConsoleTest {
     group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(2), 1));
 
     assertThat(group.getOutbox(SUBSTATION)).doesNotContain(command);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5})
+  void rotationsKeepSelectionAndUnclaimedCommand(long generation) {
+    group.credentialGenerations.put(REVOKED_CONSOLE, generation);
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+
+    rotateCredential(generation + 1, 100);
+    assertThatThrownBy(() -> group.applyUpdate(OTHER_CONSOLE, SELECT))
+        .hasMessageContaining("is selected by console-0");
+    group.applyUpdate(REVOKED_CONSOLE, OPERATE);
+    rotateCredential(generation + 1, 200);
+
+    assertThat(List.of(claimCommand(1), claimCommand(2))).containsOnly(CommandClaim.Status.GRANTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementBetweenRotationsEndsUnclaimedCommand(boolean isRotatedAgain) {
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+    rotateCredential(1, 100);
+    group.credentialGenerations.put(REVOKED_CONSOLE, 101L);
+    if (isRotatedAgain) {
+      rotateCredential(102, 200);
+    }
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+
+    assertThat(List.of(claimCommand(1), claimCommand(2)))
+        .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
+  }
+
+  /** Sets the markers as {@code client rotate} does, and uses the new bundle. */
+  private void rotateCredential(long startGeneration, long generation) {
+    group.credentialGenerations.put(
+        ConsoleMarkers.getRotationStartId(REVOKED_CONSOLE), startGeneration);
+    group.credentialGenerations.put(ConsoleMarkers.getRotationEndId(REVOKED_CONSOLE), generation);
+    group.credentialGenerations.put(REVOKED_CONSOLE, generation);
   }
 
   private CommandClaim.Status claimCommand(long commandNumber) {

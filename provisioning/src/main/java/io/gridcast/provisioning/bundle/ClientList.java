@@ -158,7 +158,7 @@ public final class ClientList {
         if (client.role() == Role.CONSOLE) {
           groupMarkers.add(
               new RosterEntry(
-                  RosterMarkers.getRotationStartId(client), getRosterGeneration(client) + 1, true));
+                  RosterMarkers.getRotationStartId(client), computeRotationStart(client), true));
           groupMarkers.add(
               new RosterEntry(RosterMarkers.getRotationEndId(client), generation, true));
         }
@@ -168,6 +168,21 @@ public final class ClientList {
       deployment.addRosterEntries(entry.getKey(), entry.getValue());
     }
     return generation;
+  }
+
+  /** Consecutive rotations share their start, so that a command outlives all of them. */
+  private long computeRotationStart(ClientId console) {
+    long generation = getRosterGeneration(console);
+    return isRotatedGeneration(console, generation)
+        ? getRosterGeneration(RosterMarkers.getRotationStartId(console))
+        : generation + 1;
+  }
+
+  private boolean isRotatedGeneration(ClientId console, long generation) {
+    long startGeneration = getRosterGeneration(RosterMarkers.getRotationStartId(console));
+    return startGeneration > 0
+        && generation >= startGeneration
+        && generation <= getRosterGeneration(RosterMarkers.getRotationEndId(console));
   }
 
   /**
@@ -192,11 +207,8 @@ public final class ClientList {
    */
   Map<Integer, RosterEntry> listRotationEntries(ClientId console) {
     long generation = getGenerations(console).values().stream().reduce(0L, Math::max);
-    long startGeneration = getRosterGeneration(RosterMarkers.getRotationStartId(console));
     Map<Integer, RosterEntry> raisedEntries = new TreeMap<>();
-    if (startGeneration > 0
-        && generation >= startGeneration
-        && generation <= getRosterGeneration(RosterMarkers.getRotationEndId(console))) {
+    if (isRotatedGeneration(console, generation)) {
       getEntries(console)
           .forEach(
               (group, entry) ->

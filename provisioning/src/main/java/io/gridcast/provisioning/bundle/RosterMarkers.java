@@ -2,6 +2,7 @@ package io.gridcast.provisioning.bundle;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.grid.application.ConsoleMarkers;
 import io.gridcast.protocol.RosterEntry;
 import java.util.Collection;
 import java.util.Set;
@@ -16,11 +17,9 @@ import java.util.TreeSet;
  */
 public final class RosterMarkers {
   /** The ids have room for the markers of consoles with a lower index. */
-  public static final int CONSOLE_INDEX_LIMIT = 500_000_000;
+  public static final int CONSOLE_INDEX_LIMIT = ConsoleMarkers.CONSOLE_INDEX_LIMIT;
 
   private static final int FIRST_CELL_INDEX = 1_000_000;
-  private static final int FIRST_CONSOLE_INDEX = 2_000_000;
-  private static final int IDS_PER_CONSOLE = 4;
 
   /** Has the highest generation that a rotation has issued to any client of the group. */
   static final ClientId ISSUED_GENERATION = new ClientId(Role.ADMINISTRATOR, FIRST_CELL_INDEX - 1);
@@ -39,7 +38,7 @@ public final class RosterMarkers {
       int index = entry.client().index();
       if (entry.client().role() == Role.ADMINISTRATOR
           && index >= FIRST_CELL_INDEX
-          && index < FIRST_CONSOLE_INDEX
+          && index < ConsoleMarkers.FIRST_INDEX
           && entry.generation() > 0) {
         cells.add(index - FIRST_CELL_INDEX);
       }
@@ -52,24 +51,15 @@ public final class RosterMarkers {
     return client.role() == Role.CONSOLE && client.index() < CONSOLE_INDEX_LIMIT;
   }
 
-  /** Its {@code isProvisioned} says whether the console is read-only from its generation on. */
   static ClientId getReadOnlyId(ClientId console) {
-    return getConsoleId(console, 0);
+    return ConsoleMarkers.getReadOnlyId(console);
   }
 
-  /** Its generation exceeds those that the groups had at the console's last rotation. */
   static ClientId getRotationStartId(ClientId console) {
-    return getConsoleId(console, 1);
+    return ConsoleMarkers.getRotationStartId(console);
   }
 
-  /** Has the generation of the console's last rotation. */
   static ClientId getRotationEndId(ClientId console) {
-    return getConsoleId(console, 2);
-  }
-
-  private static ClientId getConsoleId(ClientId console, int offset) {
-    return new ClientId(
-        Role.ADMINISTRATOR,
-        FIRST_CONSOLE_INDEX + IDS_PER_CONSOLE * (console.index() % CONSOLE_INDEX_LIMIT) + offset);
+    return ConsoleMarkers.getRotationEndId(console);
   }
 }

@@ -163,6 +163,21 @@ class ClientListTest {
         .hasMessageContaining("host=host-0 address=127.0.0.2");
   }
 
+  @Test
+  void rotationStartRisesOnlyAfterAReplacement() throws IOException {
+    ClientId startId = RosterMarkers.getRotationStartId(CONSOLE);
+    deployment.addRosterEntries(0, List.of(new RosterEntry(CONSOLE, rotateConsole(), true)));
+    deployment.writeRosters();
+    long generation = rotateConsole();
+    assertThat(deployment.getRosterStore(0).readEntries().get(startId).generation()).isEqualTo(1);
+
+    deployment.addRosterEntries(0, List.of(new RosterEntry(CONSOLE, generation + 1, true)));
+    rotateConsole();
+
+    assertThat(deployment.getRosterStore(0).readEntries().get(startId).generation())
+        .isEqualTo(generation + 2);
+  }
+
   private long rotateConsole() throws IOException {
     ClientList clients = new ClientList(deployment);
     long generation = clients.recordRotation(List.of(CONSOLE));

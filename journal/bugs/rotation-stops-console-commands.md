@@ -1,0 +1,16 @@
+# `client rotate` stopped a console's commands and released its selections
+
+Found by an independent tester (a model).
+
+**Symptom.** At the first use of a rotated bundle, the console's waiting command expired, and another console could operate its selected point.
+
+**Cause.** `CommandIssuers` took every rise of the credential's generation for a revocation.
+
+**Fix.** The roster already has two markers for a console's last rotation, and the grid application now reads them: a rise within their range ends nothing.
+A revocation or a replacement lies above that range, and the next rotation begins above it. Consecutive rotations extend one range. No format has changed.
+
+**Not covered.** The range starts at the console's highest generation in any group. After a group was withdrawn from a console, the next rotation
+therefore still ends its commands in the other groups.
+
+**Test.** `RevokedConsoleTest.rotationsKeepSelectionAndUnclaimedCommand` and `replacementBetweenRotationsEndsUnclaimedCommand`, and
+`ClientListTest.rotationStartRisesOnlyAfterAReplacement`.
