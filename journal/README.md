@@ -173,6 +173,14 @@ The [bug entries](#bugs) follow the design entries.
 - [Earlier figures on one machine](figures-before-0.4.0.md)
 - [Earlier figures on separate machines](fleet-figures-before-0.4.0.md)
 
+### Reviews after release 0.4.0
+
+- [The checks that are made at a vote](checks-at-a-vote.md)
+- [Leads on the clients that needed no change](client-leads.md)
+- [Leads on extensions and verified calls](extension-leads.md)
+- [Leads on keys, rosters and upgrades](key-leads.md)
+- [Roster markers](roster-markers.md)
+
 ## Bugs
 
 Each entry has a bug's cause, and its fix if it has one. The [known issues](../README.md#known-issues) are those that are open.
@@ -582,5 +590,118 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [After an upgrade from 0.1.0, `client add` gave a console an additional group](bugs/upgrade-widens-console-groups.md)
 - [After an upgrade from 0.1.0, `image build` inherited an abandoned jar](bugs/upgraded-fleet-builds-abandoned-jar.md)
 - [After an upgrade, votes were void until the first checkpoint](bugs/votes-void-after-upgrade.md)
-
 - [Simulator seeds that fail](bugs/failing-seeds.md)
+
+### Found in release 0.4.0, or in its fixes
+
+- [An acknowledgement checks the time of the last occurrence only](bugs/acknowledgement-checks-only-last-time.md)
+- [After a restore, acknowledging an old occurrence hid a new alarm](bugs/acknowledgement-hides-alarm-after-restore.md)
+- [`client add --groups` refused a rotating console](bugs/add-groups-refuses-rotating-console.md)
+- [Connections without the token could hold all 1,024 of `serve`](bugs/anonymous-connections-fill-serve.md)
+- [`audit` lost a group's earlier events after a move](bugs/audit-loses-events-after-move.md)
+- [A backup during a rollout cannot be restored](bugs/backup-during-rollout-unrestorable.md)
+- [A backup omitted the groups that were added after its bundle was copied](bugs/backup-omits-added-groups.md)
+- [A scheduled backup replaced the only copy of another branch](bugs/backup-replaces-other-branch.md)
+- [`backup` failed on a target that refuses `chmod` or `chown`](bugs/backup-requires-chmod.md)
+- [A substation's call of an extension is refused as malformed](bugs/call-with-substation-is-malformed.md)
+- [With 3 changed addresses and 2 hosts down, a console could not reach an assigned substation](bugs/changed-addresses-hide-assigned-substation.md)
+- [One faulty substation got any correct member excluded for flooding](bugs/client-excludes-correct-member.md)
+- [A placement change from another directory leaves a moving group paused](bugs/concurrent-change-pauses-move.md)
+- [A cursor that was saved at a gap could report a restore that had not happened](bugs/cursor-at-gap-reports-false-restore.md)
+- [The dashboard's history was false after a restart, and vanished in an outage](bugs/dashboard-history-is-false.md)
+- [Four parts of the dashboard misled](bugs/dashboard-misleads.md)
+- [A delayed attempt of a keyed command can be accepted after its repetition was refused](bugs/delayed-command-follows-its-refusal.md)
+- [Replicas whose directory was deleted exited with the last copy](bugs/deleted-directory-ends-replicas.md)
+- [Deleting the files while a table was written ended every replica](bugs/deleted-files-end-replicas.md)
+- [Deleted or shortened large records keep their disk space](bugs/deleted-records-keep-disk-space.md)
+- [A double transmission raised two alarms without the label](bugs/double-transmission-unlabelled-twice.md)
+- [A cursor of a stream without events was refused as withdrawn](bugs/empty-stream-cursor-refused.md)
+- [A message of an evicted session was signed again in a new epoch](bugs/evicted-message-outlives-epoch.md)
+- [An extension's call applies after its expiry](bugs/extension-call-applies-after-expiry.md)
+- [A timer is lost while its extension is removed](bugs/extension-timer-lost-while-removed.md)
+- [The files of a failed backup kept the disk full](bugs/failed-backup-blocks-later-backups.md)
+- [A throttled subscription ends as denied](bugs/false-subscription-denial.md)
+- [A command whose validation timed out is executed later](bugs/faulty-claim-validation-retried.md)
+- [The feeder example answers for another group's substation](bugs/feeder-status-from-other-group.md)
+- [A member that was accused of flooding stayed accused while it fetched batches](bugs/fetches-prolong-accusation.md)
+- [A substation filter followed the wrong group in silence](bugs/filter-follows-wrong-group.md)
+- [`key rotate --authority --finish` ended the access of a bundle that had just been issued](bugs/finish-locks-out-current-bundle.md)
+- [`--finish` ended the access of a bundle from an interrupted authority rotation](bugs/finish-locks-out-second-cell.md)
+- [`FleetClient` gave an expired command as live](bugs/fleet-delivers-expired-command.md)
+- [Without `--digest`, `restore` accepts a forged backup](bugs/forged-backup-plants-data.md)
+- [One faulty member got unsigned commands applied in a group that moved into its shard](bugs/forged-request-applies-after-move.md)
+- [One faulty member got an administrator's unsigned request applied during a restore](bugs/forged-request-applies-after-restore.md)
+- [A format after an authority rotation lost roster entries](bugs/format-after-rotation-loses-revocations.md)
+- [`group add` from a directory that precedes a cell reused a group's number](bugs/group-add-duplicates-number.md)
+- [An extension that reads the clock replaces workers without a pause](bugs/guard-faults-are-not-throttled.md)
+- [The manual's outstation refused the manual's HTTP command](bugs/http-example-command-fails.md)
+- [Identity hashes differ after rebuilds](bugs/identity-hash-differs-after-rebuilds.md)
+- [A command that an interlock refused is executed](bugs/interlocked-command-executes.md)
+- [An interrupted `group add` left a group that no cell had](bugs/interrupted-group-add-blocks-backup.md)
+- [A `group add` after an interrupted authority rotation locked the administrator out](bugs/interrupted-rotation-locks-out-cell.md)
+- [A cyclic measurement that turned invalid raised no alarm](bugs/invalid-measurement-raises-no-alarm.md)
+- [`status --inventory` called a healthy cell down after `group add`](bugs/inventory-status-down-after-group-add.md)
+- [Open.**](bugs/jdk-call-stalls-group.md)
+- [A forged table passed `restore`, and stopped its shard](bugs/kh4-forged-backup-stops-shard.md)
+- [A late alarm made an active alarm inactive](bugs/late-alarm-hides-active-alarm.md)
+- [The dashboard counted 4 late messages of 151](bugs/late-count-misses-late-messages.md)
+- [Replicas that survived a cold start learned its epoch late](bugs/late-epoch-announcement.md)
+- [`client list` left a rotated console's old key valid](bugs/list-keeps-rotated-key-valid.md)
+- [`alarm list` did not say that its bundle lacked groups](bugs/list-omits-groups-in-silence.md)
+- [A move during an extension's rollout removes the extension](bugs/move-during-extension-rollout.md)
+- [`group move` exits if the cell restarts during its redirection](bugs/move-exits-at-cell-restart.md)
+- [A move into a shard that was truncated ends the group's selections and commands](bugs/move-imports-truncation-epoch.md)
+- [A move into a shard without groups pauses the group for 4 to 13 s](bugs/move-pause-waits-for-checkpoint.md)
+- [While one shard was down, a console could not reach a substation of another](bugs/other-shard-blocks-assigned-substation.md)
+- [Between two cells' upgrades, neither release could revoke a client](bugs/partial-upgrade-blocks-revocation.md)
+- [A program could publish the group's own alarm points](bugs/program-publishes-reserved-point.md)
+- [Behind nginx's defaults, a stream delivered nothing](bugs/proxy-withholds-events.md)
+- [A predecessor altered a sealed file after its successor had joined](bugs/queued-read-alters-sealed-file.md)
+- [An older directory gave a read-only console a writable bundle](bugs/read-only-console-becomes-writable.md)
+- [A standby with a read-only spool took the lease](bugs/read-only-spool-takes-over.md)
+- [After some reconnections, no new link of a console lasted](bugs/reconnecting-streams-never-recover.md)
+- [A batch that exceeded the budget of a call ended its connection](bugs/rejected-batch-ends-connection.md)
+- [A rejected lease timer disables the next lease's timer](bugs/rejected-lease-timer-disables-next.md)
+- [Repeating `client add --groups` revoked the console](bugs/repeated-add-groups-revokes-console.md)
+- [A gateway whose replies were lost kept the lease](bugs/repeated-batch-keeps-lease.md)
+- [The repeat of an interrupted `client add` did not send the substation's group](bugs/repeated-client-add-omits-assignment.md)
+- [The repeat of an interrupted `init` did not send the new address](bugs/repeated-init-omits-address-change.md)
+- [A repeated move drops the writes of a source whose freeze was undone](bugs/repeated-move-drops-writes.md)
+- [`upgrade` failed once a move had emptied a shard](bugs/repeated-upgrade-fails-after-move.md)
+- [A replay with an older time tag overwrote the newer value](bugs/replay-overwrites-newer-value.md)
+- [One faulty member in each shard of a move made both shards delete the group](bugs/replayed-orders-delete-moved-group.md)
+- [A TCP reset counted as a clean close](bugs/reset-taken-for-clean-close.md)
+- [A restart just after a move's adoption stops the target shard](bugs/restart-after-adoption-stops-shard.md)
+- [A host did not start between the two copies of `key rotate --host`](bugs/restart-between-key-copies.md)
+- [A restart of all hosts in a move's pause makes clients report a change of history](bugs/restart-in-move-changes-history.md)
+- [After a restore, a cursor of a withdrawn branch continued](bugs/restore-accepts-cursor-of-other-branch.md)
+- [A restore removes an extension](bugs/restore-drops-extension.md)
+- [After a restore, an executed command was reported as expired](bugs/restore-reports-executed-as-expired.md)
+- [After a restore, the lost connection had the cause `lease_expired`](bugs/restore-reports-lease-expired.md)
+- [A resumed stream skipped the alarms of a group that its id lacked](bugs/resume-loses-alarms-of-omitted-group.md)
+- [A client that misses a move and the move back reports a change of history](bugs/return-move-changes-history.md)
+- [An address that changed its type kept its old value](bugs/retyped-address-stays-stale.md)
+- [`client revoke` from an older directory missed added groups](bugs/revoke-misses-added-group.md)
+- [A revocation missed a bundle that was rotated while the clock was ahead](bugs/revoke-misses-rotated-bundle.md)
+- [A revoked console's command stays in the outbox](bugs/revoked-command-stays-in-outbox.md)
+- [With a revoked bundle, `serve` reported every group as reachable](bugs/revoked-serve-looks-reachable.md)
+- [Restored disks that undo two moves leave the group paused for good](bugs/rollback-of-two-moves-pauses-group.md)
+- [A power failure undid `client rotate`](bugs/rotated-bundle-is-not-durable.md)
+- [Sealing gave root a file that the predecessor could still write](bugs/sealing-moves-writer-out-of-quota.md)
+- [`withBasis` misjudged a result of another client](bugs/second-client-refuses-current-basis.md)
+- [The rule for a killed gateway did not cover a snapshot's points](bugs/snapshot-lacks-evidence.md)
+- [A snapshot during a gateway's stall left points `not_topical` for good](bugs/snapshot-stays-not-topical.md)
+- [A standby's queue filled with notices, and dropped commands](bugs/standby-queue-fills-with-notices.md)
+- [`status` says `healthy` for a group that a move has left paused](bugs/status-hides-paused-group.md)
+- [`command --wait` reported a stopped command as `unknown`, at its expiry](bugs/stopped-command-waits-for-unknown.md)
+- [`tag set 2001,2002` succeeded and protected neither breaker](bugs/tag-on-list-protects-nothing.md)
+- [Timers of a verified application fired out of order](bugs/timers-fire-out-of-order.md)
+- [A passing read error let a replica overwrite committed batches](bugs/transient-read-error-erases-batches.md)
+- [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
+- [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)
+- [`unreachable` came after 10 to 26 s](bugs/unreachable-comes-late.md)
+- [16 unread streams kept every other subscriber out](bugs/unread-streams-stay-open.md)
+- [One unreadable block of the batch log ended a replica at every start](bugs/unreadable-batch-block-ends-replica.md)
+- [After an upgrade from 0.1.0, a gateway's old values read as good](bugs/upgrade-keeps-gateway-points-good.md)
+- [A revocation of 0.1.0 was listed as active after the upgrade](bugs/upgrade-omits-revocation-from-roster.md)
+- [A group that waited for a rebuild closed a console's links to its whole shard](bugs/waiting-group-stops-other-groups.md)
