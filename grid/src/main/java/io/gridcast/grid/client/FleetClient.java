@@ -82,7 +82,7 @@ public final class FleetClient implements AutoCloseable {
   /** Returns a future that fails unless {@code group} answers this client within 2 s. */
   public CompletableFuture<Void> probeGroup(int group) {
     CompletableFuture<Void> answer =
-        getProbe(group).pollRead(getGridClient(group).getGroupClient());
+        getProbe(group).pollRead(GroupProbe.createRead(getGridClient(group).getGroupClient()));
     CompletableFuture.delayedExecutor(Reachability.GRACE_NANOS, TimeUnit.NANOSECONDS)
         .execute(
             () -> answer.completeExceptionally(new TimeoutException(Reachability.SILENCE_REASON)));
@@ -177,7 +177,8 @@ public final class FleetClient implements AutoCloseable {
   }
 
   GroupProbe getProbe(int group) {
-    return probes.computeIfAbsent(group, unused -> new GroupProbe());
+    return probes.computeIfAbsent(
+        group, unused -> new GroupProbe(BootClock::getNanos, probes::size));
   }
 
   synchronized GridClient connectGroup(int group) {

@@ -1,6 +1,5 @@
 package io.gridcast.grid.client;
 
-import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
@@ -9,50 +8,78 @@ import io.gridcast.protocol.StreamId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tests by an ordered read whether a group commits, which its links and lease do not show: those
  * outlast silent members, a paused move and a revocation. All connections of a {@link FleetClient}
- * to one group share it, so an idle group gets one read a second. It is thread-safe.
+ * to one group share it, so an idle group gets at most one read a second. It is thread-safe.
  */
 final class GroupProbe {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** 150 consoles that follow the alarms of 300 groups would otherwise triple the fleet's load. */
+  private static final int MAX_IDLE_READS_PER_SECOND = 10;
+
+  private final LongSupplier clock;
+  private final IntSupplier probeCount;
 
   // Guarded by this.
   private CompletableFuture<Void> lastRead = CompletableFuture.completedFuture(null);
   private long nextReadNanos = Long.MIN_VALUE;
   private long unansweredSinceNanos = Long.MAX_VALUE;
 
+  /** {@code probeCount} is the number of groups that the {@link FleetClient} probes. */
+  GroupProbe(LongSupplier clock, IntSupplier probeCount) {
+    this.clock = clock;
+    this.probeCount = probeCount;
+  }
+
   /** Records that the group has answered, or delivered an event. */
   synchronized void recordActivity() {
-    nextReadNanos = BootClock.getNanos() + INTERVAL_NANOS;
+    nextReadNanos = clock.getAsLong() + INTERVAL_NANOS;
     unansweredSinceNanos = Long.MAX_VALUE;
     if (lastRead.isCompletedExceptionally()) { // A busy stream defers the next read for good.
       lastRead = CompletableFuture.completedFuture(null);
     }
   }
 
+  /** Returns the read that tests the group of {@code client}. */
+  static Supplier<CompletableFuture<?>> createRead(GroupClient client) {
+    return () -> client.readNextSequence(StreamId.OUTBOX, SendOptions.DEFAULT);
+  }
+
+  /** Like {@link #pollRead}, but a group that has answered waits for its share of the reads. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The probe records the outcome.
+  synchronized void pollIdleRead(Supplier<CompletableFuture<?>> read) {
+    long delayNanos =
+        Math.max(
+            0, INTERVAL_NANOS * probeCount.getAsInt() / MAX_IDLE_READS_PER_SECOND - INTERVAL_NANOS);
+    if (unansweredSinceNanos != Long.MAX_VALUE || clock.getAsLong() - delayNanos >= nextReadNanos) {
+      pollRead(read);
+    }
+  }
+
   /** Sends a read if one is due, and returns the outcome of the last one. */
-  synchronized CompletableFuture<Void> pollRead(GroupClient client) {
-    long nowNanos = BootClock.getNanos();
+  synchronized CompletableFuture<Void> pollRead(Supplier<CompletableFuture<?>> read) {
+    long nowNanos = clock.getAsLong();
     if (nowNanos < nextReadNanos) {
       return lastRead.copy();
     }
     unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
     if (lastRead.isDone()) {
       nextReadNanos = nowNanos + INTERVAL_NANOS;
-      lastRead =
-          client
-              .readNextSequence(StreamId.OUTBOX, SendOptions.DEFAULT)
-              .handle((sequence, failure) -> handleOutcome(failure));
+      lastRead = read.get().handle((sequence, failure) -> handleOutcome(failure));
     }
     return lastRead.copy();
   }
 
   /** Returns for how long the reads have had no answer. */
   synchronized long getSilenceNanos() {
-    return unansweredSinceNanos == Long.MAX_VALUE ? 0 : BootClock.getNanos() - unansweredSinceNanos;
+    return unansweredSinceNanos == Long.MAX_VALUE ? 0 : clock.getAsLong() - unansweredSinceNanos;
   }
 
   private synchronized @Nullable Void handleOutcome(@Nullable Throwable failure) {

@@ -28,13 +28,12 @@ final class Reachability {
   }
 
   /** Like {@link #pollReason()}, and also requires that {@code probe} gets answers. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The probe records the outcome.
   @Nullable String pollReason(GroupProbe probe) {
     String reason = pollReason();
     if (reason != null || !wasReady) {
       return reason;
     }
-    probe.pollRead(client);
+    probe.pollIdleRead(GroupProbe.createRead(client));
     return probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
   }
 
