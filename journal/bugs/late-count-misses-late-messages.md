@@ -14,8 +14,9 @@ Found by an independent tester (a model), with 25 messages/s and 4 replicas stop
 
 An exact count needs the time of submission in each request. That changes the protocol, and lets any client state a figure, so it was rejected.
 Dating all requests of the first 100 ms from the stop counted 20 for 11; only one window can have waited in the socket.
+Taking only the messages of the next 200 ms as queued counted 108 of 170 on a real cell, since `publish` sends its queue over many round trips. It is now 1 s, and three stalls counted 147, 146 and 146, for 160, 151 and 152 at the input of `publish`.
 
-**Cost.** The count is an estimate: a burst at the end of a stall is overcounted. Messages that time out in a client's queue are unknown, and so is most of the queue of a client that its window of bytes holds back.
+**Cost.** The count is an estimate: a burst in the second after a stall is overcounted. Messages that time out in a client's queue are unknown, and so is most of the queue of a client that its window of bytes holds back.
 A replica notices its own stop by a missed deadline, which can be 1 s away, so a shorter stop of 5 or more replicas can still be missed.
 
-**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages; before, it was 0 or 4. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.
+**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.

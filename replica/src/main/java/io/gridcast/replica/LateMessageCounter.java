@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class LateMessageCounter {
   static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A client sends its queue over several round trips. */
+  private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int MAX_SESSION_COUNT = 1024;
 
   /** Exceeds the time from one drop of an unanswered request to the drop of its next copy. */
@@ -39,6 +42,7 @@ final class LateMessageCounter {
     long startNanos;
     long endNanos;
     long queuedCount;
+    long measuredLateCount;
     long lateQueuedCount;
   }
 
@@ -54,31 +58,31 @@ final class LateMessageCounter {
   /** Takes a request at its reply, or at its drop. */
   void recordRequest(Request request, long arrivalNanos, long nowNanos) {
     Delay delay = delays.isEmpty() ? null : delays.get(new SessionKey(request));
-    boolean followsFullWindow =
-        delay != null
-            && delay.requestCount >= Limits.SESSION_WINDOW
-            && arrivalNanos - delay.endNanos <= LATE_NANOS;
-    // Only one window of requests can have waited in the socket.
-    long startNanos = followsFullWindow ? arrivalNanos : stalls.getWaitStartNanos(arrivalNanos);
+    int messageCount = request.operations().size();
     if (delay != null && request.sequence() <= delay.sequence) {
       delay.endNanos = nowNanos; // It was counted at its drop.
-    } else if (nowNanos - startNanos > LATE_NANOS) {
-      addMessages(request.operations().size());
+      return;
+    }
+    if (delay != null && delay.requestCount == Limits.SESSION_WINDOW) {
+      if (nowNanos - delay.endNanos <= MAX_DRAIN_NANOS) {
+        addQueuedMessages(delay, messageCount, arrivalNanos, nowNanos);
+        return;
+      }
+      delays.remove(new SessionKey(request));
+      delay = null;
+    }
+    long startNanos = stalls.getWaitStartNanos(arrivalNanos);
+    if (nowNanos - startNanos > LATE_NANOS) {
+      addMessages(messageCount);
       if (delay != null || delays.size() < MAX_SESSION_COUNT) {
         delay = delays.computeIfAbsent(new SessionKey(request), key -> new Delay());
-        delay.requestCount = delay.queuedCount == 0 ? delay.requestCount + 1 : 1;
+        delay.requestCount++;
         delay.sequence = request.sequence();
         delay.startNanos = startNanos;
         delay.endNanos = nowNanos;
-        delay.queuedCount = 0;
-        delay.lateQueuedCount = 0;
       }
     } else if (delay != null) {
-      if (followsFullWindow) {
-        addQueuedMessages(delay, request.operations().size(), startNanos);
-      } else {
-        delays.remove(new SessionKey(request));
-      }
+      delays.remove(new SessionKey(request));
     }
   }
 
@@ -86,12 +90,16 @@ final class LateMessageCounter {
     delays.values().removeIf(delay -> nowNanos - delay.endNanos > MAX_IDLE_NANOS);
   }
 
-  private void addQueuedMessages(Delay delay, int messageCount, long arrivalNanos) {
+  private void addQueuedMessages(Delay delay, int messageCount, long arrivalNanos, long nowNanos) {
     delay.queuedCount += messageCount;
+    delay.measuredLateCount += nowNanos - arrivalNanos > LATE_NANOS ? messageCount : 0;
     double lateFraction =
         (double) (delay.endNanos - LATE_NANOS - delay.startNanos)
             / (double) Math.max(1, arrivalNanos - delay.startNanos);
-    long estimate = (long) ((double) delay.queuedCount * Math.min(1, lateFraction));
+    long estimate =
+        Math.max(
+            delay.measuredLateCount,
+            (long) ((double) delay.queuedCount * Math.min(1, lateFraction)));
     if (estimate > delay.lateQueuedCount) {
       addMessages(estimate - delay.lateQueuedCount);
       delay.lateQueuedCount = estimate;

@@ -34,6 +34,20 @@ class LateMessageCounterTest {
     assertThat(counter.getLateCount()).isEqualTo(100);
   }
 
+  @Test
+  void countsQueueThatDrainsOverSeveralRoundTrips() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      recordRequest(sequence, 1, 40L * sequence, 6000);
+    }
+    recordRequest(5, 16, 6010, 6250);
+    for (int index = 0; index < 9; index++) {
+      recordRequest(6 + index, 16, 6260 + 40L * index, 6290 + 40L * index);
+    }
+
+    // At 25 messages/s, 145 were submitted over 200 ms before the stall's end.
+    assertThat(counter.getLateCount()).isBetween(140L, 150L);
+  }
+
   private void recordRequest(long sequence, int messageCount, long arrivalMillis, long nowMillis) {
     Request request =
         new Request(

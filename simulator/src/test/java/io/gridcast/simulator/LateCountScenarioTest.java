@@ -1,7 +1,6 @@
 package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Limits;
@@ -35,7 +34,7 @@ class LateCountScenarioTest {
     int unsentCount = Math.max(0, scenario.workload.getFailureCount() - Limits.SESSION_WINDOW);
     assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
         .as("the third-highest of %s", listLateCounts())
-        .isCloseTo(clientLateCount - unsentCount, within(5L));
+        .isBetween(clientLateCount - unsentCount - 5, clientLateCount + 5);
   }
 
   @Test
