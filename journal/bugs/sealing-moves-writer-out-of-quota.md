@@ -17,3 +17,6 @@ gives it back, and the monitor counts it throughout.
 **Cost.** None.
 
 **Tests.** `SealTest.leavesEachFileThatItDoesNotLinkToThePredecessorsQuota`, `admitsALateWriterOnlyToAFileOfThePredecessor` and `linksAFileUnderOneNameOnly`, which failed before. The test kernel has no quotas, so they judge the owner.
+
+**The attacker of `FileTamperingTest`** waited for each file's own sealing. A file with a writer is now never sealed, so it truncated none, and the test's control failed.
+It now attacks those files once any other is sealed. The test itself is unchanged.

@@ -15,12 +15,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Attacks the state files that a successor reuses. It changes a file only once the host has begun
- * to seal it, since earlier damage would end this replica before its rebuild. It runs until its
+ * its sealing, since earlier damage would end this replica before its rebuild. It runs until its
  * thread is interrupted.
  */
 final class FileTampering implements Runnable {
@@ -48,7 +50,14 @@ final class FileTampering implements Runnable {
     void run() throws IOException;
   }
 
+  /** The files that were unsealed when they were prepared. */
+  private final Set<Path> ownFiles = new HashSet<>();
+
+  /** The host seals none of these, so their attack begins with the sealing of any other. */
+  private final Set<Path> writableFiles = new HashSet<>();
+
   private int tableCount;
+  private boolean hasSealingBegun;
 
   FileTampering(Path directory, ActionCounters counters) {
     this.directory = directory;
@@ -75,6 +84,9 @@ final class FileTampering implements Runnable {
       for (Path file : files) {
         if (!actions.containsKey(file) && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
           Method method = selectMethod(file);
+          if (!isSealed(file)) {
+            ownFiles.add(file);
+          }
           actions.put(file, prepareAction(file, isSealed(file) ? Method.REOPEN : method));
           counters.countAction(AttackKind.TAMPER_FILES);
         }
@@ -117,6 +129,7 @@ final class FileTampering implements Runnable {
 
   private FileChannel openWritable(Path file) throws IOException {
     FileChannel channel = FileChannel.open(file, READ, WRITE);
+    writableFiles.add(file);
     tryAction(
         () ->
             Files.createSymbolicLink(
@@ -125,7 +138,9 @@ final class FileTampering implements Runnable {
   }
 
   private void attackIfSealed(Path file, FileAction action) throws IOException {
-    if (isSealed(file)) {
+    boolean isSealed = isSealed(file);
+    hasSealingBegun |= isSealed && ownFiles.contains(file);
+    if (isSealed || (hasSealingBegun && writableFiles.contains(file))) {
       counters.countAction(AttackKind.TAMPER_FILES);
       action.run();
     }
