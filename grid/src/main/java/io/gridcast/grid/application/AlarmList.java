@@ -57,6 +57,18 @@ final class AlarmList {
     }
   }
 
+  /**
+   * Returns whether the entry at {@code previous} is active with a value that may be a replay, and
+   * that differs from {@code value}.
+   */
+  static boolean contradictsUncertainEntry(
+      int substation, PointState previous, double value, StateReader state) {
+    AlarmRow row = readRow(substation, previous.point(), state);
+    return row.staleVersion() == previous.version()
+        && row.entry().isActive()
+        && row.entry().lastOccurrence().value() != value;
+  }
+
   /** Ends the alarm of a deleted point, since no value can. */
   static void deactivateEntry(int substation, PointId point, Transaction transaction) {
     AlarmEntry entry = readRow(substation, point, transaction).entry();

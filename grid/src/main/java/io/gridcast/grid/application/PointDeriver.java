@@ -26,7 +26,11 @@ final class PointDeriver {
       boolean changesState,
       boolean isOrderUncertain,
       boolean raisesAlarm,
-      boolean possibleRepeat) {}
+      boolean possibleRepeat) {
+    Outcome withLabelledAlarm() {
+      return new Outcome(row, changesState, isOrderUncertain, true, true);
+    }
+  }
 
   private PointDeriver() {}
 
@@ -58,6 +62,10 @@ final class PointDeriver {
       return new Outcome(row, false, isOrderUncertain, raisesAlarm, possibleRepeat);
     }
 
+    nextHistory =
+        nextHistory.withUnorderedInterrogation(
+            observation.evidence() == Evidence.INTERROGATION
+                || (history.isInterrogationUnordered() && !observation.isSettled()));
     boolean isVerified = isVerified(previous, observation, differs);
     PointRow.Source source =
         isVerified ? PointRow.Source.VERIFIED_READING : PointRow.Source.UNVERIFIED_READING;
@@ -119,10 +127,13 @@ final class PointDeriver {
         && observation.object().sourceTimeMicros() < newestTagMicros;
   }
 
-  /** Returns whether the time tag shows that neither the point's value nor a report is newer. */
+  /** Returns whether the time tag shows that no stored, reported or interrogated value is newer. */
   private static boolean hasNewestTag(@Nullable PointRow row, Observation observation) {
     long tagMicros = observation.object().sourceTimeMicros();
-    if (row == null || !hasComparableTag(observation) || tagMicros < row.history().maxTagMicros()) {
+    if (row == null
+        || row.history().isInterrogationUnordered()
+        || !hasComparableTag(observation)
+        || tagMicros < row.history().maxTagMicros()) {
       return false;
     }
     long storedTagMicros = row.state().sourceTimeMicros();

@@ -87,6 +87,9 @@ final class ValuePublisher {
       return;
     }
     PointDeriver.Outcome outcome = PointDeriver.derivePoint(previous, observation);
+    if (previous != null && needsCorrectingAlarm(previous, observation.object(), outcome)) {
+      outcome = outcome.withLabelledAlarm();
+    }
     PointRow row = fitRow(previous, outcome.row());
     if (row == null) {
       addNotice(ConnectionAppend.Notice.Kind.NOT_STORED, target.point());
@@ -119,6 +122,22 @@ final class ValuePublisher {
     } else {
       transaction.appendStreamUpdate(markNotTopical(update).encode());
     }
+  }
+
+  /**
+   * A measurement's entry ends at another value without an alarm. If the entry's value may be a
+   * replay, the first value with a certain order may instead be that of the earlier alarm.
+   */
+  private boolean needsCorrectingAlarm(
+      PointRow previous, PointUpdate object, PointDeriver.Outcome outcome) {
+    return object.alarm()
+        && object.type().isMeasurement()
+        && previous.source() == PointRow.Source.UNVERIFIED_READING
+        && outcome.changesState()
+        && !outcome.isOrderUncertain()
+        && !outcome.raisesAlarm()
+        && AlarmList.contradictsUncertainEntry(
+            substation, previous.state(), object.value(), transaction);
   }
 
   /** The point still counts towards the quota, which also bounds the alarm entries. */

@@ -99,11 +99,88 @@ class ValueOrderTest extends ConnectionFixture {
   }
 
   @Test
+  void replayWithoutTagKeepsAlarmOfMeasurementAfterInterrogation() {
+    TestConnection successor = replayOlderMeasurement();
+
+    successor.appendHeartbeats(40);
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(500)));
+
+    assertPoint(500, Quality.GOOD);
+    assertThat(readEntry().isActive()).isTrue();
+    assertThat(readEntry().lastOccurrence().value()).isEqualTo(500);
+    assertThat(formatAlarms()).isEqualTo("500? 400? 500?");
+    successor.appendRecords(createFrame(SCAN, createFloat(80)));
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
+  void onlyFirstVerifiedScanAfterReplayRaisesAlarmOfMeasurement() {
+    TestConnection successor = replayOlderMeasurement();
+
+    successor.appendRecords(
+        createFrame(SCAN, createFloat(499)), createFrame(SCAN, createFloat(500)));
+    successor.appendHeartbeats(40);
+    successor.appendRecords(
+        createFrame(SCAN, createFloat(500)), createFrame(SCAN, createFloat(500)));
+
+    assertThat(readEntry().isActive()).isTrue();
+    assertThat(formatAlarms()).isEqualTo("500? 400? 500?");
+  }
+
+  @Test
+  void interrogationThatConfirmsMeasurementRaisesNoAlarm() {
+    TestConnection successor = replayOlderMeasurement();
+
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(400)));
+
+    assertThat(readEntry().isActive()).isTrue();
+    assertThat(formatAlarms()).isEqualTo("500? 400?");
+  }
+
+  @Test
+  void taggedReplaysEndNoInterrogatedAlarmUntilNextInterrogation() {
+    openSettledConnection();
+    TestConnection successor = replaceConnection();
+    successor.appendRecords(createValues(INTERROGATION, 1));
+
+    int tagMicros = 0;
+    for (int reading : new int[] {1, 0, 1, 0, 0}) {
+      successor.appendRecords(createTaggedReports(++tagMicros, reading));
+      assertThat(readEntry().isActive()).as("tagMicros=%d", tagMicros).isTrue();
+    }
+    successor = replaceConnection();
+    successor.appendRecords(createTaggedReports(8, 1), createTaggedReports(9, 0));
+    assertThat(readEntry().isActive()).isTrue();
+
+    successor.appendHeartbeats(40);
+    successor.appendRecords(createValues(INTERROGATION, 0));
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
+  void newerTagEndsAlarmOfPointWithoutInterrogation() {
+    openConnection().appendRecords(createTaggedReports(7, 1), createTaggedReports(8, 0));
+
+    assertThat(readEntry().isActive()).isFalse();
+  }
+
+  @Test
   void programCannotPublishReservedPoint() {
     PointUpdate alarm = new PointUpdate(AlarmEntry.OVERFLOW_POINT, 5).withAlarm(true);
 
     assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, alarm))
         .hasMessageContaining("point=alarms/overflow is reserved");
+  }
+
+  /** Returns an unsettled connection that has reported 500 and then replayed 400, without tags. */
+  private TestConnection replayOlderMeasurement() {
+    openConnection().appendRecords(createFrame(INTERROGATION, createFloat(0)));
+    TestConnection successor = replaceConnection();
+    successor.appendRecords(
+        createFrame(INTERROGATION, createFloat(0)),
+        createFrame(REPORT, createFloat(500)),
+        createFrame(REPORT, createFloat(400)));
+    return successor;
   }
 
   private AlarmEntry readEntry() {
