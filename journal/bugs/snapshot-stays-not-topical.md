@@ -11,6 +11,6 @@ A group that still runs the application of 0.4.0 refuses that query, and gets th
 
 **Rejected.** Publishing all points again after each lapse adds load exactly when a link is saturated.
 
-**Cost.** A follower that ignores the rule sees a snapshot's points as good during a stall, as it already saw updated ones.
+**Cost.** At first, a follower that ignored the rule [saw a dead gateway's points as good](snapshot-shows-dead-gateway-as-good.md).
 
 **Test.** `SnapshotQualityTest`. It needs the new query, so only the tester's script was seen to fail before.

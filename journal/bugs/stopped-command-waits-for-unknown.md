@@ -6,6 +6,6 @@ Found by an independent tester (a model). Fixed.
 
 **Cause.** Only a claim turns the refusal into a result, and the poll used the refusal only in its timeout's text.
 
-**Fix.** The poll reports a refusal as `failed` at once.
+**Fix.** The poll prints a refusal at once. Reporting it as `failed` [was wrong](wait-reports-executed-as-failed.md).
 
 **Test.** `ControlRoomIT.checkStoppedCommand`.

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,8 +80,26 @@ class AssignedSubstationTest extends FleetFixture {
 
     followSubstation(createFleet(createBundle(bundle.getGroup(0))));
 
-    assertThat(List.of(takeElement(events), takeElement(events)))
-        .anyMatch(event -> event instanceof FleetEvent.Failure && event.group() == 1);
+    assertThat(takeElement(events))
+        .matches(event -> event instanceof FleetEvent.Failure && event.group() == 1);
+  }
+
+  @Test
+  void filterFollowsOnlyTheAssignedGroup() throws Exception {
+    assignSubstation(SUBSTATION, 1);
+
+    followSubstation(createFleet(fleetBundle));
+
+    assertThat(takeElement(events)).isEqualTo(new FleetEvent.SnapshotEnd(1));
+    assertThat(events.poll(1, TimeUnit.SECONDS)).isNull();
+  }
+
+  @Test
+  void watchOfOneGroupAcceptsTheAnswerOfAnotherApplication() throws Exception {
+    runInGroup(() -> group.application = operation -> new Outcome(true, "absent".getBytes(UTF_8)));
+
+    addResource(new CommandRun("watch --substation 4000 --bundle", writeBundle(fleetBundle)))
+        .waitForNotice("following group 0");
   }
 
   @Test

@@ -38,6 +38,8 @@ public final class SubstationGroups {
   /** {@code Long.MAX_VALUE} while a refresh runs. */
   private final AtomicLong refreshAtNanos = new AtomicLong(Long.MIN_VALUE);
 
+  private volatile boolean hasFetched;
+
   /** Knows only what {@code bundle} implies, until {@link #fetchAssignments}. Thread-safe. */
   public SubstationGroups(ClientBundle bundle) {
     this.bundle = bundle;
@@ -88,7 +90,13 @@ public final class SubstationGroups {
     }
     Duration interval = unansweredGroups.isEmpty() ? REFRESH_INTERVAL : RETRY_INTERVAL;
     refreshAtNanos.set(BootClock.getNanos() + interval.toNanos());
+    hasFetched = true;
     return this;
+  }
+
+  /** Returns whether {@link #fetchAssignments} has asked the cells, with or without an answer. */
+  public boolean hasFetchedAssignments() {
+    return hasFetched;
   }
 
   /** Fetches the assignments in the background if that is due. It does not block. */

@@ -9,6 +9,7 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.json.Values;
 import java.io.IOException;
@@ -61,9 +62,11 @@ final class Connection implements AutoCloseable {
   }
 
   private Optional<RejectedException> findRejection(int substation) throws IOException {
+    // The answer is not decoded, since it may be another application's.
     return awaitResult(
-        grid.readCommand(substation, 0)
-            .thenApply(state -> Optional.<RejectedException>empty())
+        getGroupClient()
+            .query(new GridQuery.ReadCommand(substation, 0).encode(), options)
+            .thenApply(answer -> Optional.<RejectedException>empty())
             .exceptionallyCompose(
                 failure ->
                     failure.getCause() instanceof RejectedException rejection

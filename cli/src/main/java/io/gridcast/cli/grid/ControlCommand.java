@@ -118,7 +118,7 @@ public final class ControlCommand extends GridSubcommand {
     if (!waitForResult && !selectBeforeOperate) {
       return true;
     }
-    CommandResult result = pollResult(connection, command, receipt);
+    CommandResult result = pollResult(connection, command, receipt, label);
     if (result.status() == CommandResult.Status.SUCCEEDED) {
       getOutput().println(label + " succeeded");
       return true;
@@ -148,14 +148,15 @@ public final class ControlCommand extends GridSubcommand {
   }
 
   /** Polls instead of consuming the outbox, which another process of this console may own. */
-  private static CommandResult pollResult(
-      Connection connection, Command command, Command.Receipt receipt)
+  private CommandResult pollResult(
+      Connection connection, Command command, Command.Receipt receipt, String label)
       throws IOException, InterruptedException {
     int substation = command.substation();
     GridQuery.ReadCommand query = new GridQuery.ReadCommand(substation, receipt.commandNumber());
     long timeoutMicros = connection.getSendOptions().timeout().toMillis() * 1000;
     long deadlineNanos =
         BootClock.getNanos() + (command.lifetimeMillis() * 1000L + timeoutMicros) * 1000;
+    boolean isRefusalPrinted = false;
     while (true) {
       Committed<Optional<CommandState>> read = pollCommand(connection, query);
       if (read == null) {
@@ -180,8 +181,11 @@ public final class ControlCommand extends GridSubcommand {
         return result.get();
       }
       String refusal = read.value().map(CommandState::refusal).orElse("");
-      if (!refusal.isEmpty()) { // It is never granted, and its claim would store this result.
-        return new CommandResult(receipt.commandNumber(), CommandResult.Status.FAILED, refusal);
+      String stopNotice = "stopped, unless the substation acts without a claim: " + refusal;
+      // A refusal is no result: a substation that does not claim can still report success.
+      if (!refusal.isEmpty() && !isRefusalPrinted) {
+        printNotice(label + " is " + Values.formatText(stopNotice));
+        isRefusalPrinted = true;
       }
       // A claimed command may still be in progress at its expiry.
       boolean claimed = read.value().map(CommandState::claimed).orElse(false);
@@ -193,7 +197,8 @@ public final class ControlCommand extends GridSubcommand {
             "timed out: it has expired, and substation-"
                 + substation
                 + (claimed ? " claimed it but" : "")
-                + " reported no result");
+                + " reported no result"
+                + (refusal.isEmpty() ? "" : "; it was " + stopNotice));
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }

@@ -83,8 +83,8 @@ class ControlRoomIT {
     try (CommandRun command = startCommand("command --substation 2 9 on --expiry 20 --wait")) {
       FleetIT.waitUntil(() -> !command.getLines().isEmpty());
       runCommand(0, "tag set --substation 2 9 --reason crew");
-      assertThat(command.expectExitCode(1).getErrors())
-          .contains("status=failed: the point is tagged: crew");
+      command.waitForNotice(
+          "is stopped, unless the substation acts without a claim: the point is tagged: crew");
     }
   }
 

@@ -155,8 +155,8 @@ public final class GridStateMachine implements StateMachine {
       return GridResults.encodeOptional(AlarmList.readAlarm(read, message, state));
     }
     if (query instanceof GridQuery.ReadHistory read) {
-      return listRows(
-          Table.HISTORY, substation, read.fromSequence(), GridQuery.ReadHistory.PAGE_SIZE, state);
+      long fromCount = History.findFirstCount(state, substation, read.fromSequence());
+      return listRows(Table.HISTORY, substation, fromCount, GridQuery.ReadHistory.PAGE_SIZE, state);
     }
     if (query instanceof GridQuery.ReadRecord read) {
       return GridResults.encodeOptional(Records.readRecord(substation, read.recordNumber(), state));

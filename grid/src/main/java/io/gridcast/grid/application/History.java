@@ -1,6 +1,7 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
@@ -11,6 +12,8 @@ import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ final class History implements Encodable {
   /** The entries that an earlier release stored are not counted, so that many more are retained. */
   private final int[] entryCounts = new int[Kind.values().length];
 
-  /** For each kind, a lower bound of its entries' sequence numbers. */
+  /** For each kind, a lower bound of the counts in its entries' keys. */
   private final long[] minSequences = new long[entryCounts.length];
 
   History(Transaction transaction, int substation) {
@@ -51,13 +54,36 @@ final class History implements Encodable {
     return false;
   }
 
-  void appendEntry(HistoryEntry entry) {
-    transaction.put(Table.HISTORY.createKey(substation, entry.sequence()), entry.encode());
-    long oldSequence = entry.sequence() - Quotas.RETAINED_HISTORY_PER_SUBSTATION;
+  /** Returns the count from which the rows have at least {@code sequence}. */
+  static long findFirstCount(StateReader state, int substation, long sequence) {
+    if (state.getRestoreMicros() == 0) {
+      return sequence;
+    }
+    // Sequences ascend with the counts, and none is below its count.
+    long low = 0;
+    long high = sequence;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      byte[] fromKey = Table.HISTORY.createKey(substation, middle);
+      List<byte[]> rows = Table.HISTORY.scanValues(state, substation, fromKey, 1);
+      if (rows.isEmpty()
+          || GridFormat.decode(rows.get(0), HistoryEntry::readFrom).sequence() >= sequence) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** The key holds {@code count}, to which the entry's sequence adds the {@link Numbering} base. */
+  void appendEntry(long count, HistoryEntry entry) {
+    transaction.put(Table.HISTORY.createKey(substation, count), entry.encode());
+    long oldCount = count - Quotas.RETAINED_HISTORY_PER_SUBSTATION;
     byte[] oldRow =
-        oldSequence > 0 ? transaction.get(Table.HISTORY.createKey(substation, oldSequence)) : null;
+        oldCount > 0 ? transaction.get(Table.HISTORY.createKey(substation, oldCount)) : null;
     if (oldRow != null) {
-      tryEvictEntry(oldRow, null);
+      tryEvictEntry(oldCount, oldRow, null);
     }
     Kind kind = findKind(entry.event());
     if (kind == null) {
@@ -89,8 +115,11 @@ final class History implements Encodable {
     for (int rowCount = 1; ; rowCount = Math.min(2 * rowCount, MAX_ROWS_PER_SCAN)) {
       byte[] fromKey = Table.HISTORY.createKey(substation, minSequences[kind.ordinal()]);
       // The entry that was just appended has this kind, so the loop ends.
-      for (byte[] row : Table.HISTORY.scanValues(transaction, substation, fromKey, rowCount)) {
-        if (tryEvictEntry(row, kind)) {
+      for (Map.Entry<byte[], byte[]> row :
+          transaction.scan(fromKey, Table.HISTORY.createKey(substation + 1), rowCount)) {
+        Decoder key = new Decoder(row.getKey());
+        key.getFixedBytes(1 + Integer.BYTES); // The table and the substation.
+        if (tryEvictEntry(key.getCounter(), row.getValue(), kind)) {
           return;
         }
       }
@@ -98,15 +127,15 @@ final class History implements Encodable {
   }
 
   /** Deletes {@code row} if it has {@code kind}, which is null for an alarm. */
-  private boolean tryEvictEntry(byte[] row, @Nullable Kind kind) {
+  private boolean tryEvictEntry(long count, byte[] row, @Nullable Kind kind) {
     HistoryEntry entry = GridFormat.decode(row, HistoryEntry::readFrom);
     if (kind != null) {
-      minSequences[kind.ordinal()] = entry.sequence() + 1;
+      minSequences[kind.ordinal()] = count + 1;
     }
     if (findKind(entry.event()) != kind) {
       return false;
     }
-    transaction.delete(Table.HISTORY.createKey(substation, entry.sequence()));
+    transaction.delete(Table.HISTORY.createKey(substation, count));
     transaction.creditUsage(getWriter(entry.event()), row.length);
     return true;
   }

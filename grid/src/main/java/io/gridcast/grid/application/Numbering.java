@@ -3,9 +3,10 @@ package io.gridcast.grid.application;
 import io.gridcast.api.StateReader;
 
 /**
- * Numbers commands, tags and occurrences. A restore resets their counters, so each number adds a
- * base: 0, or the whole seconds of the last restore in microseconds. No counter grows by 1 each
- * microsecond, so the base exceeds every withdrawn number, and a double still holds the sum.
+ * Numbers commands, history entries, tags and occurrences. A restore resets their counters, so each
+ * number adds a base: 0, or the whole seconds of the last restore in microseconds. No counter grows
+ * by 1 each microsecond, so the base exceeds every withdrawn number, and a double still holds the
+ * sum.
  */
 final class Numbering {
   private static final long BASE_STEP = 1_000_000;

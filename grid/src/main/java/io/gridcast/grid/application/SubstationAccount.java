@@ -79,7 +79,7 @@ final class SubstationAccount {
   }
 
   long getNextHistorySequence() {
-    return historyCount + 1;
+    return Numbering.createNumber(historyCount + 1, transaction);
   }
 
   long allocateCommandNumber() {
@@ -88,7 +88,8 @@ final class SubstationAccount {
 
   /** Appends {@code event}, which has no attachment, and drops the entries that it displaces. */
   void appendHistory(long timestampMicros, GridEvent event) {
-    history.appendEntry(new HistoryEntry(++historyCount, timestampMicros, event));
+    HistoryEntry entry = new HistoryEntry(getNextHistorySequence(), timestampMicros, event);
+    history.appendEntry(++historyCount, entry);
   }
 
   /** Stores the command with the last allocated number, and drops the oldest when full. */

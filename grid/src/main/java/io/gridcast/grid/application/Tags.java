@@ -49,7 +49,7 @@ final class Tags {
           "point=" + update.point() + " has reached its quota of " + tags.size() + " tags");
     }
     account.addTags(1);
-    long number = Numbering.createNumber(account.getNextHistorySequence(), transaction);
+    long number = account.getNextHistorySequence();
     tags.add(
         new Tag(
             update.substation(),

@@ -17,6 +17,7 @@ public sealed interface FleetEvent {
   /**
    * A point of the snapshot. Exactly its later changes follow. With {@code hasDeadline}, it is
    * topical until {@code topicalMillis} after its timestamp, or until a later heartbeat's deadline.
+   * If that had passed, it is not topical, and is given again after the next heartbeat.
    */
   record Point(int group, SubstationPoint point, boolean hasDeadline, long topicalMillis)
       implements FleetEvent {

@@ -6,6 +6,7 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.StreamFilters;
 import io.gridcast.protocol.StreamFilter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,8 @@ final class FleetSubscription implements Subscription {
   private static final int MAX_READ_AHEAD_PAGES = 64;
 
   private static final int MAX_QUEUED_ITEMS = 1024;
+
+  private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(5);
 
   private record Item(@Nullable FleetEvent event, @Nullable GroupPosition position) {}
 
@@ -70,10 +73,16 @@ final class FleetSubscription implements Subscription {
     // The subscription that gave the cursor may have ended before this group had started.
     GroupFollower.Start first =
         start.isStart() ? GroupFollower.Start.NOW : GroupFollower.Start.NOW_WITH_GAP;
+    boolean isDeferred = selector.needsAssignments(); // The caller must not block.
     try {
       List<GroupFollower> followers =
-          selector.selectInitialGroups().stream().map(group -> addGroup(group, first)).toList();
-      Thread thread = new Thread(this::runDispatch, "gridcast-fleet-listener");
+          isDeferred
+              ? List.of()
+              : selector.selectInitialGroups().stream()
+                  .map(group -> addGroup(group, first))
+                  .toList();
+      Thread thread =
+          new Thread(() -> runDispatch(isDeferred ? first : null), "gridcast-fleet-listener");
       thread.setDaemon(true);
       thread.start();
       followers.forEach(GroupFollower::startFollowing);
@@ -81,6 +90,18 @@ final class FleetSubscription implements Subscription {
       close();
       throw e;
     }
+  }
+
+  /** Asks the cells where the substations are, and follows those groups. */
+  private void startAssignedGroups(GroupFollower.Start first) {
+    selector.assignments().fetchAssignments(ASSIGNMENT_TIMEOUT);
+    synchronized (fleet) { // Its close() would make addGroup throw.
+      if (isClosed) {
+        return;
+      }
+      selector.selectAllowedGroups().forEach(group -> addGroup(group, first).startFollowing());
+    }
+    followAssignments(); // It reports the groups that are not allowed.
   }
 
   /** {@code first} applies unless the selection has a snapshot, or starts at the oldest event. */
@@ -142,10 +163,14 @@ final class FleetSubscription implements Subscription {
     emitEvent(new FleetEvent.Failure(client.getGroup(), String.valueOf(cause.getMessage())), null);
   }
 
-  private void runDispatch() {
+  /** With {@code deferredStart}, no group has been added yet. */
+  private void runDispatch(GroupFollower.@Nullable Start deferredStart) {
     Throwable failure;
     try {
       listener.onSubscribe(this::revalidateEvent);
+      if (deferredStart != null) {
+        startAssignedGroups(deferredStart);
+      }
       dispatchItems();
       failure = isClosed ? null : lastFailure;
     } catch (Throwable e) { // The listener's failure ends this subscription and nothing else.
@@ -221,6 +246,7 @@ final class FleetSubscription implements Subscription {
               if (!selector.allowedGroups().contains(group)) {
                 if (failedGroups.add(group)) {
                   String reason = GroupSelector.describeExclusion(group, substation);
+                  lastFailure = new IllegalArgumentException(reason);
                   listener.onEvent(new FleetEvent.Failure(group, reason), cursor);
                 }
               } else if (!members.containsKey(group)) {

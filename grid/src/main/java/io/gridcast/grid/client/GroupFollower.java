@@ -37,6 +37,7 @@ final class GroupFollower implements EventListener {
   private final Start first;
 
   // Only the calls of the group's listener use these, and those come one at a time.
+  private final LapsedPoints lapsedPoints = new LapsedPoints();
   private @Nullable GroupPosition position;
   private long reachedSequence;
   private boolean hasInvalidCursor;
@@ -87,6 +88,7 @@ final class GroupFollower implements EventListener {
 
   @Override
   public void onHistoryChange(StreamCursor start) {
+    lapsedPoints.removeAll();
     snapshot.discardPages();
     reachedSequence = start.nextSequence();
     emitEvent(new FleetEvent.HistoryChange(group), createPosition(start, false));
@@ -95,6 +97,7 @@ final class GroupFollower implements EventListener {
 
   @Override
   public void onGap(long firstMissing, long nextSequence) {
+    lapsedPoints.removeAll();
     // A stream can have many gaps in a row, which need only one snapshot.
     if (!PointRange.ALL.equals(getPosition().unlisted()) || !snapshot.hasPageAfter(nextSequence)) {
       snapshot.discardPages();
@@ -159,6 +162,15 @@ final class GroupFollower implements EventListener {
     probe.recordActivity();
     reachedSequence = event.sequence() + 1;
     emitEvent(output, getPosition().withStream(getPosition().stream().advancePast(event)));
+    if (!lapsedPoints.isEmpty()) {
+      for (SnapshotPoint entry : lapsedPoints.applyEvent(event)) {
+        owner.emitEvent(
+            new FleetEvent.Point(group, entry.point(), true, entry.topicalMillis()), null);
+      }
+      if (lapsedPoints.isEmpty()) {
+        emitEvent(null, getPosition());
+      }
+    }
     emitPages();
   }
 
@@ -169,7 +181,7 @@ final class GroupFollower implements EventListener {
         return;
       }
       for (SnapshotPoint entry : page.entries()) {
-        SubstationPoint point = entry.point();
+        SubstationPoint point = lapsedPoints.applyDeadline(entry);
         PointRange rest =
             new PointRange(point.substation(), point.state().point(), Integer.MAX_VALUE);
         emitEvent(
@@ -190,7 +202,8 @@ final class GroupFollower implements EventListener {
 
   private void emitEvent(@Nullable FleetEvent event, GroupPosition next) {
     position = next;
-    owner.emitEvent(event, next);
+    // A restart forgets the lapsed points, so it must take the snapshot again.
+    owner.emitEvent(event, lapsedPoints.isEmpty() ? next : createPosition(next.stream(), false));
   }
 
   private GroupPosition getPosition() {

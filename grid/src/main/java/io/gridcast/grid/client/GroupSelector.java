@@ -22,16 +22,28 @@ record GroupSelector(
    * @throws IllegalArgumentException if a substation is known to be in another group
    */
   Set<Integer> selectInitialGroups() {
-    // Knowledge only grows, so it is tested before the groups are read.
-    boolean isComplete = !substations.isEmpty() && substations.stream().allMatch(this::isKnown);
-    Map<Integer, Integer> known = findKnownGroups();
-    known.forEach(
-        (group, substation) -> {
-          if (!allowedGroups.contains(group)) {
-            throw new IllegalArgumentException(describeExclusion(group, substation));
-          }
-        });
-    return new TreeSet<>(isComplete ? known.keySet() : allowedGroups);
+    findKnownGroups()
+        .forEach(
+            (group, substation) -> {
+              if (!allowedGroups.contains(group)) {
+                throw new IllegalArgumentException(describeExclusion(group, substation));
+              }
+            });
+    return selectAllowedGroups();
+  }
+
+  /** Like {@link #selectInitialGroups}, but omits a group that is not allowed. */
+  Set<Integer> selectAllowedGroups() {
+    Set<Integer> groups = new TreeSet<>(allowedGroups);
+    if (!substations.isEmpty() && substations.stream().allMatch(this::isKnown)) {
+      groups.retainAll(findKnownGroups().keySet());
+    }
+    return groups;
+  }
+
+  /** Returns whether a substation's group is unknown, and no cell has been asked yet. */
+  boolean needsAssignments() {
+    return !assignments.hasFetchedAssignments() && !substations.stream().allMatch(this::isKnown);
   }
 
   /** Like {@link #findKnownGroups}, and asks again, since a substation may be added later. */

@@ -7,7 +7,7 @@ import io.gridcast.base.Encoder;
 /**
  * An alarm, command, result or operator action of one substation, without its attachment.
  *
- * @param sequence counts the substation's history entries, from 1
+ * @param sequence counts the substation's history entries, from 1. It jumps at a restore.
  */
 public record HistoryEntry(long sequence, long timestampMicros, GridEvent event)
     implements Encodable {

@@ -13,6 +13,7 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.TagClear;
@@ -95,6 +96,45 @@ class RestoredNumbersTest {
     assertThat(new ExtensionView(message, group).listRecentCommands(1))
         .map(state -> state.issued().commandNumber())
         .isEqualTo(retained);
+  }
+
+  @Test
+  void historyHasTheTagNumbersAndIsReadFromAnySequence() {
+    List<Long> numbers = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      if (index == 2 || index == 4) {
+        markRestored();
+      }
+      numbers.add(setTag(group));
+    }
+
+    assertThat(readSequences(0)).isEqualTo(numbers);
+    for (int index = 0; index < numbers.size(); index++) {
+      assertThat(readSequences(numbers.get(index) + 1))
+          .isEqualTo(numbers.subList(index + 1, numbers.size()));
+    }
+    assertThat(readSequences(1L << 61)).isEmpty();
+  }
+
+  @Test
+  void historyEvictsAlarmsAndActionsAcrossARestore() {
+    List<Long> numbers = new ArrayList<>();
+    for (int index = 0; index < Quotas.RETAINED_ACTIONS_PER_KIND / 2 + 2; index++) {
+      if (index == 1) {
+        markRestored();
+      }
+      raiseAlarm(group);
+      numbers.add(setTag(group));
+      group.applyUpdate(CONSOLE, new TagClear(1, POINT, numbers.get(index), "", ""));
+    }
+
+    assertThat(readSequences(0)).startsWith(numbers.get(2), numbers.get(2) + 1, numbers.get(3));
+  }
+
+  private List<Long> readSequences(long fromSequence) {
+    return group.answerQuery(CONSOLE, new GridQuery.ReadHistory(1, fromSequence)).stream()
+        .map(HistoryEntry::sequence)
+        .toList();
   }
 
   /** Restores the state after {@code savedCount} actions, and returns the next one's old number. */

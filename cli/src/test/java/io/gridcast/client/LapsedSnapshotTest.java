@@ -1,0 +1,116 @@
+package io.gridcast.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Transaction;
+import io.gridcast.grid.client.FleetCursor;
+import io.gridcast.grid.client.FleetEvent;
+import io.gridcast.grid.client.FleetSelection;
+import io.gridcast.grid.message.ConnectionStatus;
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.Page;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.SnapshotPoint;
+import io.gridcast.grid.message.SubstationPoint;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Outcome;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot of the points 1 and 2, whose gateway has missed its heartbeats. */
+class LapsedSnapshotTest extends FleetFixture {
+  private static final ConnectionStatus HEARTBEAT =
+      new ConnectionStatus(1, ConnectionStatus.LeaseEffect.RENEW, 4000);
+
+  private final BlockingQueue<String> lines = new LinkedBlockingQueue<>();
+  private final BlockingQueue<FleetCursor> endCursors = new LinkedBlockingQueue<>();
+
+  @BeforeEach
+  void installApplication() {
+    byte[] page = new Page<>(List.of(createPoint(1), createPoint(2)), null).encode();
+    runInGroup(() -> group.application = operation -> new Outcome(true, page));
+  }
+
+  @Test
+  void pointIsNotTopicalUntilAHeartbeatOrItsUpdate() throws Exception {
+    takeSnapshot(FleetCursor.START);
+
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 7));
+    emitUpdate(HEARTBEAT);
+    emitUpdate(HEARTBEAT);
+
+    expectLines("change", "change", "2 good", "change");
+  }
+
+  @Test
+  void successorDoesNotMakeThePointsTopical() throws Exception {
+    takeSnapshot(FleetCursor.START);
+
+    emitUpdate(new ConnectionStatus(1, ConnectionStatus.LeaseEffect.RELEASE, 0));
+    emitUpdate(HEARTBEAT);
+    emitUpdate(HEARTBEAT);
+
+    expectLines("change", "change", "change");
+  }
+
+  @Test
+  void restartBeforeTheHeartbeatRepeatsTheSnapshot() throws Exception {
+    takeSnapshot(FleetCursor.START).close();
+
+    takeSnapshot(FleetCursor.parse(takeElement(endCursors).toString()));
+  }
+
+  private Subscription takeSnapshot(FleetCursor start) throws InterruptedException {
+    Subscription subscription =
+        createFleet(bundle).subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, start, this::addLine);
+    expectLines("1 not_topical", "2 not_topical", "end");
+    return subscription;
+  }
+
+  private void addLine(FleetEvent event, FleetCursor cursor) {
+    if (event instanceof FleetEvent.Point point) {
+      PointState state = point.point().state();
+      lines.add(state.point() + (state.quality().equals(Quality.GOOD) ? " good" : " not_topical"));
+    } else if (event instanceof FleetEvent.SnapshotEnd) {
+      endCursors.add(cursor);
+      lines.add("end");
+    } else if (event instanceof FleetEvent.Change) {
+      lines.add("change");
+    }
+  }
+
+  private void expectLines(String... expectedLines) throws InterruptedException {
+    for (String expected : expectedLines) {
+      assertThat(takeElement(lines)).isEqualTo(expected);
+    }
+  }
+
+  private void emitUpdate(GridUpdate<?> update) {
+    runInGroup(
+        () -> {
+          group.events.add(
+              new Event(
+                  group.events.size() + 1,
+                  ++group.logIndex,
+                  group.getCellMicros(),
+                  Transaction.NO_EXPIRY,
+                  Event.Kind.UPDATE,
+                  Transaction.DEFAULT_TOPIC,
+                  ClientId.ofSubstation(0),
+                  update.encode()));
+          group.linkListeners.values().forEach(ScriptedReplica::sendEvents);
+        });
+  }
+
+  private static SnapshotPoint createPoint(int number) {
+    PointState state = new PointState(PointId.ofNumber(number), 1, Quality.GOOD, 0, 1, 1);
+    return new SnapshotPoint(new SubstationPoint(0, state), true, 0);
+  }
+}
