@@ -24,3 +24,5 @@ A hostile proposer that pads with requests which no voter has seen gets 400 chec
 
 **Tests.** `AdoptionAttackTest.forgedRequestDoesNotApplyAfterAMove`, with the new hostile behaviour `late_vote`, which failed before.
 `OrderingAttackTest.smallPaddingGetsItsSignaturesCheckedAtALimitedRate` has the bound.
+
+**A fault of the first version.** It kept the digests of the last 8,192 removed requests however old they were, so `ResourceScenarioTest.heapAndDiskStopGrowingUnderSteadyLoad` failed. They now expire after 3 s.

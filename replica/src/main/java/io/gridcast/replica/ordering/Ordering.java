@@ -113,6 +113,7 @@ public final class Ordering {
   }
 
   public void runTick(long nowNanos) {
+    shard.requestIndex.runTick(nowNanos);
     shardRecordVoter.repeatOldVotes();
     groups.forEach(group -> group.runTick(nowNanos));
     schedule.directTime.decayIfIdle();

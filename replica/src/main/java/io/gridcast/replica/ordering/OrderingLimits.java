@@ -66,6 +66,8 @@ public final class OrderingLimits {
   /** A second of a saturated shard's requests. */
   static final int MAX_REMOVED_DIGESTS = 8192;
 
+  static final long MAX_REMOVED_AGE_NANOS = 3_000_000_000L;
+
   /** The rate at which each of 3 members may fetch one proposer's large batches from a voter. */
   static final long WITHHELD_BYTES_PER_SECOND = 4 << 20;
 

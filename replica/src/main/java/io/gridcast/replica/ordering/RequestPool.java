@@ -7,12 +7,11 @@ import io.gridcast.protocol.SignedRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one group's pending requests, by client, by digest and by the expiry of their timers. */
@@ -21,21 +20,35 @@ final class RequestPool {
   static final class Index {
     private final Map<Digest, PendingRequest> requests = new LinkedHashMap<>();
 
-    /** A hedge often repeats these, and then needs no check of their signatures. Oldest first. */
-    private final Set<Digest> removedDigests = new LinkedHashSet<>();
+    /**
+     * A hedge often repeats these, and then needs no check of their signatures. Oldest first, with
+     * the time of the tick before each removal.
+     */
+    private final Map<Digest, Long> removedDigests = new LinkedHashMap<>();
 
+    private long tickNanos;
     private long byteCount;
 
     /** Returns whether this member has recently read {@code digest} from its client's own link. */
     boolean isFromLink(Digest digest) {
-      return requests.containsKey(digest) || removedDigests.contains(digest);
+      return requests.containsKey(digest) || removedDigests.containsKey(digest);
+    }
+
+    /** Forgets the requests that are too old for a hedge. */
+    void runTick(long nowNanos) {
+      tickNanos = nowNanos;
+      Iterator<Long> removalNanos = removedDigests.values().iterator();
+      while (removalNanos.hasNext()
+          && nowNanos - removalNanos.next() > OrderingLimits.MAX_REMOVED_AGE_NANOS) {
+        removalNanos.remove();
+      }
     }
 
     private void removeRequest(Digest digest) {
       requests.remove(digest);
-      removedDigests.add(digest);
+      removedDigests.putIfAbsent(digest, tickNanos);
       if (removedDigests.size() > OrderingLimits.MAX_REMOVED_DIGESTS) {
-        removedDigests.remove(removedDigests.iterator().next());
+        removedDigests.remove(removedDigests.keySet().iterator().next());
       }
     }
 
