@@ -594,6 +594,13 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 
 ### Found in release 0.4.0, or in its fixes
 
+- [`FleetClient` followed every group for a filter on one substation](bugs/fleet-filter-follows-all-groups.md)
+- [A replay ended the active alarm of a measurement](bugs/replay-ends-measurement-alarm.md)
+- [`client rotate` stopped a console's commands and released its selections](bugs/rotation-stops-console-commands.md)
+- [A snapshot gave good quality to a dead gateway's points](bugs/snapshot-shows-dead-gateway-as-good.md)
+- [After a restore, a tag's number differed from its sequence in the history](bugs/tag-number-differs-from-history.md)
+- [`command --wait` reported an executed command as `failed`](bugs/wait-reports-executed-as-failed.md)
+- [`watch --substation` failed with a user's application](bugs/watch-fails-with-custom-application.md)
 - [An acknowledgement checks the time of the last occurrence only](bugs/acknowledgement-checks-only-last-time.md)
 - [After a restore, acknowledging an old occurrence hid a new alarm](bugs/acknowledgement-hides-alarm-after-restore.md)
 - [`client add --groups` refused a rotating console](bugs/add-groups-refuses-rotating-console.md)
