@@ -4,11 +4,13 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.provisioning.bundle.RosterMarkers;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,12 +25,14 @@ public final class BackupCoverage {
   public static Optional<String> findMissingGroups(ClientBundle administrator) throws IOException {
     List<Integer> groups = administrator.groups().stream().map(GroupAccess::getGroup).toList();
     Set<Integer> missingGroups = new TreeSet<>();
+    List<Placement> placements = new ArrayList<>();
     try (AdministratorSession session =
         new AdministratorSession(administrator, groups, line -> {})) {
       for (TransferPort.Reply reply :
           session
               .callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null))
               .values()) {
+        placements.add(reply.placement());
         reply.placement().shards().forEach(shard -> missingGroups.addAll(shard.groups()));
       }
     }
@@ -42,8 +46,9 @@ public final class BackupCoverage {
             .map(access -> access.descriptor().wormholeKeys())
             .distinct()
             .count();
+    int servingGroup = RosterMarkers.selectServingGroup(groups, placements);
     long missingCellCount =
-        RosterMarkers.listOccupiedCells(fetchRoster(administrator, groups.get(0))).size()
+        RosterMarkers.listOccupiedCells(fetchRoster(administrator, servingGroup)).size()
             - knownCellCount;
     return missingCellCount > 0
         ? Optional.of("the groups of cellCount=" + missingCellCount + " added cells")

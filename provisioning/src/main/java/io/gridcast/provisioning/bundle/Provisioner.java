@@ -6,7 +6,6 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.SendOptions;
-import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
@@ -23,7 +22,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Adds and revokes clients, both in the administrator's directory and in the running groups. */
 public final class Provisioner {
@@ -99,19 +97,8 @@ public final class Provisioner {
       placements.checkAnswer(cell);
       placements.checkKeysArePublished(cell);
     }
-    // Every roster has the cells' markers, but a moving group may be paused.
-    Set<Integer> movingGroups =
-        inventory.placements().values().stream()
-            .flatMap(placement -> placement.assignments().stream())
-            .filter(assignment -> assignment.phase() != GroupAssignment.Phase.COMPLETE)
-            .map(GroupAssignment::group)
-            .collect(Collectors.toSet());
     fetchRosters(
-        List.of(
-            listGroups().stream()
-                .filter(group -> !movingGroups.contains(group))
-                .findFirst()
-                .orElse(0)));
+        List.of(RosterMarkers.selectServingGroup(listGroups(), inventory.placements().values())));
     placements.checkCoverage();
   }
 

@@ -3,10 +3,14 @@ package io.gridcast.provisioning.bundle;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.grid.application.ConsoleMarkers;
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Roster entries that record what every copy of the administrator's directory must know. Like
@@ -44,6 +48,23 @@ public final class RosterMarkers {
       }
     }
     return cells;
+  }
+
+  /**
+   * Returns the group to ask for the cells' markers. Every roster has them, but a moving group may
+   * be paused, so it is selected only if all {@code groups} are moving.
+   */
+  public static int selectServingGroup(List<Integer> groups, Collection<Placement> placements) {
+    Set<Integer> movingGroups =
+        placements.stream()
+            .flatMap(placement -> placement.assignments().stream())
+            .filter(assignment -> assignment.phase() != GroupAssignment.Phase.COMPLETE)
+            .map(GroupAssignment::group)
+            .collect(Collectors.toSet());
+    return groups.stream()
+        .filter(group -> !movingGroups.contains(group))
+        .findFirst()
+        .orElse(groups.get(0));
   }
 
   /** Returns whether {@code client} is a console with a read-only marker of its own. */
