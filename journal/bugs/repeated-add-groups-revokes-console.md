@@ -10,4 +10,6 @@
 
 **Cost.** To replace a console's key, omit `--groups`.
 
+**Later.** That kept a stolen key valid, so [readded-console-keeps-stolen-key](readded-console-keeps-stolen-key.md) narrowed it to the repeat of the last addition.
+
 **Test.** `OutdatedDirectoryIT.repeatedAdditionOfGroupsKeepsTheKey`.

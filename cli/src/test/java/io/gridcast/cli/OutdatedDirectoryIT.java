@@ -2,6 +2,7 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
@@ -15,6 +16,7 @@ import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.GroupAddition;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -142,10 +144,30 @@ class OutdatedDirectoryIT {
     ClientBundle inService = readBundle(fleet, "console-5");
 
     runCommand(0, fleet, "client add --console 5 --groups 1");
+    runCommand(2, fleet, "client add --console 5 --groups 1").waitForNotice("omit --groups");
+    // The state after a command that has failed before the groups confirmed it.
+    new GroupAddition(Deployment.open(fleet).getClientRegistry(), ClientId.ofConsole(5), List.of(1))
+        .writeFile(/* isConfirmed= */ false);
     runCommand(0, fleet, "client add --console 5 --groups 1");
 
     assertThat(listUsableGroups(inService)).containsExactly(0);
     assertThat(listUsableGroups(readBundle(fleet, "console-5"))).containsExactly(0, 1);
+  }
+
+  /** After a restore with new keys, the groups have the console and the directory has no bundle. */
+  @ParameterizedTest
+  @CsvSource({"true,7", "false,8"})
+  void addingAConsoleAgainWithItsGroupsReplacesTheKey(boolean hasBundle, int console)
+      throws Exception {
+    String command = "client add --groups 0,1 --console " + console;
+    runCommand(0, fleet, command);
+    ClientBundle stolen = readBundle(fleet, "console-" + console);
+    Path directory = hasBundle ? fleet : copyDirectory(originalFleet);
+
+    runCommand(0, directory, command);
+
+    assertThat(listUsableGroups(stolen)).isEmpty();
+    assertThat(listUsableGroups(readBundle(directory, "console-" + console))).containsExactly(0, 1);
   }
 
   @Test

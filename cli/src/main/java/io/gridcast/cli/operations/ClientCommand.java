@@ -6,6 +6,7 @@ import io.gridcast.cli.DeploymentOption;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.GroupAddition;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.bundle.RosterMarkers;
 import io.gridcast.provisioning.config.ConfigurationException;
@@ -52,7 +53,7 @@ public final class ClientCommand {
       name = "add",
       description = {
         "Issue a client's bundle with a new key, and print its path.",
-        "An earlier bundle is revoked first. With --groups, a console keeps its key. Needs the ordinary network."
+        "An earlier bundle is revoked first. A console that only gains --groups keeps its key. Needs the ordinary network."
       })
   static final class Add extends OperatorCommand {
     @Mixin private DeploymentOption directory = new DeploymentOption();
@@ -99,14 +100,21 @@ public final class ClientCommand {
       return isOffline ? Provisioner.open(deployment) : Provisioner.connect(deployment);
     }
 
-    /** Returns whether a valid bundle keeps its key. A repeat of the command must not revoke it. */
+    /** Returns whether a valid bundle keeps its key. */
     private boolean keepsKey(Provisioner provisioner, ClientId client) throws IOException {
       return client.role() == Role.CONSOLE
           && !requestedGroups.isEmpty()
           && !provisioner.isRevocationPending(client)
           && (requestedReadOnly == null
               || requestedReadOnly
-                  == new ClientList(provisioner.getDeployment()).isReadOnly(client));
+                  == new ClientList(provisioner.getDeployment()).isReadOnly(client))
+          && createAddition(provisioner, client)
+              .keepsKey(provisioner.listProvisionedGroups(client));
+    }
+
+    private GroupAddition createAddition(Provisioner provisioner, ClientId client) {
+      return new GroupAddition(
+          provisioner.getDeployment().getClientRegistry(), client, requestedGroups);
     }
 
     /**
@@ -173,10 +181,13 @@ public final class ClientCommand {
                     + " there, or first run the command without --groups for a new key")
                 .formatted(registry.getBundleFile(client), client));
       }
+      GroupAddition addition = createAddition(provisioner, client);
       if (keepsKey) {
+        addition.writeFile(/* isConfirmed= */ false);
         registry.setReadOnly(client, isReadOnly);
         printNote(client + " keeps its key; without --groups, the command revokes and replaces it");
       } else {
+        addition.deleteFile();
         provisioner.recordReadOnly(client, isReadOnly, groups);
       }
       deployment.issueClientBundle(client, List.copyOf(groups));
@@ -186,6 +197,9 @@ public final class ClientCommand {
             client + " is provisioned, and any earlier bundle revoked, from its first message on");
       } else {
         provisioner.announceRosters(announcedGroups);
+      }
+      if (keepsKey) {
+        addition.writeFile(/* isConfirmed= */ true);
       }
       printLine(registry.getBundleFile(client).toString());
     }
