@@ -594,6 +594,9 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 
 ### Found in release 0.4.0, or in its fixes
 
+- [After a restore with new keys, `client add --groups` refused an added console](bugs/new-keys-restore-refuses-console-add.md)
+- [A paused group 0 stopped the backup of all groups](bugs/paused-group-blocks-backup.md)
+- [Adding a stolen console again kept its key](bugs/readded-console-keeps-stolen-key.md)
 - [`FleetClient` followed every group for a filter on one substation](bugs/fleet-filter-follows-all-groups.md)
 - [A replay ended the active alarm of a measurement](bugs/replay-ends-measurement-alarm.md)
 - [`client rotate` stopped a console's commands and released its selections](bugs/rotation-stops-console-commands.md)
