@@ -7,7 +7,7 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 | A last write that is destroyed whole on enough hosts drops a commit. | Reproduced with 4 hosts, and fixed by the [stored position](bugs/restore-recent-cell-log.md). |
 | A stop by SIGKILL writes no watermark. | True, and harmless with the stored position. |
 | Hours of full disks throttle a group, and its rejoining takes minutes. | Reproduced: after 5.5 minutes of futile starts, a throttled group was not back within 6 s. Such a group's replica now waits for space. `OutageTest.throttledGroupRejoinsWithinSecondsAfterFullDisks`. |
-| An erasure needs a `mkdir`, which a full disk refuses. | Reproduced and [fixed](bugs/returning-host-fills-disk.md). An erasure that fails for another reason is still repeated only at the next boot or wipe. |
+| An erasure needs a `mkdir`, which a full disk refuses. | Reproduced and [fixed](bugs/returning-host-fills-disk.md). An erasure that fails for another reason is [repeated with the next one](bugs/wormhole-accumulates-resources.md). |
 | `data_missing` vanishes after a join timeout. | Reproduced. A joiner that timed out now counts as blocked for the first 15 s of its next attempt. `OutageTest.blockedJoinerStaysBlockedThroughItsTimeout`. |
 | A rebuild erases a misplaced `group-G` directory. | Not reproduced. The directories of 2 groups were exchanged on all hosts for 9 rebuild intervals. Both raised `data_missing` throughout, and had every value after the exchange was undone. A group without 4 members starts no rebuild. |
 | `image_refused` shows only on its own host. | True, and unchanged. The others raise `overdue` with `lastStop=IMAGE_REFUSED`. |

@@ -19,7 +19,7 @@ inside its monitor, so the same pipe prevented the restart. A replica's pipe is 
 - A note could appear after the `ready` that it should precede. `println` on standard output now waits for log lines that are under 50 ms old. JSON Lines do not, since an event can expire meanwhile.
 
 **The wormhole** does not use the class, which would add 150 lines to the trusted code. Its log is a regular file, and it already had a log thread. Two lines bypassed that thread on
-the event loop, one of them at a replica's malformed call; they now use it, at no growth. Its queue has no bound. It gets a line for each change of role and each incarnation that sends a malformed call.
+the event loop, one of them at a replica's malformed call; they now use it, at no growth. Its queue [keeps 4,096 lines](bugs/wormhole-accumulates-resources.md). It gets a line for each change of role and each incarnation that sends a malformed call.
 
 **Not covered.** The JVM writes its own warnings directly to the descriptor.
 

@@ -13,9 +13,15 @@ import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -116,6 +122,82 @@ class HostFaultTest {
     } finally {
       runProgram("umount", "--lazy", mountPoint.toString());
     }
+  }
+
+  @Test
+  void diskWithoutInodesHasNoFreeSpace() throws Exception {
+    WormholeConfig config = cell.configs.get(0);
+    Path mountPoint = Files.createDirectories(config.replicasDirectory());
+    assumeTrue(
+        runProgram("mount", "-t", "tmpfs", "-o", "nr_inodes=16", "tmpfs", mountPoint.toString()),
+        "this user cannot mount a tmpfs");
+    try {
+      ReplicaDirectories directories = new ReplicaDirectories(config, Runnable::run);
+      ReplicaEndpoint endpoint = new ReplicaEndpoint(0, 0);
+      directories.createDirectory(endpoint);
+      assertThat(directories.getFreeBytes()).isPositive();
+
+      for (int count = 0; mountPoint.resolve("filler-" + count).toFile().mkdir(); count++) {
+        // Takes the remaining inodes.
+      }
+      directories.createDirectory(endpoint);
+      assertThat(directories.getFreeBytes()).isZero();
+
+      Files.delete(mountPoint.resolve("filler-0"));
+      directories.createDirectory(endpoint);
+      assertThat(directories.getFreeBytes()).isPositive();
+    } finally {
+      runProgram("umount", "--lazy", mountPoint.toString());
+    }
+  }
+
+  @Test
+  void failedErasureIsRepeatedWithTheNextOne() throws Exception {
+    WormholeConfig config = cell.configs.get(0);
+    Queue<Runnable> erasures = new ArrayDeque<>();
+    ReplicaDirectories directories = new ReplicaDirectories(config, erasures::add);
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(0, 0);
+    Path trash = config.replicasDirectory().resolve("trash");
+    directories.createDirectory(endpoint);
+    directories.eraseDirectory(endpoint);
+    Path hiddenTrash = Files.move(trash, trash.resolveSibling("hidden"));
+    Files.createFile(trash); // The tree's path now fails with ENOTDIR.
+    erasures.remove().run();
+    Files.delete(trash);
+    Files.move(hiddenTrash, trash);
+
+    directories.createDirectory(endpoint);
+    directories.eraseDirectory(endpoint);
+    erasures.forEach(Runnable::run);
+
+    assertThat(trash).isEmptyDirectory();
+  }
+
+  @Test
+  void hungLogKeepsABoundedNumberOfLines() throws Exception {
+    PrintStream standardError = System.err;
+    CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+    List<String> lines = Collections.synchronizedList(new ArrayList<>());
+    System.setErr(
+        new PrintStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void println(String line) {
+            diskRecovery.join();
+            lines.add(line);
+          }
+        });
+    try {
+      for (int count = 0; count < 100_000; count++) {
+        SystemPorts.enqueueLogLine("number=" + count);
+      }
+      diskRecovery.complete(null);
+      waitUntil(() -> List.copyOf(lines).stream().anyMatch(line -> line.endsWith("=99999")));
+    } finally {
+      diskRecovery.complete(null);
+      System.setErr(standardError);
+    }
+
+    assertThat(lines.size()).isLessThan(5000);
   }
 
   @Test

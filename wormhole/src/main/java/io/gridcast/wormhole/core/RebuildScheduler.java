@@ -212,7 +212,10 @@ final class RebuildScheduler {
     }
   }
 
-  /** The replicas of a dead host are silent too; they need a restart, not a wipe of every shard. */
+  /**
+   * The replicas of a dead host or an ended boot are silent too; they need a restart, not a wipe of
+   * every shard.
+   */
   private void checkAccusations(ShardState shard, int slotIndex) {
     SlotState slot = shard.slots[slotIndex];
     SlotId id = new SlotId(shard.id, slotIndex);
@@ -222,8 +225,11 @@ final class RebuildScheduler {
       accusedSinceNanos.remove(id);
     } else if (log.getHeardAtNanos(slotIndex)
         > accusedSinceNanos.computeIfAbsent(id, key -> nowNanos)) {
+      long incarnation = slot.current.incarnation;
       proposeCommand(
-          new Command.MarkSuspect(shard.id, slotIndex, slot.current.incarnation, reason.get()));
+          slot.current.bootId == log.getLastBootId(slotIndex)
+              ? new Command.MarkSuspect(shard.id, slotIndex, incarnation, reason.get())
+              : new Command.Stop(shard.id, slotIndex, incarnation, StopCause.HOST_RESTARTED));
     }
   }
 

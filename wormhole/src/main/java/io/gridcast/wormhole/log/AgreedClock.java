@@ -25,6 +25,7 @@ final class AgreedClock {
 
   private long offsetMicros;
   private long slewedOffsetMicros;
+  private long slewedAtNanos;
   private long savedEpochMicros;
   private long savedOffsetMicros;
 
@@ -41,6 +42,10 @@ final class AgreedClock {
     offsetMicros = decoder.getLong();
     if (!Arrays.equals(saved, encodeFile()) || storage.isCopy(FILE_NAME)) {
       epochMicros = 0;
+    }
+    slewedAtNanos = ports.getNanos();
+    if (isKnown() && ports.getSyncedMicros() > 0) {
+      slewedAtNanos -= Math.max(0, getMicros() - ports.getSyncedMicros()) * 1000;
     }
   }
 
@@ -75,11 +80,29 @@ final class AgreedClock {
 
   /** An adopted reading counts toward the limit, or the slews of all hosts would add up. */
   void slewToward(long wallMicros, long elapsedNanos) {
-    long maxMicros = elapsedNanos * Budgets.MAX_CLOCK_SLEW_PPM / 1_000_000_000;
+    long maxMicros = computeMaxSlewMicros(elapsedNanos);
     long adoptedMicros = Math.max(0, offsetMicros - slewedOffsetMicros);
     long maxForwardMicros = Math.max(0, maxMicros - adoptedMicros);
     offsetMicros += Math.max(-maxMicros, Math.min(maxForwardMicros, wallMicros - getMicros()));
     slewedOffsetMicros = offsetMicros;
+    slewedAtNanos = ports.getNanos();
+  }
+
+  /**
+   * Makes the backward slews that this host has missed while it was paused or down. The others
+   * would otherwise adopt its reading, and step forward. The peers' wall clocks are not known yet.
+   */
+  void applyMissedSlew(long slewIntervalNanos) {
+    long missedNanos = ports.getNanos() - slewedAtNanos - slewIntervalNanos;
+    if (missedNanos > slewIntervalNanos) {
+      long leadMicros = Math.max(0, getMicros() - ports.getWallMicros());
+      offsetMicros -= Math.min(leadMicros, computeMaxSlewMicros(missedNanos));
+      slewedAtNanos += missedNanos;
+    }
+  }
+
+  private static long computeMaxSlewMicros(long elapsedNanos) {
+    return elapsedNanos / 1000 * Budgets.MAX_CLOCK_SLEW_PPM / 1_000_000;
   }
 
   private void saveIfChanged() {

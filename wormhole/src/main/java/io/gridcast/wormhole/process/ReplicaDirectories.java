@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -13,12 +14,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Creates replicas' directories, and passes those that are discarded to the eraser. */
 final class ReplicaDirectories {
+
+  /** It covers a replica's start, and ends by itself because a full disk can postpone the next. */
+  private static final long INODE_CHECK_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final FlushFile flushFile;
 
@@ -31,6 +38,10 @@ final class ReplicaDirectories {
   private final Path spareDirectory;
 
   private final AtomicInteger waitingTreeCount = new AtomicInteger();
+  private final Queue<Path> failedErasures = new ConcurrentLinkedQueue<>();
+
+  /** Until then the disk counts as full, since it has refused a new file. */
+  private volatile long fullUntilNanos = Long.MIN_VALUE;
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
     this.config = config;
@@ -64,6 +75,7 @@ final class ReplicaDirectories {
   /** Creates the endpoint's directory unless it exists. This makes an earlier erasure durable. */
   void createDirectory(ReplicaEndpoint endpoint) throws IOException {
     createPrivateDirectory(config.replicasDirectory());
+    checkFreeInodes();
     Files.createDirectories(config.getReplicaDirectory(endpoint));
     DataFile.syncDirectory(config.replicasDirectory());
   }
@@ -73,7 +85,23 @@ final class ReplicaDirectories {
   }
 
   long getFreeBytes() {
-    return config.replicasDirectory().toFile().getUsableSpace();
+    return BootClock.getNanos() < fullUntilNanos
+        ? 0
+        : config.replicasDirectory().toFile().getUsableSpace();
+  }
+
+  /** The JDK cannot count inodes, and the event loop must not wait for a write to the disk. */
+  private void checkFreeInodes() {
+    Path file = config.replicasDirectory().resolve("inode-check");
+    try {
+      Files.deleteIfExists(file);
+      Files.delete(Files.createFile(file));
+      fullUntilNanos = Long.MIN_VALUE;
+    } catch (IOException e) {
+      if (String.valueOf(e.getMessage()).contains("No space left")) {
+        fullUntilNanos = BootClock.getNanos() + INODE_CHECK_LIFETIME_NANOS;
+      }
+    }
   }
 
   synchronized void eraseDirectory(ReplicaEndpoint endpoint) throws IOException {
@@ -85,6 +113,9 @@ final class ReplicaDirectories {
     Path container = createPrivateDirectory(trashDirectory).resolve("erased-" + UUID.randomUUID());
     Files.move(createPrivateDirectory(spareDirectory), container, StandardCopyOption.ATOMIC_MOVE);
     Files.move(root, container.resolve("data"), StandardCopyOption.ATOMIC_MOVE);
+    for (int count = failedErasures.size(); count > 0; count--) {
+      startErasure(failedErasures.remove());
+    }
     startErasure(container);
     tryCreateSpareDirectory();
   }
@@ -102,7 +133,9 @@ final class ReplicaDirectories {
     eraser.execute(
         () -> {
           waitingTreeCount.decrementAndGet();
-          TreeEraser.eraseTree(root, waitingTreeCount::get);
+          if (!TreeEraser.eraseTree(root, waitingTreeCount::get) && !Files.notExists(root)) {
+            failedErasures.add(root);
+          }
           tryCreateSpareDirectory();
         });
   }

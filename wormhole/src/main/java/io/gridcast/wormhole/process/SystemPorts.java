@@ -29,7 +29,10 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +41,18 @@ final class SystemPorts implements WormholePorts {
   /** Beyond this backlog a certificate is dropped, and its clients ask again. */
   private static final int MAX_QUEUED_SIGNATURES = 2048;
 
-  private static final Executor LOG_WORKER = EventLoop.startWorker("log");
+  /** While the log's disk hangs, older lines than these are dropped. */
+  private static final int MAX_QUEUED_LOG_LINES = 4096;
+
+  private static final Executor LOG_WORKER =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED_LOG_LINES),
+          task -> EventLoop.createThread("log", task),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
 
   private final WormholeConfig config;
   private final EventLoop loop;

@@ -58,8 +58,8 @@ final class TreeEraser {
     this.waitingTreeCount = waitingTreeCount;
   }
 
-  /** Erases {@code root}, which no replica can write. The next boot retries after a failure. */
-  static void eraseTree(Path root, IntSupplier waitingTreeCount) {
+  /** Erases {@code root}, which no replica can write. Returns false after a failure. */
+  static boolean eraseTree(Path root, IntSupplier waitingTreeCount) {
     try {
       TreeEraser eraser = new TreeEraser(root, waitingTreeCount);
       boolean found = true;
@@ -73,8 +73,10 @@ final class TreeEraser {
         }
       }
       Files.delete(root);
+      return true;
     } catch (IOException | DirectoryIteratorException e) {
       System.err.println("wormhole: cannot erase directory=" + root + ": " + e);
+      return false;
     }
   }
 

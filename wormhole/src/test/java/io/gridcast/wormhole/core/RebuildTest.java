@@ -100,6 +100,26 @@ class RebuildTest {
     assertThat(cell.hosts.get(6).erasedCount).isEqualTo(2);
   }
 
+  /** The host answers at once, but needs seconds to apply the log and restart its replica. */
+  @Test
+  void silenceOfAnIncarnationOfAnEarlierBootCausesNoWipe() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    SimulatedHost host = cell.getFollower(1);
+    cell.runTraffic(0, 3000);
+    host.crash();
+    host.storage = new MemoryStorage();
+    host.syncNanos = 1_000_000_000;
+    host.start();
+    cell.runFor(100);
+
+    sendAccusations(
+        cell, 0, host.index, IntStream.range(0, 7).filter(slot -> slot != host.index).toArray());
+    cell.runFor(20_000);
+
+    assertThat(cell.isComplete()).isTrue();
+    assertThat(host.launches).extracting(ReplicaLaunch::wipesDirectory).containsOnly(false);
+  }
+
   @Test
   void rebuildsEverySlotWithinSevenIntervals() {
     SimulatedCell cell = SimulatedCell.startCell(1, 3, 6);

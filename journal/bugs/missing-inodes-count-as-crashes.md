@@ -1,0 +1,14 @@
+# Exits on a disk without inodes counted as crashes
+
+**Found by.** An independent tester (a model), on real hosts: the exits raised `crash_loop`, which makes a slot a suspect.
+
+**Cause.** The wormhole judged a full disk by its free bytes alone.
+
+**Fix.** The JDK cannot count inodes, so each start of a replica creates a file, off the event loop. After ENOSPC the disk counts as full for 30 s, or until a later start succeeds.
+The first exit still counts as a crash, and it takes three to make a suspect.
+
+**Not traced.** In that run one wormhole also kept exiting.
+
+**Cost.** One file is created and deleted at each start.
+
+**Test.** `HostFaultTest.diskWithoutInodesHasNoFreeSpace`, which failed before. The tester's run was not repeated.
