@@ -175,6 +175,7 @@ The [bug entries](#bugs) follow the design entries.
 
 ### Reviews after release 0.4.0
 
+- [Where the fleet's time goes](time-breakdown.md)
 - [The checks that are made at a vote](checks-at-a-vote.md)
 - [Leads on the clients that needed no change](client-leads.md)
 - [Leads on extensions and verified calls](extension-leads.md)
