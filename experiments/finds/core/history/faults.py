@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cell import ALL_HOSTS, CLIENT_NODE, HOST_COUNT, Cell, RecoveryError
-from cell import capture_command, list_process_trees, pause_processes, run_command, send_signal
+from cell import capture_command, list_process_trees, pause_processes, read_arguments, run_command, send_signal
 
 # Up to 3 of these run at once. None loses a disk.
 TRANSIENT_FAULTS = (
@@ -84,6 +84,10 @@ REPLICA_CLASS = ("ReplicaMain", "ScheduledAttackMain")
 WORMHOLE_CLASS = ("WormholeMain",)
 # `group move` prints these in this order.
 MOVE_STEP_TEXTS = ("staging:", "freezing group=", "freezing group=", "freezing group=", "serves it after", "serves it after")
+# `--moves` runs these in a random order.
+MOVE_KILLS = ("kill_move_command", "kill_move_source", "kill_move_target", "kill_move_hosts")
+# An undisturbed move of the workload's groups takes about this long, with the start of its 2 JVMs.
+MOVE_DURATION_S = 5
 MAX_ADDED_GROUP_COUNT = 2
 MAX_REPETITION_S = 180
 
@@ -98,6 +102,7 @@ class FaultInjector:
         self._rollout_count = 0
         self._added_group_count = 0
         self._move_lock = threading.RLock()
+        self._move_shards: dict[str, int] = {}
         self._shards = {group["group"]: group["shard"] for group in cell.wait_for_members()["groups"]}
         self.backup_directory = cell.directory / "backup"
 
@@ -249,18 +254,22 @@ class FaultInjector:
             time.sleep(5)
         raise RecoveryError(f"command={arguments} failed for {MAX_REPETITION_S} s: {result.stderr.strip()[-400:]}")
 
-    def _move_group(self, interruption: Callable[[subprocess.Popen[str]], str] | None, is_at_adoption: bool = False) -> str:
-        """Runs `group move`, calls interruption at the adoption or at a random step, and repeats the command unless it succeeds."""
+    def _move_group(self, interruption: Callable[[subprocess.Popen[str]], str] | None, is_at_adoption: bool = False, is_timed: bool = False) -> str:
+        """Runs `group move`, calls interruption at the adoption, a random time or a random step, and repeats the command unless it succeeds."""
         with self._move_lock:
             group = self._random.choice(list(self._shards))
             shard = self._random.choice([item for item in range(self._cell.settings.shard_count) if item != self._shards[group]] or [0])
+            self._move_shards = {"source": self._shards[group], "target": shard}
             arguments = ("group", "move", "--group", group, "--shard", shard)
             command, start_s, parameters = self._cell.get_administrator_command(*arguments), time.monotonic(), ""
             wormhole_pids = self._cell.list_jvm_pids(ALL_HOSTS, WORMHOLE_CLASS)
             with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True) as process:
                 try:
                     lines, step_text = [], "freezing group=" if is_at_adoption else self._random.choice(MOVE_STEP_TEXTS)
-                    if interruption:
+                    if interruption and is_timed:
+                        self._sleep_between(0.5, MOVE_DURATION_S)
+                        parameters = f"after_s={time.monotonic() - start_s:.2f} is_running={process.poll() is None} {interruption(process)}"
+                    elif interruption:
                         while not lines or (lines[-1] and step_text not in lines[-1] and MOVE_STEP_TEXTS[-1] not in lines[-1]):
                             lines.append(process.stdout.readline())
                         if is_at_adoption:
@@ -268,7 +277,7 @@ class FaultInjector:
                             send_signal(wormhole_pids, signal.SIGSTOP)
                         else:
                             self._sleep_between(0, self._random.choice([0, 0.1, 0.5, 1]))
-                        parameters = f"after={lines[-1].strip()[-60:]!r} {interruption(process)}"
+                        parameters = f"after={lines[-1].strip()[-60:]!r} is_running={process.poll() is None} {interruption(process)}"
                     lines += process.stdout.readlines()
                     process.wait()
                 finally:
@@ -303,6 +312,31 @@ class FaultInjector:
 
     def _inject_during_move(self, name: str) -> str:
         return self._move_group(lambda _process: self.inject_fault(name) or "")
+
+    def _kill_in_move(self, kill: Callable[[subprocess.Popen[str]], str]) -> str:
+        """A third of the kills are at a uniform time. The others follow a step, since the pause is a small part of a move."""
+        return self._move_group(kill, is_timed=self._random.random() < 1 / 3)
+
+    def _kill_shard(self, role: str) -> str:
+        start_s, shard = time.monotonic(), self._move_shards[role]
+        replicas = {pid: read_arguments(pid) for pid in self._cell.list_jvm_pids(ALL_HOSTS, REPLICA_CLASS)}
+        pids = [pid for pid, arguments in replicas.items() if ("--shard", str(shard)) in itertools.pairwise(arguments)]
+        send_signal(pids, signal.SIGKILL)
+        self.record_window("kill_replicas", f"{shard=} process_count={len(pids)}", start_s)
+        return role
+
+    def kill_move_command(self) -> str:
+        return self._kill_in_move(lambda process: send_signal(list_process_trees([process.pid]), signal.SIGKILL) or "SIGKILL")
+
+    def kill_move_source(self) -> str:
+        return self._kill_in_move(lambda _process: self._kill_shard("source"))
+
+    def kill_move_target(self) -> str:
+        return self._kill_in_move(lambda _process: self._kill_shard("target"))
+
+    def kill_move_hosts(self) -> str:
+        name = self._random.choice(["kill_cell", "power_off_cell"])
+        return self._kill_in_move(lambda _process: self.inject_fault(name) or name)
 
     def kill_cell_during_move(self) -> str:
         return self._inject_during_move("kill_cell")

@@ -184,7 +184,9 @@ class GroupAnalysis:
             return bool(result_id or (stop_state and call.operation == "cancel"))
         if result_id or stop_state == STOPPED:
             return False
-        if call.reply == (ALREADY_CLAIMED,) or "has claimed it" in call.error:
+        if call.reply == (ALREADY_CLAIMED,):  # A new epoch may have withdrawn a claim of an earlier command.
+            return bool(is_claimed) or self.may_span_epochs(self.model.commands[call.substation, call.key].call, call)
+        if "has claimed it" in call.error:
             return bool(is_claimed)
         return not is_claimed and self._has_expired(self.model.commands[call.substation, call.key], call)
 
