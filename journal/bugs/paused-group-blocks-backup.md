@@ -8,6 +8,9 @@
 
 **Fix.** It reads them from the first group that is not moving, as the other commands do.
 
-**Cost.** None. If every group of the bundle is paused, nothing can prove that the bundle is complete, so the backup needs `--groups`.
+**Cost.** None.
 
-**Test.** `RosterMarkersTest`.
+**Open.** If every group of the bundle is paused, nothing can prove that the bundle is complete, so the backup needs `--groups`. A frozen group must not simply answer the query:
+that uses a sequence number which the target lacks, so a `client revoke` that met a move's pause would hang afterwards. It needs a query without a session.
+
+**Tests.** `RosterMarkersTest`. `MoveRecoveryScenarioTest.pausedGroupListsItsRoster` is expected to fail.

@@ -94,6 +94,29 @@ class AdoptionAttackTest {
     assertAllClientsAreServed(scenario);
   }
 
+  /** The restored sessions lack the administrator's, so its orders are next once more. */
+  @Test
+  void ordersThatAreReplayedAfterARestoreHaveNoEffect() {
+    SimulatedDirectory disk = new SimulatedDirectory(DiskDevice.createFaultless());
+    BackupCell source = new BackupCell(1);
+    source.writeValues(BackupCell.KEY_COUNT, 1);
+    BackupClient exporter = source.startClient(BackupCell.ADMINISTRATOR);
+    ShardBackup backup = exporter.startBackup(disk);
+    assertThat(exporter.waitForTransfer()).isNull();
+    BackupCell target = new BackupCell(101, Attack.createDefault(AttackKind.REPLAY_ORDERS));
+    target.scenario.cell.runFor(60 * Nanos.SECOND); // Its clock must pass the snapshot's time.
+
+    BackupClient importer = target.startClient(BackupCell.ADMINISTRATOR);
+    importer.startRestore(disk, backup.listSnapshots().get(0));
+
+    assertThat(importer.waitForTransfer()).isNull();
+    target.assertValues(1);
+    target.writeValues(BackupCell.KEY_COUNT, 2);
+    target.scenario.cell.runFor(15 * Nanos.SECOND);
+    assertThat(target.countActions(AttackKind.REPLAY_ORDERS)).isPositive();
+    target.assertValues(2);
+  }
+
   @Test
   void restartedTargetRefusesToFreeze() {
     Scenario scenario = startTwoShards(1, AttackKind.REPLAY_ORDERS);

@@ -7,6 +7,7 @@ import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.AttackOrder;
 import io.gridcast.hostile.HostileReplica;
 import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.attack.HostileWrapper;
@@ -19,6 +20,7 @@ import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.backup.GroupMove;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 
@@ -28,6 +30,7 @@ abstract class GrowthFixture implements AutoCloseable {
   static final List<AttackKind> ATTACKS =
       List.of(AttackKind.CORRUPT_STATE, AttackKind.LIE, AttackKind.FALSE_ACK);
 
+  final List<HostileReplica> hostileReplicas = new ArrayList<>();
   Scenario scenario;
   SharedPlacement placements;
   MoveClient administrator;
@@ -35,7 +38,9 @@ abstract class GrowthFixture implements AutoCloseable {
   @AfterEach
   @Override
   public void close() {
-    scenario.environment.close();
+    if (scenario != null) {
+      scenario.environment.close();
+    }
   }
 
   void startCell(long seed, int groupsPerShard, boolean isVerified, List<AttackKind> kinds) {
@@ -61,6 +66,7 @@ abstract class GrowthFixture implements AutoCloseable {
       return;
     }
     List<Attack> attacks = kinds.stream().map(Attack::createDefault).toList();
+    List<SignedRequest> recordedOrders = new ArrayList<>();
     for (SimulatedShard shard : scenario.cell.getShards()) {
       List<Integer> slots = List.of(2 * shard.getId(), 2 * shard.getId() + 1);
       shard.setWrapperFactory(
@@ -68,7 +74,8 @@ abstract class GrowthFixture implements AutoCloseable {
             if (!slots.contains(replica.getSlot())) {
               return ReplicaWrapper.NONE;
             }
-            HostileReplica hostile = new HostileReplica();
+            HostileReplica hostile = new HostileReplica(recordedOrders);
+            hostileReplicas.add(hostile);
             shard.compromiseReplica(replica);
             hostile.setOrder(
                 new AttackOrder(replica.getIncarnation(), attacks, false, slots, 50, seed));

@@ -1,21 +1,34 @@
 package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.client.SendOptions;
+import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Placement;
 import io.gridcast.replica.GroupCounters;
+import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SharedPlacement;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedImages;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.AccessLink;
+import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.backup.GroupMove;
+import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.EnumSet;
 import java.util.List;
@@ -25,17 +38,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move ends with one owner and every confirmed write, whatever interrupts or undoes it. */
 class MoveRecoveryScenarioTest extends GrowthFixture {
-  /** One move for each step, which the fault interrupts there. */
+  private static final List<Integer> RESTORED_HOSTS = List.of(0, 1);
+
   @ParameterizedTest
-  @ValueSource(strings = {"command", "source", "target", "hosts", "power"})
+  @ValueSource(strings = {"command", "source", "target", "hosts", "power", "disks"})
   void survivesFaultAtEachStep(String fault) {
     startCell(1, 1, false, List.of());
+    injectFaultAtEachStep(fault);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"command", "power"})
+  void survivesFaultAtEachStepBesideReplayedOrders(String fault) {
+    startCell(1, 1, false, List.of(AttackKind.REPLAY_ORDERS, AttackKind.LIE));
+    scenario.environment.usePreemptiveTransfers();
+    injectFaultAtEachStep(fault);
+    assertThat(hostileReplicas)
+        .anyMatch(
+            replica ->
+                replica.createReport(0).actionCounts().getOrDefault(AttackKind.REPLAY_ORDERS, 0L)
+                    > 0);
+  }
+
+  /** One move for each step, which the fault interrupts there. */
+  private void injectFaultAtEachStep(String fault) {
     scenario.workload.setRate(20);
     int target = 0;
     for (GroupMove.Step step :
         EnumSet.range(GroupMove.Step.ANNOUNCING, GroupMove.Step.COMPLETING)) {
       int source = target;
       target = 1 - source;
+      if (fault.equals("disks")) {
+        RESTORED_HOSTS.forEach(scenario.faults::saveBackup);
+      }
       signMove(target);
       GroupMove move = pauseMoveAt(step);
       switch (fault) {
@@ -45,6 +80,12 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
         }
         case "hosts" -> killAllWormholes();
         case "power" -> cutAllPower();
+        case "disks" -> {
+          List<Fault> outages =
+              Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
+          RESTORED_HOSTS.forEach(host -> scenario.faults.loseHostDisk(host, true));
+          outages.forEach(Fault::end);
+        }
         default -> {
           int shard = fault.equals("source") ? source : target;
           Faults.ALL_HOSTS.forEach(slot -> scenario.faults.killReplica(shard, slot));
@@ -84,6 +125,79 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     }
     scenario.workload.getClients().forEach(client -> client.getProcess().resume());
     finishRun();
+  }
+
+  @Test
+  void outlastsLastCopyThatIsSlowerThanTheProgressTimeout() {
+    startCell(1, 1, false, List.of());
+    signMove(1);
+    GroupMove move = pauseMoveAt(GroupMove.Step.FREEZING);
+    SimulatedClient writer = scenario.workload.getClients().get(0);
+    for (int key = 0; key < TestMessage.KEY_COUNT; key++) {
+      byte[] padding = scenario.environment.getRandom().nextBytes(12_000);
+      writer.submitMessage(
+          Operation.Kind.UPDATE, TestMessage.Action.PUT, key, padding, SendOptions.DEFAULT);
+      scenario.cell.runFor(50 * Nanos.MILLISECOND);
+    }
+    scenario.waitForConvergence();
+    LinkNetwork links = scenario.environment.getLinks();
+    links.setAccessLink(administrator.process.getMachine(), new AccessLink(256_000, 0));
+
+    administrator.process.resume();
+    scenario.cell.runFor(125 * Nanos.SECOND);
+
+    assertThat(move.getStep()).isEqualTo(GroupMove.Step.FREEZING);
+    links.setAccessLink(administrator.process.getMachine(), new AccessLink(1_000_000_000, 0));
+    waitForStep(move, GroupMove.Step.COMPLETE);
+  }
+
+  @Test
+  void resumesOnceBothShardsHaveActivatedAVersion() {
+    GroupMove move = activateVersionInPause();
+
+    activatePinnedVersion(0);
+
+    waitForStep(move, GroupMove.Step.COMPLETE);
+    finishRun();
+  }
+
+  @Test
+  @ExpectedFailure("activation-prolongs-move-pause")
+  void resumesWhileOnlyTheTargetHasActivatedAVersion() {
+    activateVersionInPause();
+    assertThat(countServingShards()).isOne();
+  }
+
+  /** Without the roster, `backup` cannot tell whether its bundle has the groups of all cells. */
+  @Test
+  @ExpectedFailure("paused-group-blocks-backup")
+  void pausedGroupListsItsRoster() {
+    startCell(1, 1, false, List.of());
+    signMove(1);
+    pauseMoveAt(GroupMove.Step.ADOPTING);
+    BackupClient client = new BackupClient(scenario, BackupCell.ADMINISTRATOR);
+
+    assertThatCode(() -> client.callGroup(new Operation(Operation.Kind.LIST_ROSTER, new byte[0])))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("stale-placement-founds-other-groups")
+  void replicasAgreeAfterFormatIfOneHostHasMissedAMove() {
+    scenario =
+        new Scenario(
+            CellSettings.DEFAULT.withLayout(new CellSettings.Layout(2, 1, false)),
+            1,
+            environment -> {
+              environment.useSharedPlacement();
+              SharedPlacement shared = environment.findSharedPlacement().orElseThrow();
+              Placement moved =
+                  shared.signAssignment(
+                      new GroupAssignment(0, 2, 0, 1, GroupAssignment.Phase.COMPLETE));
+              Faults.ALL_HOSTS.stream().skip(1).forEach(host -> shared.offerToHost(host, moved));
+            });
+    scenario.sendMessages(50);
+    scenario.assertTimely();
   }
 
   @Test
@@ -197,6 +311,34 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     scenario.workload.submitMessage(client);
     scenario.waitUntil("the result", () -> client.getResultCount() > 0);
     assertThat(listPausedCounters()).isEmpty();
+  }
+
+  /** Lets the command run for 10 s after the target alone has activated a version. */
+  private GroupMove activateVersionInPause() {
+    startCell(1, 1, true, List.of());
+    scenario.runTraffic(50, Nanos.SECOND);
+    signMove(1);
+    GroupMove move = pauseMoveAt(GroupMove.Step.ADOPTING);
+    Image image = scenario.cell.getImages().buildImage(1, false);
+    scenario.faults.pinImage(0, image);
+    scenario.waitUntil(
+        "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
+    activatePinnedVersion(1);
+    administrator.process.resume();
+    scenario.cell.runFor(10 * Nanos.SECOND);
+    return move;
+  }
+
+  private void activatePinnedVersion(int shard) {
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.orderRebuild(slot, shard, slot));
+    scenario.waitUntil(
+        "the activation",
+        () ->
+            scenario.cell.getShard(shard).getLog().getEntries().stream()
+                .anyMatch(
+                    entry ->
+                        entry instanceof LogEntry.ApplicationActivated activation
+                            && activation.version().equals(SimulatedImages.getVersion(1))));
   }
 
   /** Without the move itself, the shards end as they do when restored disks have undone it. */

@@ -93,7 +93,7 @@ public final class SharedPlacement {
     return hostPlacements[host];
   }
 
-  void offerToHost(int host, Placement placement) {
+  public void offerToHost(int host, Placement placement) {
     if (placement.supersedes(hostPlacements[host])) {
       hostPlacements[host] = placement;
     }
