@@ -11,6 +11,7 @@ import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.protocol.transfer.TransferResult;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Verifier;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -41,6 +42,11 @@ public final class TransferCalls {
         new RedialLimiter(nowNanos),
         cell,
         nowNanos);
+  }
+
+  /** Calls {@code listener} on the client's I/O thread, if the client has a placement. */
+  public static void readPlacement(GroupClient client, Consumer<Placement> listener) {
+    client.postTask(core -> Optional.ofNullable(core.findPlacement()).ifPresent(listener));
   }
 
   /** Calls {@code listener} on the client's I/O thread. */

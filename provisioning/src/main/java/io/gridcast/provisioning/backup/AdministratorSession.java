@@ -116,7 +116,10 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
     return List.copyOf(shards.values());
   }
 
-  /** Runs the transfer that {@code factory} creates until it is complete, and returns it. */
+  /**
+   * Runs the transfer that {@code factory} creates until it is complete, and returns it. It fails
+   * with the cause {@link GroupMovedException} if one of the groups leaves the shard.
+   */
   <T extends ShardTransfer> T runTransfer(
       ShardGroups shard, Disk disk, Function<ShardConnection, T> factory) {
     GroupDescriptor keys = bundle.getGroup(shard.groups.get(0)).descriptor();
@@ -142,7 +145,7 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
                   handle::wake,
                   random.nextLong()));
       T transfer = factory.apply(connection);
-      handle.start(new TransferPoller(shard.shard, connection, transfer, handle));
+      handle.start(new TransferPoller(shard, connection, transfer, handle));
       loop.getTermination().join();
       return transfer;
     }
@@ -169,14 +172,15 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
 
   /** Ends the loop once the transfer is complete. An exception of the transfer ends it too. */
   private final class TransferPoller implements Pollable {
-    private final int shard;
+    private final ShardGroups shard;
     private final ShardConnection connection;
     private final ShardTransfer transfer;
     private final CoreHandle handle;
     private long reportedNanos = BootClock.getNanos();
+    private volatile int movedGroup = -1;
 
     TransferPoller(
-        int shard, ShardConnection connection, ShardTransfer transfer, CoreHandle handle) {
+        ShardGroups shard, ShardConnection connection, ShardTransfer transfer, CoreHandle handle) {
       this.shard = shard;
       this.connection = connection;
       this.transfer = transfer;
@@ -185,13 +189,18 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
 
     @Override
     public long poll(long nowNanos) {
+      if (movedGroup >= 0) {
+        connection.close(nowNanos);
+        throw new GroupMovedException(movedGroup, shard.shard);
+      }
       long deadlineNanos = transfer.poll(nowNanos);
       if (transfer.isComplete() || nowNanos - reportedNanos >= PROGRESS_INTERVAL_NANOS) {
         reportedNanos = nowNanos;
+        shard.groups.forEach(this::checkPlacement);
         ShardTransfer.Progress progress = transfer.getProgress();
         log.accept(
             "shard="
-                + shard
+                + shard.shard
                 + ": "
                 + (progress.totalBytes() == 0
                     ? "waiting for a committed checkpoint"
@@ -207,6 +216,17 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
         handle.getLoop().close();
       }
       return deadlineNanos;
+    }
+
+    /** Replies cannot show a move: the target waits for an order that the frozen source took. */
+    private void checkPlacement(int group) {
+      TransferCalls.readPlacement(
+          Objects.requireNonNull(clients.get(group)),
+          placement -> {
+            if (!placement.getShard(shard.shard).groups().contains(group)) {
+              movedGroup = group;
+            }
+          });
     }
   }
 }

@@ -7,7 +7,6 @@ import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.provisioning.files.DirectoryLock;
-import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.backup.BackupIndex;
 import io.gridcast.storage.backup.ShardBackup;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
@@ -40,59 +40,71 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
   public static Backup writeBackup(
       ClientBundle administrator, Set<Integer> groups, Path path, Consumer<String> log)
       throws IOException {
+    groups.forEach(administrator::getGroup); // Refuses an unknown group before any file changes.
     BackupDirectory directory = new BackupDirectory(path);
-    try (AdministratorSession session = new AdministratorSession(administrator, groups, log)) {
-      DirectoryLock lock = directory.lockForWriting(administrator.groupCount(), log);
-      try (lock) {
-        BackupIndex earlier = directory.readIndex();
-        Map<Integer, TransferPort.Reply> replies =
-            session.callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null));
-        checkContinuity(earlier, administrator.groupCount(), replies, path);
-        Disk disk = FileSystemDisk.openWritable(path);
-        List<GroupSnapshot> snapshots = new ArrayList<>();
-        long stateBytes = 0;
-        long fetchedBytes = 0;
-        for (AdministratorSession.ShardGroups shard : AdministratorSession.listShards(replies)) {
-          List<GroupDescriptor> descriptors =
-              shard.groups().stream()
-                  .map(group -> administrator.getGroup(group).descriptor())
-                  .toList();
-          ShardBackup backup;
-          try {
-            backup =
-                session.runTransfer(
-                    shard,
-                    disk,
-                    connection ->
-                        new ShardBackup(
-                            connection,
-                            session,
-                            descriptors,
-                            session::createTransferId,
-                            BootClock.getNanos()));
-          } catch (CompletionException e) {
-            // The fetched files would keep the disk full. After any other failure, a repeat resumes
-            // from them.
-            if (e.getCause() instanceof UncheckedIOException) {
-              directory.deleteUnindexedFiles();
-            }
+    DirectoryLock lock = directory.lockForWriting(administrator.groupCount(), log);
+    try (lock) {
+      BackupIndex earlier = directory.readIndex();
+      Set<Integer> remainingGroups = new TreeSet<>(groups);
+      List<GroupSnapshot> snapshots = new ArrayList<>();
+      long stateBytes = 0;
+      long fetchedBytes = 0;
+      while (!remainingGroups.isEmpty()) {
+        try (AdministratorSession session =
+            new AdministratorSession(administrator, remainingGroups, log)) {
+          Map<Integer, TransferPort.Reply> replies =
+              session.callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null));
+          checkContinuity(earlier, administrator.groupCount(), replies, path);
+          for (AdministratorSession.ShardGroups shard : AdministratorSession.listShards(replies)) {
+            ShardBackup backup = fetchShard(administrator, session, shard, path);
+            checkHistories(backup.listSnapshots(), replies);
+            snapshots.addAll(backup.listSnapshots());
+            stateBytes += backup.getProgress().totalBytes();
+            fetchedBytes += backup.getFetchedBytes();
+            shard.groups().forEach(remainingGroups::remove);
+          }
+        } catch (CompletionException e) {
+          // The fetched files would keep the disk full. After any other failure, a repeat resumes
+          // from them.
+          if (e.getCause() instanceof UncheckedIOException) {
+            directory.deleteUnindexedFiles();
+          }
+          if (!(e.getCause() instanceof GroupMovedException)) {
             throw e;
           }
-          snapshots.addAll(backup.listSnapshots());
-          stateBytes += backup.getProgress().totalBytes();
-          fetchedBytes += backup.getFetchedBytes();
+          log.accept("a group has moved; continuing with the new placement");
         }
-        for (GroupSnapshot snapshot : snapshots) {
-          if (!snapshot
-              .historyId()
-              .equals(Objects.requireNonNull(replies.get(snapshot.group())).historyId())) {
-            throw new IOException(
-                "group=" + snapshot.group() + " began another history during the backup");
-          }
-        }
-        BackupIndex index = earlier.withSnapshots(snapshots);
-        directory.commitIndex(index, snapshots);
-        return new Backup(index, stateBytes, fetchedBytes);
+      }
+      BackupIndex index = earlier.withSnapshots(snapshots);
+      directory.commitIndex(index, snapshots);
+      return new Backup(index, stateBytes, fetchedBytes);
+    }
+  }
+
+  private static ShardBackup fetchShard(
+      ClientBundle administrator,
+      AdministratorSession session,
+      AdministratorSession.ShardGroups shard,
+      Path path)
+      throws IOException {
+    List<GroupDescriptor> descriptors =
+        shard.groups().stream().map(group -> administrator.getGroup(group).descriptor()).toList();
+    return session.runTransfer(
+        shard,
+        FileSystemDisk.openWritable(path),
+        connection ->
+            new ShardBackup(
+                connection, session, descriptors, session::createTransferId, BootClock.getNanos()));
+  }
+
+  private static void checkHistories(
+      List<GroupSnapshot> snapshots, Map<Integer, TransferPort.Reply> replies) throws IOException {
+    for (GroupSnapshot snapshot : snapshots) {
+      if (!snapshot
+          .historyId()
+          .equals(Objects.requireNonNull(replies.get(snapshot.group())).historyId())) {
+        throw new IOException(
+            "group=" + snapshot.group() + " began another history during the backup");
       }
     }
   }
