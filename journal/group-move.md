@@ -48,18 +48,21 @@ as many again. That margin is an estimate: no shard was filled to test it.
 
 | lead | outcome |
 | --- | --- |
-| The last copy of the files counts as no progress, so a slow link ends the command in the pause. | True from reading, and changed. Only a copy after a stalled adoption does not count. It has no test. |
+| The last copy of the files counts as no progress, so a slow link ends the command in the pause. | [Fixed](bugs/move-exits-at-cell-restart.md). Only a copy after a stalled adoption does not count. At 64 kbit/s in the simulator the orders expire behind the files, and the command still fails. |
 | A wrong move after an undone one, or a move back after a truncation of the source, never ends. | [Fixed](bugs/rollback-of-two-moves-pauses-group.md). |
 | A fallback in the target, or disks from before a group was added and moved, leave a group that nothing can fill. | [Fixed](bugs/truncation-deletes-moved-group.md). |
 | A repeat drops the writes of a source that serves again. | [Fixed](bugs/repeated-move-drops-writes.md). |
 | After a format in phase `ADOPTED`, the absent source never answers `RELEASE`. | Fixed: a source that commits placements and stays silent counts as released. |
 | A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
-| One shard activates a version during the pause. | Open. The group waits for the other shard's activation, since a freeze is final. The command now names that cause. |
+| One shard activates a version during the pause. | Reproduced, and [open](bugs/activation-prolongs-move-pause.md). |
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
-| A host with an old placement founds other groups after a format. | Open, and not run. The founders come from the host's file, and must come from the log. |
+| A host with an old placement founds other groups after a format. | Reproduced, and [open](bugs/stale-placement-founds-other-groups.md). |
+| Clients and hosts keep a placement that never commits. | [Fixed](bugs/concurrent-placement-is-never-merged.md). |
+| A backup fails if one of its groups moves. | [Fixed](bugs/backup-fails-during-move.md). |
+| A group that moves back loses a staged file with an old pack. | [Fixed](bugs/restart-after-adoption-stops-shard.md). |
 | A truncation gave up a write from before the time at which all directories were copied. | No bug, and seen again. The copy's checkpoint was older than the last two, so the log no longer named the batches after it. The command printed that checkpoint's time, as the manual says. |
 | The vote waits for a checkpoint that nothing requests. | Each committed placement makes a checkpoint due. The long pause had [another cause](bugs/move-pause-waits-for-checkpoint.md). |
-| A group that returns with an open compaction step, whose record this shard has just committed, gets no vote for it. | Open, and not reproduced. The step must commit between the last export and the deletion, and not in the other shard. A rebuild ends it. |
+| A group that returns with an open compaction step, whose record this shard has just committed, gets no vote for it. | Not reproduced in 13 simulated moves without a gap, with 1,351 votes for steps. The step must commit between the last export and the deletion, and then stay open in the other shard through the whole move back, although it writes only one table of 16 MiB. A rebuild would end the stall. |
 
 ## Measured
 

@@ -7,7 +7,7 @@ Independent testers (models) reported these from reading, or saw them once.
 | A console that 0.1.0 revoked and added again keeps its old key in unused groups after a rotation. | Fixed: the upgrade [enters the revocation](bugs/upgrade-omits-revocation-from-roster.md), and a rotation [raises every entry](bugs/list-keeps-rotated-key-valid.md). Not run from 0.1.0. |
 | `client rotate` from an older directory makes a read-only console writable. | [Fixed](bugs/read-only-console-becomes-writable.md). |
 | `client rotate`, `client list` and `init` from an older directory miss added groups or a new authority key. | [Fixed](bugs/revoke-misses-added-group.md). |
-| `group add` publishes a wormhole's key before its host has it. | [Fixed](bugs/repeated-client-add-omits-assignment.md), except for `group move`, which still does. It costs one host until the files are copied. |
+| `group add` publishes a wormhole's key before its host has it. | [Fixed](bugs/repeated-client-add-omits-assignment.md), also for [`group move`](bugs/move-publishes-wormhole-key.md). |
 | A revoked administrator's bundle can plant revocations on a host. | [Fixed](bugs/format-after-rotation-loses-revocations.md). |
 | `--finish` retires the administrator's key if the clock was behind at step 1. | [Fixed](bugs/finish-locks-out-current-bundle.md). Not run with such a clock. |
 | `restore` does not refuse a deployment without the substations' assignments. | The manual was wrong: they can follow the restore, and it now says so. |

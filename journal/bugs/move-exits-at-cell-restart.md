@@ -7,4 +7,7 @@
 **Fix.** `CellPlacements.publishChange` repeats the offer for the move's 120 s. A failure is one line, which names the shard and the step.
 The last copy of the files now counts as progress too, so a slow link no longer ends the command within the pause.
 
-**Test.** `CellPlacementsTest.outlastsRefusedConnections`. `MoveRecoveryScenarioTest.survivesFaultAtEachStep` covers the other steps.
+An independent tester (a model) and the [moves with random kills](../group-move.md#moves-with-random-kills) found the same mistake in the command's first fetch of the placement, before any pause. That now waits for 120 s too, and says so.
+
+**Tests.** `CellPlacementsTest.outlastsRefusedConnections` and `moveOutlastsRefusedConnectionsAtItsStart`. `MoveRecoveryScenarioTest.survivesFaultAtEachStep` covers the other steps,
+and `outlastsLastCopyThatIsSlowerThanTheProgressTimeout` the slow link.

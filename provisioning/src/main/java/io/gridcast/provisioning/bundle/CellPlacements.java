@@ -14,7 +14,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -26,7 +29,9 @@ public final class CellPlacements {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
-  private static final long RETRY_MILLIS = 250;
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_KEY_POLL_COUNT = 5;
+  private static final long KEY_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Deployment deployment;
   private final int cell;
@@ -61,13 +66,54 @@ public final class CellPlacements {
 
   /** Returns the running cell's placement, and stores it unless the directory's supersedes it. */
   public Placement fetchPlacement() throws IOException {
-    Placement fetched =
-        selectNewest(exchangePlacements(cellBundle.getShardIds(), null, FETCH_TIMEOUT));
+    return storeNewest(exchangePlacements(cellBundle.getShardIds(), null, FETCH_TIMEOUT));
+  }
+
+  /** Like {@link #fetchPlacement}, but outlasts a restart of the cell, and tells {@code log}. */
+  public Placement waitForPlacement(Consumer<String> log) throws IOException {
+    long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
+    for (int count = 0; ; count++) {
+      List<PlacementExchange> exchanges =
+          exchangePlacements(cellBundle.getShardIds(), null, FETCH_TIMEOUT);
+      if (exchanges.stream().anyMatch(PlacementExchange::isComplete)
+          || System.nanoTime() - deadlineNanos > 0) {
+        return storeNewest(exchanges);
+      } else if (count == 0) {
+        log.accept(
+            "cell=%s does not answer; waiting up to %s s"
+                .formatted(cell, CHANGE_TIMEOUT.toSeconds()));
+      }
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
+  }
+
+  private Placement storeNewest(List<PlacementExchange> exchanges) throws IOException {
+    Placement fetched = selectNewest(exchanges);
     if (!getPlacement().supersedes(fetched) && !getPlacement().equals(fetched)) {
       storePlacement(fetched);
       copyToHostBundles();
     }
     return fetched;
+  }
+
+  /**
+   * Throws unless the running cell has the directory's wormhole keys. Clients would refuse a host,
+   * and its next start would fail, if its new key were published before it has the private one.
+   */
+  public void checkKeysArePublished(Placement fetched) throws IOException {
+    Placement running = fetched;
+    for (int count = 0;
+        !running.keys().wormholeKeys().equals(getPlacement().keys().wormholeKeys());
+        count++) {
+      if (count == MAX_KEY_POLL_COUNT) {
+        throw new IOException(
+            ("cell=%s lacks the key of the last `gridcast key rotate --host`; first copy wormhole.key and"
+                    + " placement to that host, or placement to another if that one is down")
+                .formatted(cell));
+      }
+      LockSupport.parkNanos(KEY_POLL_NANOS); // The files may have been copied a moment ago.
+      running = fetchPlacement();
+    }
   }
 
   /** Stores the running cell's placement in a directory that precedes the upgrade, and has none. */
@@ -102,14 +148,19 @@ public final class CellPlacements {
         .orElseThrow();
   }
 
-  /** Signs {@code content} as the next version, and returns once all shards have committed it. */
+  /**
+   * Signs {@code content} as the next version, and returns once all shards have committed it, or
+   * its merge with the placement of a concurrent command.
+   */
   public void publishPlacement(Placement content) throws IOException {
+    PlacementDifference difference = new PlacementDifference(getPlacement(), content);
     storePlacement(signPlacement(content));
-    try {
-      sendPlacement();
-    } finally {
-      copyToHostBundles();
-    }
+    offerChange(
+        getPlacement(),
+        difference::applyTo,
+        cellBundle.getShardIds(),
+        PUBLISH_TIMEOUT,
+        () -> false);
   }
 
   /**
@@ -119,9 +170,19 @@ public final class CellPlacements {
    */
   public void publishChange(
       UnaryOperator<Placement> change, List<Integer> shards, BooleanSupplier isCancelled)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
-    Placement offer = null;
+      throws IOException {
+    offerChange(null, change, shards, CHANGE_TIMEOUT, isCancelled);
+  }
+
+  private void offerChange(
+      @Nullable Placement firstOffer,
+      UnaryOperator<Placement> change,
+      List<Integer> shards,
+      Duration totalTimeout,
+      BooleanSupplier isCancelled)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + totalTimeout.toNanos();
+    Placement offer = firstOffer;
     try {
       while (!isCancelled.getAsBoolean()) {
         Placement offered = offer;
@@ -147,7 +208,7 @@ public final class CellPlacements {
           offer = signPlacement(change.apply(getPlacement()));
           storePlacement(offer);
         } else {
-          Thread.sleep(RETRY_MILLIS);
+          LockSupport.parkNanos(RETRY_NANOS);
         }
       }
     } finally {

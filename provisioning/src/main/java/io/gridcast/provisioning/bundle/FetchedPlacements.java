@@ -11,8 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * An administrator's directory, which may be an old copy, after it has asked each of its cells for
@@ -25,9 +23,6 @@ record FetchedPlacements(
     Deployment deployment,
     Map<Integer, Placement> runningPlacements,
     Map<Integer, String> failureCauses) {
-  private static final int MAX_KEY_POLL_COUNT = 5;
-  private static final long KEY_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /**
    * Stores the newer placements, and reopens the deployment.
    *
@@ -77,24 +72,11 @@ record FetchedPlacements(
         .containsAll(listMembers(getStoredPlacement(cell)));
   }
 
-  /** Clients would refuse the host, and its next start would fail, until it has its new key. */
+  /** See {@link CellPlacements#checkKeysArePublished}. */
   void checkKeysArePublished(int cell) throws IOException {
     Placement running = runningPlacements.get(cell);
-    for (int count = 0;
-        running != null
-            && !running
-                .keys()
-                .wormholeKeys()
-                .equals(getStoredPlacement(cell).keys().wormholeKeys());
-        count++) {
-      if (count == MAX_KEY_POLL_COUNT) {
-        throw new IOException(
-            ("cell=%s lacks the key of the last `gridcast key rotate --host`; first copy wormhole.key and"
-                    + " placement to that host, or placement to another if that one is down")
-                .formatted(cell));
-      }
-      LockSupport.parkNanos(KEY_POLL_NANOS); // The files may have been copied a moment ago.
-      running = new CellPlacements(deployment, cell).fetchPlacement();
+    if (running != null) {
+      new CellPlacements(deployment, cell).checkKeysArePublished(running);
     }
   }
 

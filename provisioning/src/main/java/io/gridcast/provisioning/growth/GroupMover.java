@@ -1,6 +1,7 @@
 package io.gridcast.provisioning.growth;
 
 import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.ConfigurationException;
@@ -32,7 +33,7 @@ public final class GroupMover {
             .orElseThrow(
                 () -> new ConfigurationException("shard=" + shard + " is not in the placement"))
             .getKey();
-    new CellPlacements(stored, cell).fetchPlacement();
+    Placement running = new CellPlacements(stored, cell).waitForPlacement(log);
     Deployment deployment = Deployment.open(stored.getDirectory());
     Inventory inventory = deployment.getInventory();
     if (inventory.getCell(group) != cell) {
@@ -41,6 +42,11 @@ public final class GroupMover {
               .formatted(group, inventory.getCell(group), shard, cell));
     }
     CellPlacements placements = new CellPlacements(deployment, cell);
+    GroupAssignment begun = running.findAssignment(group);
+    // A group that may be paused costs more than one host without its key.
+    if (begun == null || begun.phase() != GroupAssignment.Phase.COPYING) {
+      placements.checkKeysArePublished(running);
+    }
     GroupAssignment last = placements.getPlacement().findAssignment(group);
     // A truncation or a restore of the hosts may have undone a complete move.
     if (last != null

@@ -238,7 +238,7 @@ final class MoveRunner {
       placements.publishChange(
           parent -> applyAssignment(parent, next), shards, () -> publicationCount.get() != number);
       return null;
-    } catch (IOException | InterruptedException | ConfigurationException e) {
+    } catch (IOException | ConfigurationException e) {
       return new TransferException(String.valueOf(e.getMessage()));
     }
   }

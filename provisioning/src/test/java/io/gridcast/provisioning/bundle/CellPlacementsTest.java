@@ -1,11 +1,13 @@
 package io.gridcast.provisioning.bundle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.PlacementStatus;
+import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.link.Link;
@@ -15,11 +17,14 @@ import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.growth.GroupMover;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -107,14 +112,26 @@ class CellPlacementsTest {
   }
 
   @Test
-  void outlastsRefusedConnections() throws IOException, InterruptedException {
+  void outlastsRefusedConnections() throws IOException {
     publishOwnAddition(() -> replicas.startNanos = System.nanoTime() + 2_000_000_000L);
 
     assertThat(replicas.placement.assignments()).containsExactly(OWN_ADDITION);
   }
 
   @Test
-  void keepsEarlierChangeOfAnotherDirectory() throws IOException, InterruptedException {
+  void moveOutlastsRefusedConnectionsAtItsStart() throws IOException, InterruptedException {
+    replicas.startNanos = System.nanoTime() + 1_000_000_000_000L;
+    commitOtherChange(replicas.placement.withAssignment(OWN_ADDITION));
+
+    GroupMover.moveGroup(
+        Deployment.open(directory), 1, 0, false, line -> replicas.startNanos = System.nanoTime());
+
+    assertThat(new CellPlacements(Deployment.open(directory), 0).getPlacement())
+        .isEqualTo(replicas.placement);
+  }
+
+  @Test
+  void keepsEarlierChangeOfAnotherDirectory() throws IOException {
     List<InetSocketAddress> hosts = new ArrayList<>(replicas.placement.hosts());
     hosts.set(6, InetSocketAddress.createUnresolved(hosts.get(6).getHostString() + "0", BASE_PORT));
     commitOtherChange(replicas.placement.withHosts(hosts));
@@ -126,15 +143,47 @@ class CellPlacementsTest {
   }
 
   @Test
-  void appliesChangeAgainAfterAConflict() throws IOException, InterruptedException {
+  void appliesChangeAgainAfterAConflict() throws IOException {
     publishOwnAddition(() -> commitOtherChange(replicas.placement.withAssignment(OTHER_ADDITION)));
 
     assertThat(replicas.placement.assignments()).containsExactly(OTHER_ADDITION, OWN_ADDITION);
     assertThat(placements.getPlacement()).isEqualTo(replicas.placement);
   }
 
+  @Test
+  void mergesPlacementWithAConcurrentOne() throws IOException {
+    SubstationAssignment substation = new SubstationAssignment(7, 0);
+    List<VerificationKey> keys =
+        Collections.nCopies(Thresholds.SLOT_COUNT, Identity.generate().getKey());
+    Placement base = placements.getPlacement();
+    Placement content =
+        base.withAssignment(OWN_ADDITION)
+            .withSubstation(substation)
+            .withKeys(base.keys().replaceWormholeKeys(keys));
+    commitOtherChange(base.withAssignment(OTHER_ADDITION));
+
+    placements.publishPlacement(content);
+
+    assertThat(replicas.placement.assignments()).containsExactly(OTHER_ADDITION, OWN_ADDITION);
+    assertThat(replicas.placement.substations()).containsExactly(substation);
+    assertThat(replicas.placement.keys().wormholeKeys()).isEqualTo(keys);
+    assertThat(replicas.placement.supersedes(content))
+        .as("whether a client or a host that took the first offer follows the cell")
+        .isTrue();
+  }
+
+  @Test
+  void refusesToMergeTwoGroupsOfOneSubstation() {
+    Placement base = placements.getPlacement();
+    commitOtherChange(base.withSubstation(new SubstationAssignment(7, 1)));
+
+    assertThatThrownBy(
+            () -> placements.publishPlacement(base.withSubstation(new SubstationAssignment(7, 0))))
+        .hasMessageContaining("another command has changed substation=7");
+  }
+
   /** Runs {@code fault} once, between the reading of the shard's placement and the offer. */
-  private void publishOwnAddition(Runnable fault) throws IOException, InterruptedException {
+  private void publishOwnAddition(Runnable fault) throws IOException {
     List<Runnable> faults = new ArrayList<>(List.of(fault));
     placements.publishChange(
         parent -> {
