@@ -618,6 +618,9 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [With 3 changed addresses and 2 hosts down, a console could not reach an assigned substation](bugs/changed-addresses-hide-assigned-substation.md)
 - [One faulty substation got any correct member excluded for flooding](bugs/client-excludes-correct-member.md)
 - [A placement change from another directory leaves a moving group paused](bugs/concurrent-change-pauses-move.md)
+- [The loser of two concurrent placement changes strands its clients and hosts](bugs/concurrent-placement-is-never-merged.md)
+- [A backup fails if one of its groups moves meanwhile](bugs/backup-fails-during-move.md)
+- [A version that one shard activates in a move's pause prolongs the pause](bugs/activation-prolongs-move-pause.md)
 - [A cursor that was saved at a gap could report a restore that had not happened](bugs/cursor-at-gap-reports-false-restore.md)
 - [The dashboard's history was false after a restart, and vanished in an outage](bugs/dashboard-history-is-false.md)
 - [Four parts of the dashboard misled](bugs/dashboard-misleads.md)
@@ -663,6 +666,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`group move` exits if the cell restarts during its redirection](bugs/move-exits-at-cell-restart.md)
 - [A move into a shard that was truncated ends the group's selections and commands](bugs/move-imports-truncation-epoch.md)
 - [A move into a shard without groups pauses the group for 4 to 13 s](bugs/move-pause-waits-for-checkpoint.md)
+- [`group move` publishes a wormhole's key before its host has it](bugs/move-publishes-wormhole-key.md)
 - [While one shard was down, a console could not reach a substation of another](bugs/other-shard-blocks-assigned-substation.md)
 - [Between two cells' upgrades, neither release could revoke a client](bugs/partial-upgrade-blocks-revocation.md)
 - [A program could publish the group's own alarm points](bugs/program-publishes-reserved-point.md)
@@ -699,6 +703,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [Restored disks that undo two moves leave the group paused for good](bugs/rollback-of-two-moves-pauses-group.md)
 - [A power failure undid `client rotate`](bugs/rotated-bundle-is-not-durable.md)
 - [Sealing gave root a file that the predecessor could still write](bugs/sealing-moves-writer-out-of-quota.md)
+- [A host with an old placement founds other groups after a format](bugs/stale-placement-founds-other-groups.md)
 - [`withBasis` misjudged a result of another client](bugs/second-client-refuses-current-basis.md)
 - [The rule for a killed gateway did not cover a snapshot's points](bugs/snapshot-lacks-evidence.md)
 - [A snapshot during a gateway's stall left points `not_topical` for good](bugs/snapshot-stays-not-topical.md)
