@@ -11,7 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "history"))
 
-from cell import ALL_HOSTS, CLIENT_NODE, Cell, CellSettings, RecoveryError, SetupError, find_java_home
+from cell import ALL_HOSTS, CLIENT_NODE, Cell, CellSettings, RecoveryError, SetupError, capture_command, find_java_home
 
 
 def raise_interruption(signal_number: int, _frame: object) -> None:
@@ -68,3 +68,18 @@ class ClientShell:
     def __exit__(self, *_: object) -> None:
         self._process.kill()
         self._process.wait()
+
+
+def run_client_command(cell: Cell, *arguments: object) -> subprocess.CompletedProcess[str]:
+    """Runs a grid command with the administrator's directory, and prints its outcome."""
+    result = capture_command(*cell.get_administrator_command(*arguments))
+    print(f"$ gridcast {' '.join(map(str, arguments))} -> {result.returncode} {(result.stdout + result.stderr).strip()[-400:]!r}", flush=True)
+    return result
+
+
+def require_client_command(cell: Cell, *arguments: object) -> str:
+    """Returns the standard output. Raises SetupError unless the exit code is 0."""
+    result = run_client_command(cell, *arguments)
+    if result.returncode != 0:
+        raise SetupError(f"{arguments=} exited {result.returncode}")
+    return result.stdout

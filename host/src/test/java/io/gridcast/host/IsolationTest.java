@@ -27,10 +27,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs real cells whose replicas try what the guards forbid, on those cells' own resources. */
 class IsolationTest {
@@ -157,8 +160,9 @@ class IsolationTest {
         .isTrue();
   }
 
-  @Test
-  void replicaOutlivesTheDeletionOfItsDirectory() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaOutlivesTheDeletionOfItsDirectory(boolean isReplaced) throws Exception {
     LocalCell cell = getIsolatedCell();
     long pid = getReplicaPid(cell, 0);
     Path replicaDirectory = getProbedDirectory(cell);
@@ -166,7 +170,11 @@ class IsolationTest {
     ChildProcesses.waitUntil(() -> Files.exists(replicaDirectory.resolve("batches-0")), TIMEOUT);
 
     // Moved first, since the replica could restore a file while the others are deleted.
-    FileTrees.deleteTree(Files.move(replicaDirectory, directory.resolve("deleted")));
+    Path deletedDirectory = Files.move(replicaDirectory, directory.resolve("deleted"));
+    if (isReplaced) {
+      Files.createFile(Files.createDirectory(replicaDirectory).resolve("foreign"));
+    }
+    FileTrees.deleteTree(deletedDirectory);
 
     assertThat(
             ChildProcesses.waitUntil(
@@ -174,6 +182,12 @@ class IsolationTest {
         .as("the same process has restored its files")
         .isTrue();
     assertThat(replicaDirectory.resolve("batches-0")).exists();
+    assertThat(sandboxDirectory.resolve("foreign")).doesNotExist();
+    try (Stream<Path> siblings = Files.list(replicaDirectory.getParent())) {
+      assertThat(siblings.anyMatch(sibling -> Files.exists(sibling.resolve("foreign"))))
+          .as("the replacement is kept")
+          .isEqualTo(isReplaced);
+    }
     assertThat(Files.readAllLines(getProcFile(pid, "mounts")))
         .filteredOn(line -> line.contains(replicaDirectory.getFileName() + " "))
         .isNotEmpty()
