@@ -10,6 +10,7 @@ import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
@@ -123,13 +124,14 @@ final class ControlRoutes {
   private void setTag(Exchange exchange) throws IOException {
     JsonNode body = exchange.parseObject("reason", "operator");
     String reason = Values.parseText("reason", JsonFields.getText(body, "reason"));
+    int substation = exchange.getSubstation();
+    PointId point = exchange.getPoint();
+    if (Values.isPointList(point)
+        && calls.callSubstation(substation, grid -> grid.readPoint(substation, point)).isEmpty()) {
+      throw Values.createPointListRefusal(point);
+    }
     TagSet.Receipt receipt =
-        applyUpdate(
-            new TagSet(
-                exchange.getSubstation(),
-                Values.checkTagPoint(exchange.getPoint()),
-                reason,
-                parseOperator(body)));
+        applyUpdate(new TagSet(substation, point, reason, parseOperator(body)));
     ObjectNode json = calls.createObject(exchange.getSubstation()).put("tag", receipt.tagNumber());
     json.put("stopped_count", receipt.refusedCount()).put("claimed_count", receipt.claimedCount());
     receipt.claimedCommandNumbers().forEach(json.putArray("claimed_commands")::add);

@@ -17,11 +17,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Parses and formats the values that users type and read. */
 public final class Values {
+  private static final Pattern NUMBER_RANGE =
+      Pattern.compile("([0-9]+)\\s*(?:\\p{Pd}|\\.\\.)\\s*([0-9]+)");
+  private static final Pattern NUMBER_LIST =
+      Pattern.compile("[0-9][0-9.\\p{Pd}]*[,;\\s][0-9.\\p{Pd},;\\s]*");
 
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,9})?");
@@ -108,13 +113,24 @@ public final class Values {
     return PointId.parse(checkDecoded("point", text));
   }
 
-  /** Refuses a list of numbers. It is a valid name, whose tag would protect none of them. */
-  public static PointId checkTagPoint(PointId point) {
-    if (point.toString().matches("[0-9]+(\\s*[,;\\s]\\s*[0-9]+)+")) {
-      throw new IllegalArgumentException(
-          "point=" + quoteText(point.toString()) + " is a list; set one tag for each point");
-    }
-    return point;
+  /**
+   * Returns whether {@code point} reads as several numbers. That is a valid name, whose tag would
+   * protect none of them. A descending pair, such as the breaker 52-1, is no range.
+   */
+  public static boolean isPointList(PointId point) {
+    Matcher range = NUMBER_RANGE.matcher(point.toString());
+    return range.matches()
+        ? new BigDecimal(range.group(1)).compareTo(new BigDecimal(range.group(2))) < 0
+        : NUMBER_LIST.matcher(point.toString()).matches();
+  }
+
+  /** Returns the refusal of a tag on a list that no published point has as its name. */
+  public static IllegalArgumentException createPointListRefusal(PointId point) {
+    return new IllegalArgumentException(
+        "point="
+            + quoteText(point.toString())
+            + " is a list or range, and the substation has published no point of that name;"
+            + " set one tag for each point");
   }
 
   /** Parses a name or a reason, which must not be empty. */

@@ -39,11 +39,18 @@ public final class TagCommand {
 
     @Override
     int runAction(Connection connection, Target target) throws IOException {
+      if (Values.isPointList(target.point())
+          && connection
+              .awaitResult(
+                  connection.getGridClient().readPoint(target.substation(), target.point()))
+              .isEmpty()) {
+        throw Values.createPointListRefusal(target.point());
+      }
       TagSet.Receipt receipt =
           connection.applyUpdate(
               new TagSet(
                   target.substation(),
-                  Values.checkTagPoint(target.point()),
+                  target.point(),
                   Values.parseText("--reason", reason),
                   target.operator()));
       getOutput()

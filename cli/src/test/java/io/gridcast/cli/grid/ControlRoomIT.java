@@ -80,6 +80,8 @@ class ControlRoomIT {
   private void checkStoppedCommand() throws Exception {
     assertThat(runCommand(2, "tag set --substation 2 2001,2002 --reason crew").getErrors())
         .contains("is a list");
+    assertThat(runCommand(2, "tag set --substation 2 2001-2003 --reason crew").getErrors())
+        .contains("is a list or range");
     try (CommandRun command = startCommand("command --substation 2 9 on --expiry 20 --wait")) {
       FleetIT.waitUntil(() -> !command.getLines().isEmpty());
       runCommand(0, "tag set --substation 2 9 --reason crew");
