@@ -624,7 +624,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A cursor that was saved at a gap could report a restore that had not happened](bugs/cursor-at-gap-reports-false-restore.md)
 - [The dashboard's history was false after a restart, and vanished in an outage](bugs/dashboard-history-is-false.md)
 - [Four parts of the dashboard misled](bugs/dashboard-misleads.md)
-- [A delayed attempt of a keyed command can be accepted after its repetition was refused](bugs/delayed-command-follows-its-refusal.md)
+- [A delayed attempt of a keyed command was accepted after its repetition was refused](bugs/delayed-command-follows-its-refusal.md)
+- [A substation with a full reserve could not store a refusal](bugs/full-reserve-drops-refusal.md)
 - [Replicas whose directory was deleted exited with the last copy](bugs/deleted-directory-ends-replicas.md)
 - [Deleting the files while a table was written ended every replica](bugs/deleted-files-end-replicas.md)
 - [Deleted or shortened large records keep their disk space](bugs/deleted-records-keep-disk-space.md)

@@ -14,7 +14,7 @@ only the claims that need the worker.
 
 **Option not taken.** With the account of the extension's events, one hanging event handler would have stopped every validated command.
 
-**What remains.** A substation whose reserve is full cannot store a refusal. Its claim is then rejected, and a later one is validated again.
+A full reserve needed [another fix](full-reserve-drops-refusal.md).
 
 **Test.** In `DeferredCallTest`: `faultyValidationStopsTheCommandForEveryClaimant`, `validationThatOutlastsItsClaimStopsTheCommand`, `resultEndsWithTheClaimWhoseValidationFailed` and
 `faultyValidationsAreThrottledAndRefuseNothingElse`.

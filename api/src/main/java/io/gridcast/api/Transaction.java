@@ -43,6 +43,13 @@ public interface Transaction extends StateReader {
   default void markEssential() {}
 
   /**
+   * Keeps this update's effects if it ends by throwing a {@link RejectedMessageException}, so that
+   * it can record its refusal. The group stream still omits the update. A call that exceeds a limit
+   * keeps nothing.
+   */
+  default void keepEffectsOnRejection() {}
+
+  /**
    * States that {@code writer} added {@code byteCount} of the bytes that this call removes, so that
    * they leave its usage instead of the sender's. It has no effect beyond the writer's usage, or if
    * the call would then exceed the sender's quota.

@@ -8,7 +8,8 @@ import io.gridcast.api.Transaction;
 public interface DeferringStateMachine extends StateMachine {
   /**
    * Applies an update in place of a worker's call of it, which was rejected with {@code reason}. It
-   * must not defer. If it throws, the worker's rejection stands.
+   * must not defer. If it throws, the worker's rejection stands. No quota refuses its effects, so
+   * it must write only rows whose number and size are bounded.
    */
   byte[] applyRejectedUpdate(Message message, String reason, Transaction transaction);
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
@@ -18,9 +19,11 @@ import io.gridcast.grid.extension.GridExtension;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
@@ -93,6 +96,36 @@ class DeferredCallTest implements Executor.Listener {
 
     assertThat(replies.get(replies.size() - 1).status()).isEqualTo(ReplicaFrame.Status.EXPIRED);
     assertClaimIsRefused(claim);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusalIsStoredAlthoughTheReserveIsFull(Fault fault) {
+    CommandClaim claim = issueCommand(VALIDATED_POINT);
+    fillReserve();
+
+    commitUpdate(SUBSTATION, claim.encode());
+    commitFault(fault);
+
+    assertClaimIsRefused(claim);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void faultyValidationOfAKeyedCommandRefusesItsRepetition(Fault fault) {
+    executor.setExtendedApplication(new ExtendedGridStateMachine(MANIFEST, null));
+    byte[] keyed = new KeyedCommand("a", createCommand(VALIDATED_POINT)).encode();
+    commitUpdate(CONSOLE, keyed);
+    commitFault(fault);
+    assertThat(getLastOutcome().succeeded()).isFalse();
+    String reason = getLastReason();
+
+    nowMicros += 60_000_000;
+    commitUpdate(CONSOLE, keyed);
+
+    assertThat(executor.getRounds().findOpenRound()).as("another validation").isNull();
+    assertThat(getLastOutcome().succeeded()).isFalse();
+    assertThat(getLastReason()).isEqualTo(reason).contains("its validation failed");
   }
 
   @Test
@@ -225,15 +258,58 @@ class DeferredCallTest implements Executor.Listener {
    */
   private CommandClaim issueCommand(int point) {
     executor.setDirectApplication(new GridStateMachine());
-    Command command =
-        new Command(
-                1, PointId.ofNumber(point), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
-            .withLifetime(60_000);
+    Command command = createCommand(point);
     commitUpdate(CONSOLE, command.encode());
     Command.Receipt receipt = command.decodeResult(getLastOutcome().value());
     executor.setExtendedApplication(new ExtendedGridStateMachine(MANIFEST, null));
     return new CommandClaim(
         receipt.commandNumber(), GatewayLeaseState.NO_LEASE_ID, receipt.expiryMicros());
+  }
+
+  private static Command createCommand(int point) {
+    return new Command(
+            1, PointId.ofNumber(point), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
+        .withLifetime(600_000);
+  }
+
+  /** Lengthens the substation's rows with essential calls, until not one more byte fits. */
+  private void fillReserve() {
+    executor.setLimits(new GroupLimits(1, GroupLimits.MIN_STREAM_MIB, 1));
+    executor.setDirectApplication(
+        new StateMachine() {
+          @Override
+          public byte[] applyUpdate(Message message, Transaction transaction) {
+            Decoder decoder = new Decoder(message.payload());
+            byte[] key = new Encoder(5).putByte(255).putInt(decoder.getInt()).toBytes();
+            transaction.markEssential();
+            transaction.put(key, new byte[decoder.getInt()]);
+            return new byte[0];
+          }
+
+          @Override
+          public byte[] answerQuery(Message message, StateReader state) {
+            return new byte[0];
+          }
+        });
+    tryWriteRow(0, 0);
+    int rowIndex = 1;
+    while (tryWriteRow(rowIndex, 50_000)) {
+      rowIndex++;
+    }
+    int valueBytes = 0;
+    for (int stepBytes = 1 << 16; stepBytes > 0; stepBytes /= 2) {
+      while (tryWriteRow(0, valueBytes + stepBytes)) {
+        valueBytes += stepBytes;
+      }
+    }
+    assertThat(getLastReason()).startsWith("state quota exceeded");
+    executor.setExtendedApplication(new ExtendedGridStateMachine(MANIFEST, null));
+  }
+
+  private boolean tryWriteRow(int rowIndex, int valueBytes) {
+    nowMicros += 100_000;
+    commitUpdate(SUBSTATION, new Encoder(8).putInt(rowIndex).putInt(valueBytes).toBytes());
+    return getLastOutcome().succeeded();
   }
 
   private void assertClaimIsRefused(CommandClaim claim) {

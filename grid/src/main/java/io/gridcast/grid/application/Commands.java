@@ -49,9 +49,10 @@ final class Commands {
       throw new RejectedMessageException(refusal);
     }
     SubstationAccount account = new SubstationAccount(transaction, command.substation());
-    // An extension may catch a rejection, so nothing may be written for it before the last one.
-    if (!account.isStored() && console != GridEvent.CommandIssued.EXTENSION_CONSOLE) {
-      countUnseenSubstation(console, transaction);
+    // An extension or CommandKeys may catch a rejection, so nothing is written before the last one.
+    boolean isUnseen = !account.isStored() && console != GridEvent.CommandIssued.EXTENSION_CONSOLE;
+    if (isUnseen) {
+      requireUnseenQuota(console, transaction);
     }
     long commandNumber = account.allocateCommandNumber();
     Command stored = command.withAttachment(NO_ATTACHMENT);
@@ -68,6 +69,9 @@ final class Commands {
         new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command).encode();
     if (!transaction.sendEvent(recipient, GridEvent.TOPIC, event, expiryMicros)) {
       throw new RejectedMessageException("the outbox of " + recipient + " is full");
+    }
+    if (isUnseen) {
+      countUnseenSubstation(console, transaction);
     }
     selections.save();
     CommandIssuers.recordIssuer(retained, transaction);
@@ -192,8 +196,15 @@ final class Commands {
    * Bounds the accounts and outboxes that a console can create with invented substation indexes.
    */
   static void countUnseenSubstation(int console, Transaction transaction) {
-    byte[] key = Table.CONSOLES.createKey(console);
-    byte[] stored = transaction.get(key);
+    int count = requireUnseenQuota(console, transaction);
+    transaction.put(
+        Table.CONSOLES.createKey(console),
+        GridFormat.putVersion(new Encoder(5)).putInt(count + 1).toBytes());
+  }
+
+  /** Returns the console's count of unseen substations, if that is below its quota. */
+  private static int requireUnseenQuota(int console, StateReader state) {
+    byte[] stored = state.get(Table.CONSOLES.createKey(console));
     int count = stored == null ? 0 : GridFormat.checkVersion(new Decoder(stored)).getInt();
     if (count >= Quotas.MAX_UNSEEN_SUBSTATIONS_PER_CONSOLE) {
       throw new RejectedMessageException(
@@ -203,7 +214,7 @@ final class Commands {
               + count
               + " commanded substations that had never published to this group");
     }
-    transaction.put(key, GridFormat.putVersion(new Encoder(5)).putInt(count + 1).toBytes());
+    return count;
   }
 
   static @Nullable CommandState findCommand(

@@ -13,6 +13,7 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.DeferringStateMachine;
 import java.util.ArrayList;
@@ -86,11 +87,15 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
     return result;
   }
 
-  /** Stops a command whose validation at the claim gave no answer, so no later claim gets one. */
+  /**
+   * Records that a validation gave no answer, so that no later claim of its command, and no later
+   * attempt with its idempotency key, gets one.
+   */
   @Override
   public byte[] applyRejectedUpdate(Message message, String reason, Transaction transaction) {
-    if (message.sender().role() != Role.SUBSTATION
-        || !(GridUpdate.decode(message.payload()) instanceof CommandClaim)) {
+    GridUpdate<?> update = GridUpdate.decode(message.payload());
+    if (!(update instanceof CommandClaim
+        || (update instanceof KeyedCommand keyed && hooks.validatesCommand(keyed.command())))) {
       throw new RejectedMessageException(reason);
     }
     return new GridStateMachine(hooks.withFailure(reason)).applyUpdate(message, transaction);

@@ -51,10 +51,14 @@ final class ExtensionHooks implements CommandHooks {
     return extension;
   }
 
+  boolean validatesCommand(Command command) {
+    return command.action() != Command.Action.CANCEL
+        && manifest.validatesPoint(command.substation(), command.point());
+  }
+
   @Override
   public String findRefusal(int console, Command command, Message message, StateReader state) {
-    if (command.action() == Command.Action.CANCEL
-        || !manifest.validatesPoint(command.substation(), command.point())) {
+    if (!validatesCommand(command)) {
       return "";
     }
     GridExtension validator = requireExtension();

@@ -68,6 +68,11 @@ record ObservedTransaction(Transaction delegate, Consumer<byte[]> observer) impl
   }
 
   @Override
+  public void keepEffectsOnRejection() {
+    delegate.keepEffectsOnRejection();
+  }
+
+  @Override
   public void creditUsage(ClientId writer, int byteCount) {
     delegate.creditUsage(writer, byteCount);
   }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A command with an idempotency key. The group accepts one command for each key of a console, and
- * answers a repetition with the first one's receipt. The group stream has the plain command.
+ * answers a repetition with the first one's receipt or refusal. The group stream has the plain
+ * command.
  *
  * @param key 1 to {@link #MAX_KEY_BYTES} bytes of UTF-8, without control characters
  */

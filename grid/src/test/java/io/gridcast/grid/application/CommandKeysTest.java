@@ -9,7 +9,6 @@ import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
-import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CommandKeysTest {
@@ -21,7 +20,6 @@ class CommandKeysTest {
   private final InMemoryGroup group = new InMemoryGroup();
 
   @Test
-  @ExpectedFailure("delayed-command-follows-its-refusal")
   void delayedAttemptGetsTheRefusalOfItsRepetition() {
     InMemoryGroup tagged = new InMemoryGroup();
     ClientId console = ClientId.ofConsole(0);
@@ -57,13 +55,31 @@ class CommandKeysTest {
   }
 
   @Test
-  void refusedCommandDoesNotUseItsKey() {
+  void refusalUsesOnlyItsOwnKey() {
     group.applyUpdate(CONSOLE, new TagSet(3, COMMAND.point(), "crew", ""));
     assertThatThrownBy(() -> group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND)))
         .hasMessageContaining("crew");
     group.applyUpdate(CONSOLE, new TagClear(3, COMMAND.point(), 0, "crew", ""));
 
-    assertThat(group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND)).isDuplicate()).isFalse();
+    assertThatThrownBy(
+            () ->
+                group.applyUpdate(
+                    CONSOLE, new KeyedCommand("a", COMMAND.withAction(Command.Action.SELECT))))
+        .hasMessageContaining("a different command, which was refused");
+    KeyedCommand.Receipt receipt = group.applyUpdate(CONSOLE, new KeyedCommand("b", COMMAND));
+    assertThat(receipt.isDuplicate()).isFalse();
+    assertThat(receipt.command().commandNumber()).isEqualTo(1);
+    assertThat(group.getGroupStream())
+        .hasExactlyElementsOfTypes(TagSet.class, TagClear.class, Command.class);
+  }
+
+  @Test
+  void refusalStoresOnlyItsKey() {
+    group.outboxCapacity = 0;
+    assertThatThrownBy(() -> group.applyUpdate(CONSOLE, new KeyedCommand("a", COMMAND)))
+        .hasMessageContaining("is full");
+
+    assertThat(group.getKeyCount()).as("the key, its order and the count of keys").isEqualTo(3);
   }
 
   @Test

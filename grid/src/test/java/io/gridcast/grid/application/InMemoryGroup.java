@@ -37,6 +37,7 @@ public final class InMemoryGroup implements Transaction {
   private long timestampMicros = 1_800_000_000_000_000L;
   private byte[] streamPayload;
   private ClientId currentSender;
+  private boolean keepsEffectsOnRejection;
   final Map<ClientId, Long> usedBytes = new HashMap<>();
   final Set<ClientId> revokedClients = new HashSet<>();
   final Map<ClientId, Long> credentialGenerations = new HashMap<>();
@@ -108,9 +109,12 @@ public final class InMemoryGroup implements Transaction {
       }
       return result;
     } catch (RuntimeException e) {
-      undoLog.forEach(Runnable::run);
+      if (!keepsEffectsOnRejection || !(e instanceof RejectedMessageException)) {
+        undoLog.forEach(Runnable::run);
+      }
       throw e;
     } finally {
+      keepsEffectsOnRejection = false;
       undoLog.clear();
     }
   }
@@ -200,6 +204,11 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public void markEssential() {
     essentialCount++;
+  }
+
+  @Override
+  public void keepEffectsOnRejection() {
+    keepsEffectsOnRejection = true;
   }
 
   @Override

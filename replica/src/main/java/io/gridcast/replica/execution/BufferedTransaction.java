@@ -47,6 +47,7 @@ final class BufferedTransaction implements Transaction {
   private final Origin origin;
   private final Effects effects;
   private long effectBytes;
+  private boolean keepsEffectsOnRejection;
   private @Nullable TimerAccount timerAccount;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
@@ -168,6 +169,11 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public void keepEffectsOnRejection() {
+    keepsEffectsOnRejection = true;
+  }
+
+  @Override
   public void creditUsage(ClientId writer, int byteCount) {
     Objects.requireNonNull(writer.role()); // The application's fault, and not the store's.
     if (byteCount < 0) {
@@ -235,6 +241,10 @@ final class BufferedTransaction implements Transaction {
 
   @Nullable RejectedMessageException getRejection() {
     return rejection;
+  }
+
+  boolean keepsEffectsOnRejection() {
+    return keepsEffectsOnRejection;
   }
 
   void throwStoreFailure() {

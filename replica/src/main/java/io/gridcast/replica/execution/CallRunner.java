@@ -59,7 +59,11 @@ final class CallRunner {
               : StateMachine.MAX_UPDATE_RESULT_BYTES);
       effects.outcome = new Outcome(true, result.clone());
     } catch (RejectedMessageException e) {
-      effects = Effects.createRejection(e.getMessage());
+      if (call.kind() == Call.Kind.UPDATE && transaction.keepsEffectsOnRejection()) {
+        effects.setRejectionReason(e.getMessage());
+      } else {
+        effects = Effects.createRejection(e.getMessage());
+      }
     } catch (DeferredCallException e) {
       transaction.throwStoreFailure();
       return Effects.DEFERRED;

@@ -41,6 +41,10 @@ public final class Effects implements Encodable {
   /** The limit of a transaction, its topics and the outcome. */
   static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
 
+  // The flags of the encoding.
+  private static final int ESSENTIAL_FLAG = 1;
+  private static final int KEPT_REJECTION_FLAG = 2;
+
   /** An event, before it has a position. */
   record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros)
       implements Encodable {
@@ -85,6 +89,18 @@ public final class Effects implements Encodable {
   long growthBytes;
 
   boolean isEssential;
+
+  /**
+   * Whether the changes apply although the sender gets a rejection. {@code outcome} is then a
+   * success whose value is the reason. See {@link Transaction#keepEffectsOnRejection}.
+   */
+  boolean isKeptRejection;
+
+  /**
+   * Whether they replace a worker's rejection, so that no quota refuses them. It is not encoded.
+   */
+  boolean isReplacement;
+
   @Nullable Map<ClientId, Long> creditedBytes;
   byte @Nullable [] streamPayload;
   @Nullable TimerChanges timerChanges;
@@ -104,6 +120,11 @@ public final class Effects implements Encodable {
     return Outcome.readFrom(new Decoder(encodedEffects));
   }
 
+  void setRejectionReason(@Nullable String reason) {
+    outcome = new Outcome(true, createRejection(reason).outcome.value());
+    isKeptRejection = true;
+  }
+
   void addCredit(ClientId writer, long byteCount) {
     creditedBytes = creditedBytes == null ? new LinkedHashMap<>() : creditedBytes;
     creditedBytes.merge(writer, byteCount, Long::sum);
@@ -114,11 +135,15 @@ public final class Effects implements Encodable {
    * applied. Returns a rejection instead, with nothing charged, if the growth does not fit.
    */
   Effects chargeQuota(StateQuota quota, @Nullable ClientId sender) {
+    StateQuota.Reserve reserve = isEssential ? StateQuota.Reserve.LIMITED : StateQuota.Reserve.NONE;
+    if (isReplacement) {
+      reserve = StateQuota.Reserve.UNLIMITED;
+    }
     try {
       if (creditedBytes != null) {
-        quota.chargeGrowthWithCredits(sender, growthBytes, isEssential, creditedBytes);
+        quota.chargeGrowthWithCredits(sender, growthBytes, reserve, creditedBytes);
       } else {
-        quota.chargeGrowth(sender, growthBytes, isEssential);
+        quota.chargeGrowth(sender, growthBytes, reserve);
       }
       return this;
     } catch (RejectedMessageException e) {
@@ -168,7 +193,13 @@ public final class Effects implements Encodable {
       effects.addCredit(ClientIds.read(decoder), decoder.getCounter());
     }
     effects.growthBytes = decoder.getInt();
-    effects.isEssential = decoder.getBoolean();
+    int flags = decoder.getByte();
+    int validFlags = ESSENTIAL_FLAG | (kind == Call.Kind.UPDATE ? KEPT_REJECTION_FLAG : 0);
+    if ((flags & ~validFlags) != 0) {
+      throw new MalformedDataException("flags=" + flags + " are not valid for " + kind);
+    }
+    effects.isEssential = (flags & ESSENTIAL_FLAG) != 0;
+    effects.isKeptRejection = (flags & KEPT_REJECTION_FLAG) != 0;
     effects.streamPayload =
         decoder.getBoolean() ? decoder.getBytes(StateMachine.MAX_PAYLOAD_BYTES) : null;
     effects.timerChanges = decoder.getRemaining() > 0 ? TimerChanges.readFrom(decoder) : null;
@@ -182,7 +213,8 @@ public final class Effects implements Encodable {
       encoder.putBoolean(true);
       return;
     }
-    if (writes.isEmpty()
+    if (!isKeptRejection
+        && writes.isEmpty()
         && emissions.isEmpty()
         && creditedBytes == null
         && streamPayload == null
@@ -202,7 +234,9 @@ public final class Effects implements Encodable {
     for (Map.Entry<ClientId, Long> credit : credits.entrySet()) {
       ClientIds.write(encoder, credit.getKey()).putLong(credit.getValue());
     }
-    encoder.putInt(Math.toIntExact(growthBytes)).putBoolean(isEssential);
+    encoder.putInt(Math.toIntExact(growthBytes));
+    encoder.putByte(
+        (isEssential ? ESSENTIAL_FLAG : 0) | (isKeptRejection ? KEPT_REJECTION_FLAG : 0));
     encoder.putBoolean(streamPayload != null);
     if (streamPayload != null) {
       encoder.putBytes(streamPayload);

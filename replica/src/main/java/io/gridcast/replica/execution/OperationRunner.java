@@ -141,6 +141,9 @@ final class OperationRunner {
     for (int index = 0; index < effects.emissions.size(); index++) {
       effects.emissions.get(index).limitExpiry(maxExpiryMicros).appendTo(streams, origin);
     }
+    if (effects.isKeptRejection) {
+      return new Outcome(false, outcome.value());
+    }
     if (call.kind() == Call.Kind.UPDATE) {
       byte[] payload = effects.streamPayload == null ? call.payload() : effects.streamPayload;
       streams.append(StreamKey.GROUP, origin, Event.Kind.UPDATE, payload, Transaction.NO_EXPIRY);

@@ -144,6 +144,7 @@ final class RequestRunner {
         callRunner.runMethod(
             call,
             transaction -> application.applyRejectedUpdate(call.toMessage(), reason, transaction));
+    effects.isReplacement = true;
     return effects.outcome.succeeded() ? effects : null;
   }
 

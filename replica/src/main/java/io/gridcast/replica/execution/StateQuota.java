@@ -40,6 +40,13 @@ final class StateQuota {
 
   private static final int RESERVE_DIVISOR = 64;
 
+  /** What a call may add beyond its sender's quota. */
+  enum Reserve {
+    NONE,
+    LIMITED,
+    UNLIMITED
+  }
+
   /**
    * The usage of one sender, or of all.
    *
@@ -96,6 +103,10 @@ final class StateQuota {
    * @throws RejectedMessageException with nothing recorded, if the growth does not fit
    */
   void chargeGrowth(@Nullable ClientId sender, long deltaBytes, boolean isEssential) {
+    chargeGrowth(sender, deltaBytes, isEssential ? Reserve.LIMITED : Reserve.NONE);
+  }
+
+  void chargeGrowth(@Nullable ClientId sender, long deltaBytes, Reserve reserve) {
     if (deltaBytes == 0) {
       return;
     }
@@ -110,7 +121,10 @@ final class StateQuota {
                 total.getQuotaBytes() + deltaBytes,
                 capacityBytes);
     long maxReserveBytes = Math.max(MIN_RESERVE_BYTES, capacityBytes / RESERVE_DIVISOR);
-    if (exceedsQuota && !(isEssential && own.reserveBytes + deltaBytes <= maxReserveBytes)) {
+    boolean fitsReserve =
+        reserve == Reserve.UNLIMITED
+            || (reserve == Reserve.LIMITED && own.reserveBytes + deltaBytes <= maxReserveBytes);
+    if (exceedsQuota && !fitsReserve) {
       throw new RejectedMessageException(
           "state quota exceeded: "
               + sender
@@ -142,7 +156,7 @@ final class StateQuota {
   void chargeGrowthWithCredits(
       @Nullable ClientId sender,
       long deltaBytes,
-      boolean isEssential,
+      Reserve reserve,
       Map<ClientId, Long> creditedBytes) {
     // The rows of an imported state are in no client's usage.
     Map<ClientId, Long> credits = new LinkedHashMap<>(creditedBytes);
@@ -150,10 +164,10 @@ final class StateQuota {
         (writer, byteCount) -> Math.min(byteCount, getClientUsage(writer).usedBytes));
     long totalCreditBytes = credits.values().stream().mapToLong(Long::longValue).sum();
     try {
-      chargeGrowth(sender, deltaBytes + totalCreditBytes, isEssential);
+      chargeGrowth(sender, deltaBytes + totalCreditBytes, reserve);
     } catch (RejectedMessageException e) {
       // A call that adds nothing must be applied, but may not free a writer to fill the group.
-      chargeGrowth(sender, deltaBytes, isEssential);
+      chargeGrowth(sender, deltaBytes, reserve);
       return;
     }
     credits.forEach((writer, byteCount) -> chargeGrowth(writer, -byteCount, false));

@@ -3,7 +3,9 @@ package io.gridcast.replica.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
+import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Outcome;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,38 @@ class StreamPayloadTest {
         .allMatch(event -> event.kind() == Event.Kind.UPDATE && CLIENT.equals(event.sender()))
         .map(Event::payload)
         .containsExactly(new byte[] {1}, new byte[] {2}, new byte[0]);
+  }
+
+  @Test
+  void rejectionKeepsItsEffectsOnRequestAndStaysOutOfTheStream() {
+    Outcome outcome =
+        fixture.commitUpdate(
+            CLIENT,
+            (message, transaction) -> {
+              transaction.put(new byte[] {1}, new byte[] {2});
+              transaction.keepEffectsOnRejection();
+              throw new RejectedMessageException("tagged");
+            });
+
+    assertThat(outcome.succeeded()).isFalse();
+    assertThat(outcome.value()).asString().isEqualTo("tagged");
+    assertThat(fixture.store.get(StateKeys.getApplicationKey(new byte[] {1}))).containsExactly(2);
+    assertThat(fixture.readStream(StreamKey.GROUP)).isEmpty();
+  }
+
+  @Test
+  void exceededLimitDiscardsTheEffectsThatARejectionWouldKeep() {
+    Outcome outcome =
+        fixture.commitUpdate(
+            CLIENT,
+            (message, transaction) -> {
+              transaction.put(new byte[] {1}, new byte[] {2});
+              transaction.keepEffectsOnRejection();
+              transaction.get(new byte[Transaction.MAX_KEY_BYTES + 1]);
+            });
+
+    assertThat(outcome.succeeded()).isFalse();
+    assertThat(fixture.store.get(StateKeys.getApplicationKey(new byte[] {1}))).isNull();
   }
 
   @Test

@@ -67,6 +67,9 @@ class DirectEquivalenceTest {
         transaction.markEssential();
       }
       if (random.nextInt(10) == 0) {
+        if (random.nextBoolean()) {
+          transaction.keepEffectsOnRejection();
+        }
         throw new RejectedMessageException("rejected " + seen);
       }
       return seen.toString().getBytes(StandardCharsets.US_ASCII);
