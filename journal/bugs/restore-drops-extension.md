@@ -7,8 +7,8 @@
 **Cause.** A group reported the same digest for the grid application with any extension and with none.
 
 **Fix.** The digest now covers the entries of the operator's jar, and nothing of Gridcast, so a new build with the same extension restores. Its first 8 bytes are zero, which tells the
-grid application from a user's without a new field. `RestoreVersions` refuses to drop or replace an extension, unless `--change-application` is given. A backup without an extension restores into a
-group with one, as in a rollout.
+grid application from a user's without a new field. `RestoreVersions` refuses to drop or replace an extension, unless `--change-application` is given. Adding one needed
+[another fix](restore-revives-removed-extension.md).
 
 **Cost.** A restore after `format` needs the last image pinned again. A backup of this release does not restore into replicas of 0.4.0.
 

@@ -13,7 +13,8 @@ import java.util.function.Function;
 
 /**
  * Decides with which application a backup's groups may be restored: their own, or one to which a
- * rollout was taking them. No group loses its extension, or goes back to an older version.
+ * rollout was taking them. No group loses or gains an extension otherwise, or goes back to an older
+ * version.
  */
 final class RestoreVersions {
   /** Reads the rows of the backup's snapshots. */
@@ -40,12 +41,12 @@ final class RestoreVersions {
       return false;
     } else if (!offered.isGridApplication()) {
       return isNewestVersion(target);
-    } else if (target.hasKnownExtension()) {
-      return !offered.hasKnownExtension() || isNewestVersion(target);
+    } else if (!offered.application().equals(StateSummary.GRID_APPLICATION)) {
+      return !target.application().equals(StateSummary.GRID_APPLICATION) && isNewestVersion(target);
     }
     // Release 0.4.0 recorded no extension, so only its rows can show one.
-    return offered.application().equals(StateSummary.GRID_APPLICATION)
-        && !rowReader.readRows(snapshot, RestoreVersions::hasExtensionRow);
+    return target.hasKnownExtension()
+        || !rowReader.readRows(snapshot, RestoreVersions::hasExtensionRow);
   }
 
   /**

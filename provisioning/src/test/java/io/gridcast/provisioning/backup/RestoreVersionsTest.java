@@ -57,10 +57,23 @@ class RestoreVersionsTest implements RestoreVersions.RowReader, Executor.Listene
   }
 
   @Test
-  void backupDuringTheRemovalOfAnExtensionNeedsIt() throws IOException {
+  void backupDuringTheRemovalOfAnExtensionNeedsTheVersionWithoutIt() throws IOException {
     addGroup(OLD_EXTENSION, 1000);
     addGroup(GRID, 2000);
-    assertThat(listAcceptedApplications()).containsExactly(OLD_EXTENSION);
+    assertThat(listAcceptedApplications()).containsExactly(GRID);
+  }
+
+  @Test
+  void backupDuringTheAdditionOfAnExtensionNeedsIt() throws IOException {
+    addGroup(GRID, 0);
+    addGroup(NEW_EXTENSION, 2000);
+    assertThat(listAcceptedApplications()).containsExactly(NEW_EXTENSION);
+  }
+
+  @Test
+  void backupWithoutAnExtensionTakesNone() throws IOException {
+    addGroup(GRID, 2000);
+    assertThat(listAcceptedApplications()).containsExactly(GRID);
   }
 
   @Test
