@@ -50,10 +50,12 @@ final class AlarmList {
   }
 
   /** Keeps an entry active past {@code point}, which raised no alarm and may be a replay too. */
-  static void extendUncertainty(int substation, PointState point, Transaction transaction) {
+  static void extendUncertainty(
+      int substation, AlarmRow.PointChange change, PointState point, Transaction transaction) {
     AlarmRow row = readRow(substation, point.point(), transaction);
-    if (row.staleVersion() != 0 && row.staleVersion() == point.version() - 1) {
-      writeRow(new AlarmRow(row.entry(), point.version()), transaction);
+    AlarmRow extended = row.withUncertainValue(change, point);
+    if (extended.staleVersion() != row.staleVersion()) {
+      writeRow(extended, transaction);
     }
   }
 
@@ -65,6 +67,7 @@ final class AlarmList {
       int substation, PointState previous, double value, StateReader state) {
     AlarmRow row = readRow(substation, previous.point(), state);
     return row.staleVersion() == previous.version()
+        && !row.isValueCertain()
         && row.entry().isActive()
         && row.entry().lastOccurrence().value() != value;
   }
@@ -101,9 +104,7 @@ final class AlarmList {
       if (entry.acknowledgedBy() != null) {
         creditActor(entry.acknowledgedBy(), 0, transaction);
       }
-      row =
-          new AlarmRow(
-              entry.withAcknowledgement(update.occurrenceNumber(), actor), row.staleVersion());
+      row = row.withEntry(entry.withAcknowledgement(update.occurrenceNumber(), actor));
       writeRow(row, transaction);
     }
     return row.readEntry(message, transaction::get);
@@ -124,7 +125,7 @@ final class AlarmList {
     if (row.entry().shelving() != null) {
       creditActor(row.entry().shelving().shelvedBy(), 2 * Long.BYTES, transaction);
     }
-    row = new AlarmRow(row.entry().withShelving(shelving), row.staleVersion());
+    row = row.withEntry(row.entry().withShelving(shelving));
     writeRow(row, transaction);
     return row.readEntry(message, transaction::get);
   }

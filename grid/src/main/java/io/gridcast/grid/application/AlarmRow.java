@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entry its {@code isActive} is whether a value that may be the newest alarm's is abnormal
  * @param staleVersion the point's version if it may not have the newest value, and otherwise 0
+ * @param isValueCertain whether the entry's value had a certain order, and only the point's later
+ *     ones may be replays. It is stored as the sign of {@code staleVersion}.
  */
-public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable {
+public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCertain)
+    implements Encodable {
   /**
    * What an alarm's value has done to its point.
    *
@@ -34,6 +37,10 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
   record PointChange(@Nullable PointState previous, boolean isStored, boolean isOrderUncertain) {
     /** For an alarm that is certainly the newest, so that the previous value does not matter. */
     static final PointChange NONE = new PointChange(null, true, false);
+  }
+
+  AlarmRow(AlarmEntry entry, long staleVersion) {
+    this(entry, staleVersion, false);
   }
 
   /** Returns a row without an occurrence, which is as large as one with it. */
@@ -49,7 +56,28 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
 
   public static AlarmRow decode(byte[] bytes) {
     return GridFormat.decode(
-        bytes, decoder -> new AlarmRow(AlarmEntry.readFrom(decoder), decoder.getCounter()));
+        bytes,
+        decoder -> {
+          AlarmEntry entry = AlarmEntry.readFrom(decoder);
+          long signedVersion = decoder.getLong();
+          return new AlarmRow(entry, Math.abs(signedVersion), signedVersion < 0);
+        });
+  }
+
+  AlarmRow withEntry(AlarmEntry newEntry) {
+    return new AlarmRow(newEntry, staleVersion, isValueCertain);
+  }
+
+  /** Returns the row after {@code point}, which raised no alarm and may be a replay. */
+  AlarmRow withUncertainValue(PointChange change, PointState point) {
+    if (staleVersion != 0 && staleVersion == point.version() - 1) {
+      return new AlarmRow(entry, point.version(), isValueCertain);
+    }
+    AlarmEntry.Occurrence last = entry.lastOccurrence();
+    PointState previous = last.number() != 0 && change.isStored() ? change.previous() : null;
+    return previous != null && isActiveAt(previous) && !isActiveAt(point)
+        ? new AlarmRow(entry.withOccurrence(last, true), point.version(), true)
+        : this;
   }
 
   /** {@code isStored} is whether the point has the alarm's value, or a newer one. */
@@ -98,12 +126,12 @@ public record AlarmRow(AlarmEntry entry, long staleVersion) implements Encodable
     }
     return change.isStored()
         ? new AlarmRow(entry.withOccurrence(occurrence, isAbnormal), 0)
-        : new AlarmRow(entry.withOccurrence(occurrence, wasActive), staleVersion);
+        : withEntry(entry.withOccurrence(occurrence, wasActive));
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.put(entry).putLong(staleVersion);
+    encoder.put(entry).putLong(isValueCertain ? -staleVersion : staleVersion);
   }
 
   /** An outage of unknown length ends a shelving. */

@@ -102,15 +102,15 @@ final class ValuePublisher {
     }
     addNotices(previous, observation);
     PointUpdate update = createUpdate(observation, outcome.raisesAlarm(), outcome.possibleRepeat());
+    AlarmRow.PointChange change =
+        new AlarmRow.PointChange(
+            previous == null ? null : previous.state(),
+            outcome.changesState(),
+            outcome.isOrderUncertain());
     if (update.alarm()) {
-      PointState previousState = previous == null ? null : previous.state();
-      alarms.raisePointAlarm(
-          update,
-          row.state().version(),
-          new AlarmRow.PointChange(
-              previousState, outcome.changesState(), outcome.isOrderUncertain()));
+      alarms.raisePointAlarm(update, row.state().version(), change);
     } else if (observation.object().alarm() && outcome.isOrderUncertain()) {
-      AlarmList.extendUncertainty(substation, row.state(), transaction);
+      AlarmList.extendUncertainty(substation, change, row.state(), transaction);
     }
     if (!outcome.changesState()) {
       transaction.appendStreamUpdate(new LateUpdate(update).encode());

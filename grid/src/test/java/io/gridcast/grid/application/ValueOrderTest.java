@@ -6,6 +6,7 @@ import static io.gridcast.grid.message.Evidence.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.GridQuery;
@@ -15,6 +16,8 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An older report replaces no newer value, and ends no alarm. */
 class ValueOrderTest extends ConnectionFixture {
@@ -125,6 +128,27 @@ class ValueOrderTest extends ConnectionFixture {
 
     assertThat(readEntry().isActive()).isTrue();
     assertThat(formatAlarms()).isEqualTo("500? 400? 500?");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500,true", "80,false", "0,false"})
+  void replayedScanEndsNoAlarmOfMeasurementUntilInterrogation(double value, boolean isActive) {
+    openConnection().appendRecords(createFrame(INTERROGATION, createFloat(0)));
+    TestConnection successor = replaceConnection();
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(500)));
+
+    for (double replayed : new double[] {500, 0, 1, 0}) {
+      successor.appendRecords(createFrame(SCAN, createFloat(replayed)));
+      assertThat(readEntry().isActive()).as("replayed=%s", replayed).isTrue();
+      group.applyUpdate(
+          CONSOLE,
+          new AlarmAcknowledgement(SUBSTATION.index(), PointId.ofNumber(ADDRESS), 1, 0, ""));
+    }
+    successor.appendHeartbeats(40);
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(value)));
+
+    assertThat(readEntry().isActive()).isEqualTo(isActive);
+    assertThat(formatAlarms()).isEqualTo("500?");
   }
 
   @Test
