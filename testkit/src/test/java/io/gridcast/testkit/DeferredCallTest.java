@@ -18,11 +18,17 @@ import io.gridcast.grid.extension.GridContext;
 import io.gridcast.grid.extension.GridExtension;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.ConnectionStatus;
 import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Operation;
@@ -126,6 +132,30 @@ class DeferredCallTest implements Executor.Listener {
     assertThat(executor.getRounds().findOpenRound()).as("another validation").isNull();
     assertThat(getLastOutcome().succeeded()).isFalse();
     assertThat(getLastReason()).isEqualTo(reason).contains("its validation failed");
+  }
+
+  @Test
+  void heartbeatThatWaitsInTheQueueKeepsItsDeadline() {
+    CommandClaim claim = issueCommand(VALIDATED_POINT);
+    GatewayLeaseUpdate acquisition = new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 7);
+    commitUpdate(SUBSTATION, acquisition.encode());
+    long connectionId = acquisition.decodeResult(getLastOutcome().value()).connectionId();
+    commitUpdate(
+        SUBSTATION, new CommandClaim(claim.commandNumber(), 7, claim.expiryMicros()).encode());
+    long heartbeatMicros = nowMicros;
+    List<ConnectionRecord> records = List.of(new ConnectionRecord.Heartbeat(heartbeatMicros));
+    commitUpdate(SUBSTATION, new ConnectionAppend(7, connectionId, 0, 0, records).encode());
+
+    commitFault(Fault.TIMEOUT);
+
+    StreamKey stream = StreamKey.GROUP;
+    long lastSequence = executor.getStreams().getExtent(stream).nextSequence() - 1;
+    List<Event> events = executor.getStreams().readEvents(stream, lastSequence);
+    Event event = events.get(events.size() - 1);
+    ConnectionStatus status = (ConnectionStatus) GridUpdate.decode(event.payload());
+    assertThat(event.timestampMicros()).isGreaterThan(heartbeatMicros);
+    assertThat(event.timestampMicros() + status.topicalMillis() * 1000L)
+        .isEqualTo(heartbeatMicros + GatewayLeaseState.TOPICAL_DURATION_MICROS);
   }
 
   @Test

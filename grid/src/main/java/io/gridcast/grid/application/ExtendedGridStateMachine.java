@@ -102,6 +102,11 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
   }
 
   @Override
+  public byte[] adjustDelayedEvent(@Nullable String topic, byte[] payload, long delayMicros) {
+    return DelayedEvents.adjustPayload(topic, payload, delayMicros);
+  }
+
+  @Override
   public byte[] answerQuery(Message message, StateReader state) {
     return isExtensionCall(message)
         ? hooks.requireExtension().answerQuery(message, new ExtensionView(message, state))

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,23 @@ public final class Effects implements Encodable {
   void setRejectionReason(@Nullable String reason) {
     outcome = new Outcome(true, createRejection(reason).outcome.value());
     isKeptRejection = true;
+  }
+
+  /** Replaces the payloads for the shared streams. In the group stream, the topic is null. */
+  void replaceSharedPayloads(BiFunction<@Nullable String, byte[], byte[]> replacer) {
+    if (streamPayload != null) {
+      streamPayload = replacer.apply(null, streamPayload);
+    }
+    emissions.replaceAll(
+        emission -> {
+          StreamId id = emission.stream.id();
+          if (id == StreamId.OUTBOX) {
+            return emission;
+          }
+          byte[] payload =
+              replacer.apply(id == StreamId.GROUP ? null : emission.topic, emission.payload);
+          return new Emission(emission.stream, emission.topic, payload, emission.expiryMicros);
+        });
   }
 
   void addCredit(ClientId writer, long byteCount) {

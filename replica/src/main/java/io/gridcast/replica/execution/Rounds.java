@@ -362,13 +362,31 @@ public final class Rounds {
     if (run == null) {
       return true;
     }
-    if (!applier.applyHead(run.entry, run.source, listener)) {
+    if (!applier.applyHead(run.entry, call -> takeAdjustedEffects(run, call), listener)) {
       invalidationCount++; // The worker may now read a state that lies within the entry.
       return false;
     }
     headRun = null;
     run.onEnd.run();
     return true;
+  }
+
+  /** See {@link DeferringStateMachine#adjustDelayedEvent}. */
+  private @Nullable Effects takeAdjustedEffects(HeadRun run, Call call) {
+    Effects effects = run.source.takeEffects(call);
+    DeferringStateMachine part = directPart;
+    ClientId sender = call.origin().sender();
+    long delayMicros = run.entry.timestampMicros() - call.origin().timestampMicros();
+    if (effects != null
+        && part != null
+        && delayMicros > 0
+        && call.kind() == Call.Kind.UPDATE
+        && sender != null
+        && sender.role() == Role.SUBSTATION) {
+      effects.replaceSharedPayloads(
+          (topic, payload) -> part.adjustDelayedEvent(topic, payload, delayMicros));
+    }
+    return effects;
   }
 
   void flushChanges(long nowMicros) {
