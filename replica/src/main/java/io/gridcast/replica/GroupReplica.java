@@ -18,7 +18,6 @@ import io.gridcast.replica.ordering.GroupStatus;
 import io.gridcast.replica.ordering.RequestCosts;
 import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.TransferStore;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -224,19 +223,15 @@ final class GroupReplica implements GroupStatus {
 
   /** Routes the results of applying. A joiner answers nobody. */
   private final class ExecutionRouter implements Executor.Listener {
-    /** The ordered requests that have no reply yet, of those that arrived at this member. */
-    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
-
+    private final RequestArrivals arrivals = new RequestArrivals();
     private final ReplicaContext replica = shard.context();
-
-    private record Arrival(long requestId, long arrivalNanos) {}
 
     @Override
     public void onOrdered(SignedRequest request) {
       long nowNanos = replica.getPollNanos();
       long pendingNanos = replica.isMember() ? ordering.handleOrdered(request, nowNanos) : -1;
       if (pendingNanos >= 0 && !RosterUpdate.isSessionless(request.request())) {
-        arrivals.add(new Arrival(request.getId(), nowNanos - pendingNanos));
+        arrivals.addArrival(request.getId(), nowNanos - pendingNanos);
       }
     }
 
@@ -247,8 +242,9 @@ final class GroupReplica implements GroupStatus {
       replica.getCounters().add(ReplicaCounter.APPLIED_MESSAGES, messageCount);
       if (replica.isMember()) {
         long arrivalNanos = replica.getPollNanos();
-        if (!arrivals.isEmpty() && arrivals.element().requestId == request.getId()) {
-          arrivalNanos = arrivals.remove().arrivalNanos;
+        Long recordedNanos = arrivals.takeArrivalNanos(request.getId());
+        if (recordedNanos != null) {
+          arrivalNanos = recordedNanos;
           long latencyNanos = replica.getPollNanos() - arrivalNanos;
           latencies.recordLatency(latencyNanos);
           if (RequestCosts.isCommand(request)) {
