@@ -15,6 +15,6 @@ new call, but would make the numbers jump after each power failure, when they sh
 
 **Cost.** A restored group's numbers have 16 digits. An alarm, a tag and a command each read one more row. The grid application now needs a replica that has the new call.
 
-**Not covered.** A format, a forced start, a truncation and a rollback of the hosts' disks can still repeat a number. Claims and results detect that as before.
+**Not covered.** A forced start, a truncation and a rollback of the hosts' disks needed [the rejected option](numbers-repeat-after-truncation.md) after all, and [commands](truncation-reuses-command-numbers.md) still lack it.
 
 **Tests.** `RestoredNumbersTest`, of which 6 cases failed before, and `AdoptionTest.givesTheApplicationTheTimeOfTheRestore`.

@@ -37,6 +37,14 @@ public interface StateReader {
   }
 
   /**
+   * Like {@link #getRestoreMicros}, but it also rises at each epoch after the group's first, since
+   * one follows a truncation and a restore of the hosts' disks.
+   */
+  default long getRollbackMicros() {
+    return getRestoreMicros();
+  }
+
+  /**
    * Checks that {@code client} has or had a credential for this group.
    *
    * @throws RejectedMessageException if it never had one

@@ -56,7 +56,7 @@ final class History implements Encodable {
 
   /** Returns the count from which the rows have at least {@code sequence}. */
   static long findFirstCount(StateReader state, int substation, long sequence) {
-    if (state.getRestoreMicros() == 0) {
+    if (state.getRollbackMicros() == 0) {
       return sequence;
     }
     // Sequences ascend with the counts, and none is below its count.

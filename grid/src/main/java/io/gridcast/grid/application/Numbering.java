@@ -1,20 +1,26 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.StateReader;
+import io.gridcast.grid.message.HistoryEntry;
 
 /**
- * Numbers commands, history entries, tags and occurrences. A restore resets their counters, so each
- * number adds a base: 0, or the whole seconds of the last restore in microseconds. No counter grows
- * by 1 each microsecond, so the base exceeds every withdrawn number, and a double still holds the
- * sum.
+ * Numbers commands, history entries, tags and occurrences. A restore or a truncation resets their
+ * counters, so each number adds a base: 0, or the whole seconds of {@link
+ * StateReader#getRollbackMicros} in microseconds. No counter grows by 1 each microsecond, so the
+ * base exceeds every withdrawn number, and a double still holds the sum.
  */
 final class Numbering {
-  private static final long BASE_STEP = 1_000_000;
+  private static final long BASE_STEP = HistoryEntry.SEQUENCE_BASE_STEP;
 
   private Numbering() {}
 
   static long createNumber(long count, StateReader state) {
     return readBase(state) + count;
+  }
+
+  /** A command's base rises only at a restore, so its numbers count on through a power failure. */
+  static long createCommandNumber(long count, StateReader state) {
+    return state.getRestoreMicros() / BASE_STEP * BASE_STEP + count;
   }
 
   /** Returns the successor of {@code lastNumber}, for a counter that is stored as its number. */
@@ -37,6 +43,6 @@ final class Numbering {
   }
 
   private static long readBase(StateReader state) {
-    return state.getRestoreMicros() / BASE_STEP * BASE_STEP;
+    return state.getRollbackMicros() / BASE_STEP * BASE_STEP;
   }
 }

@@ -38,6 +38,11 @@ record ObservedTransaction(Transaction delegate, Consumer<byte[]> observer) impl
   }
 
   @Override
+  public long getRollbackMicros() {
+    return delegate.getRollbackMicros();
+  }
+
+  @Override
   public long getRestoreMicros() {
     return delegate.getRestoreMicros();
   }

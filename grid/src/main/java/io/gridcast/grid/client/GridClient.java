@@ -280,8 +280,7 @@ public final class GridClient {
   /** Omits the alarms before the last gap. The group dropped them while later pages were read. */
   private static List<HistoryEntry> removeEvictedAlarms(List<HistoryEntry> entries) {
     int firstIndex = Math.max(0, entries.size() - 1);
-    while (firstIndex > 0
-        && entries.get(firstIndex - 1).sequence() + 1 == entries.get(firstIndex).sequence()) {
+    while (firstIndex > 0 && entries.get(firstIndex).isSuccessorOf(entries.get(firstIndex - 1))) {
       firstIndex--;
     }
     List<HistoryEntry> retained = new ArrayList<>(entries);

@@ -11,6 +11,16 @@ import io.gridcast.base.Encoder;
  */
 public record HistoryEntry(long sequence, long timestampMicros, GridEvent event)
     implements Encodable {
+  /**
+   * A sequence is the entry's count plus a multiple of this, which a restore or an epoch raises.
+   */
+  public static final long SEQUENCE_BASE_STEP = 1_000_000;
+
+  /** Returns whether the substation has had no entry between {@code previous} and this one. */
+  public boolean isSuccessorOf(HistoryEntry previous) {
+    return (sequence - previous.sequence) % SEQUENCE_BASE_STEP == 1;
+  }
+
   public static HistoryEntry readFrom(Decoder decoder) {
     GridFormat.checkVersion(decoder);
     return new HistoryEntry(

@@ -44,6 +44,7 @@ public final class InMemoryGroup implements Transaction {
   boolean refusesGrowth;
   public long epochMicros;
   long restoreMicros;
+  long rollbackMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
   int putCount;
@@ -181,6 +182,11 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public long getCredentialGeneration(ClientId client) {
     return credentialGenerations.getOrDefault(client, 0L);
+  }
+
+  @Override
+  public long getRollbackMicros() {
+    return Math.max(restoreMicros, rollbackMicros);
   }
 
   @Override

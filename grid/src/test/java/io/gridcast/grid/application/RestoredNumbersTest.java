@@ -18,6 +18,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -74,6 +75,26 @@ class RestoredNumbersTest {
             issued ->
                 group.applyUpdate(SUBSTATION, new CommandClaim(issued)).status()
                     == CommandClaim.Status.COMPLETED);
+  }
+
+  @Test
+  void truncationRepeatsNoTagOrOccurrence() {
+    InMemoryGroup original = new InMemoryGroup();
+    group.rollbackMicros = group.advanceTime(1_234_567);
+
+    long tagNumber = setTag(group);
+
+    assertThat(tagNumber).isGreaterThan(setTag(original));
+    assertThat(raiseAlarm(group)).isGreaterThan(raiseAlarm(original));
+    assertThat(readSequences(tagNumber)).containsExactly(tagNumber, tagNumber + 1);
+  }
+
+  @Test
+  @ExpectedFailure("truncation-reuses-command-numbers")
+  void truncationRepeatsNoCommandNumber() {
+    group.rollbackMicros = group.advanceTime(1_234_567);
+
+    assertThat(sendCommand(group)).isGreaterThan(sendCommand(new InMemoryGroup()));
   }
 
   @Test

@@ -113,6 +113,13 @@ public final class AdoptionState {
     store.put(StateKeys.ACTIVATION, new Encoder(Long.BYTES).putLong(timestampMicros).toBytes());
   }
 
+  /** See {@link io.gridcast.api.StateReader#getRollbackMicros}. */
+  void recordEndOfEpoch(long epochMicros) {
+    if (epochMicros != 0 && store.get(StateKeys.FIRST_EPOCH) == null) {
+      store.put(StateKeys.FIRST_EPOCH, new Encoder(Long.BYTES).putLong(epochMicros).toBytes());
+    }
+  }
+
   void recordRequest(Request request) {
     for (int index = 0; !hasData && index < request.operations().size(); index++) {
       Operation.Kind kind = request.operations().get(index).kind();

@@ -140,6 +140,20 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public long getRollbackMicros() {
+    long restoreMicros = getRestoreMicros();
+    try {
+      // The call's own epoch counts, so that a replay behind a later one repeats its result.
+      byte[] firstEpoch = store.get(StateKeys.FIRST_EPOCH);
+      return firstEpoch != null && origin.epochMicros() > new Decoder(firstEpoch).getLong()
+          ? Math.max(restoreMicros, origin.epochMicros())
+          : restoreMicros;
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     checkLength("valueLength", value.length, MAX_VALUE_BYTES);
     writeValue(key, value.clone());

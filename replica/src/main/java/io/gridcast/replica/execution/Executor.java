@@ -377,6 +377,9 @@ public final class Executor {
 
     if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
+      if (hasRevisedRules && ownership.isServing()) {
+        adoption.recordEndOfEpoch(epochMicros);
+      }
     }
     epochMicros = change.epochMicros();
     if (!ownership.isServing()) {

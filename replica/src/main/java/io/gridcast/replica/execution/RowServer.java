@@ -60,7 +60,7 @@ public final class RowServer {
   }
 
   private byte @Nullable [] readValue(byte[] key) {
-    if (Arrays.equals(key, StateKeys.ORIGIN)) {
+    if (Arrays.equals(key, StateKeys.ORIGIN) || Arrays.equals(key, StateKeys.FIRST_EPOCH)) {
       return store.get(key);
     }
     Decoder decoder = new Decoder(key);

@@ -61,6 +61,10 @@ public final class SnapshotValidator {
     Executor executor = new Executor(store, null, group);
     executor.resumeFrom(0, 0, GroupLimits.DEFAULT);
     checkCounter("viewNumber", executor.getAdoptionState().getViewNumber());
+    byte[] firstEpoch = store.get(StateKeys.FIRST_EPOCH);
+    if (firstEpoch != null) {
+      checkCounter("firstEpochMicros", Decoder.decode(firstEpoch, Decoder::getLong));
+    }
     checkClients();
     checkUsages();
     checkTimers();

@@ -34,6 +34,9 @@ final class StateKeys {
   /** The time of the last activation of a version. Absent if the group has had none. */
   static final byte[] ACTIVATION = {14, 2};
 
+  /** The group's first epoch that ended under the revised rules. Absent until then. */
+  static final byte[] FIRST_EPOCH = {14, 3};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

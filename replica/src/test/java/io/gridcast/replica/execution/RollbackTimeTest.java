@@ -1,0 +1,75 @@
+package io.gridcast.replica.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.View;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Any epoch but a group's first may follow a truncation, or a restore of the hosts' disks. */
+class RollbackTimeTest {
+  private final ExecutorFixture fixture = new ExecutorFixture();
+
+  @Test
+  void isTheStartOfEachEpochAfterTheFirst() {
+    long firstEpochMicros = beginEpoch();
+    commitView(firstEpochMicros);
+    assertThat(readRollbackMicros()).isZero();
+
+    for (int count = 0; count < 2; count++) {
+      long epochMicros = beginEpoch();
+      assertThat(readRollbackMicros()).isEqualTo(epochMicros);
+    }
+  }
+
+  @Test
+  void isTheSameInAWorker() {
+    beginEpoch();
+    long epochMicros = beginEpoch();
+    Origin origin = new Origin(9, fixture.nowMicros, epochMicros, ClientId.ofConsole(0));
+    AtomicLong rollbackMicros = new AtomicLong();
+    fixture.updateHandler =
+        (message, transaction) -> rollbackMicros.set(transaction.getRollbackMicros());
+
+    new OverlayState(fixture.executor.getRowServer()::answerRead, new WorkMeter())
+        .runCall(fixture, Call.createUnqueued(Call.Kind.UPDATE, origin, new byte[0]));
+
+    assertThat(rollbackMicros).hasValue(epochMicros);
+  }
+
+  @Test
+  void ignoresTheEpochsThatTheOldRulesHaveApplied() {
+    fixture.executor.setRevisedRules(false);
+    beginEpoch();
+    long epochMicros = beginEpoch();
+    fixture.executor.setRevisedRules(true);
+    commitView(epochMicros);
+
+    assertThat(readRollbackMicros()).isZero();
+  }
+
+  private long beginEpoch() {
+    fixture.nowMicros += 5_000_000;
+    commitView(fixture.nowMicros);
+    return fixture.nowMicros;
+  }
+
+  private void commitView(long epochMicros) {
+    long index = fixture.executor.getAppliedIndex() + 1;
+    fixture.executor.applyEntry(
+        new LogEntry.ViewCommitted(index, fixture.nowMicros, epochMicros, View.INITIAL, 0),
+        List.of(),
+        fixture);
+  }
+
+  private long readRollbackMicros() {
+    AtomicLong rollbackMicros = new AtomicLong(-1);
+    fixture.commitUpdate(
+        ClientId.ofConsole(0),
+        (message, transaction) -> rollbackMicros.set(transaction.getRollbackMicros()));
+    return rollbackMicros.get();
+  }
+}
