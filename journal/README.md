@@ -626,6 +626,13 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [Four parts of the dashboard misled](bugs/dashboard-misleads.md)
 - [A delayed attempt of a keyed command was accepted after its repetition was refused](bugs/delayed-command-follows-its-refusal.md)
 - [A substation with a full reserve could not store a refusal](bugs/full-reserve-drops-refusal.md)
+- [After a truncation or a rollback, an old number named a new tag or alarm](bugs/numbers-repeat-after-truncation.md)
+- [After a truncation or a rollback, `cancel N` can stop another command](bugs/truncation-reuses-command-numbers.md)
+- [After a restore, `readHistory` omitted the earlier alarms](bugs/restore-hides-alarms-from-history.md)
+- [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)
+- [With an extension, `topical_for_ms` overstated by the call's wait](bugs/topical-time-includes-queue-wait.md)
+- [After a restore, a member recorded no latencies](bugs/restore-leaks-arrivals.md)
+- [A replayed scan ended the active alarm of a measurement](bugs/replayed-scan-ends-measurement-alarm.md)
 - [Replicas whose directory was deleted exited with the last copy](bugs/deleted-directory-ends-replicas.md)
 - [Deleting the files while a table was written ended every replica](bugs/deleted-files-end-replicas.md)
 - [Deleted or shortened large records keep their disk space](bugs/deleted-records-keep-disk-space.md)

@@ -10,6 +10,16 @@ Independent testers (models) read these in the code of 0.4.0.
 | A rejected lease timer disables the next one. | Reproduced in a unit test, and [fixed](bugs/rejected-lease-timer-disables-next.md). |
 | A backup takes its version from a later reply than its checkpoint. | No bug. The group has then activated that version on the same state. |
 | In a commit stall of over 2 s, a member votes for a timeout beside its result, and lost frames could reorder the two. | Not reproduced. That vote is how a mismatch ends. It would drop a correct timer of a user's application, or fail a correct validation. |
-| A restore drops queued requests without a reply, so a member's list of arrivals grows until its rebuild. | Plausible from reading, and neither reproduced nor fixed. It loses latency samples, and no data. |
+| A restore drops queued requests without a reply, so a member's list of arrivals grows until its rebuild. | [Fixed](bugs/restore-leaks-arrivals.md). |
 | One shard activates a version between a move's check and its adoption. | Not reproduced. The group stays paused until the other shard has activated it too. |
-| `topical_for_ms` overstates by a call's wait in the queue. | Not changed; see [extensions](extensions.md). |
+| `topical_for_ms` overstates by a call's wait in the queue. | Reproduced in a unit test, and [fixed](bugs/topical-time-includes-queue-wait.md). |
+
+## The feeder example through the operator's procedures
+
+`experiments/extension/check-feeder` runs the example on 7 hosts with 2 shards, 2 scripted outstations and their gateways. One feeder is isolated after a fault, and the other is in service.
+A console sends three forbidden commands all the time. After each step a permitted command must execute, and the outstations must have executed nothing else.
+
+The steps are a rollout by rebuilds, a kill of the active gateways, a move, a kill of all hosts, and a backup with its restore. The restored extension must then reset the feeder, and isolate a new fault.
+One run took 11 minutes on a loaded machine. The extension refused 6,469 commands and accepted none. One more had an unknown outcome at the kill, and was never executed.
+
+**Wrong first version.** The permitted command had `--feedback`, and was `unknown` after the takeover. That is right, since a connection needs 40 s to settle after a kill.

@@ -29,7 +29,7 @@ makes every telemetry update cost a second commit and a worker's call, and needs
 ## Limits
 
 - A hanging call pauses its group for 2 s, and two at once delay the extension's calls in the whole shard.
-- A queued call has the time of its own entry, and its event that of the decision. So `topical_for_ms` overstates by the wait, normally one commit.
+- A queued call has the time of its own entry, and its event that of the decision. The replica [corrects](bugs/topical-time-includes-queue-wait.md) `topical_for_ms` for that.
 - An extension that fails at every event takes about a quarter of its group's time, and delays its other timers. Only a rollout disables it.
 
 ## An extension that always fails

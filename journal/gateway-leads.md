@@ -7,6 +7,12 @@ command's expiry. Acknowledgements [did need a change](bugs/gateway-acknowledges
 The port's listener ends at a change of history, which discards the queued commands. This was checked by
 reading, not on a restored cell.
 
+**A saturated link, or repeated malformed reports, make all points `not_topical`.** That is the promised quality, and no wrong answer. Without a heartbeat, a change can wait in the outstation's queue for any time,
+and a malformed report can hide one. Showing such points as good would be the guess that the design forbids.
+
+**A held STARTDT stops a successor's data for 55 s.** The points [are not topical](bugs/held-startdt-keeps-stale-values-good.md) meanwhile, and an event buffer keeps the changes.
+The gateway cannot tell the stopped connection from a mute outstation, so [an earlier reconnection](gateway-seeded-test.md#what-the-seeds-found) would reset that for ever.
+
 **Set points are rounded.** 16777217 is sent as the nearest 32-bit float, and 1e-50 as 0. So is 0.1, and a
 refusal would break ordinary values. The manual now says so.
 

@@ -122,3 +122,6 @@ Five of the testers' scripts for 0.2.0 assume the earlier design. These tests ch
 | double-transmission-two-alarms | It ignores labels. | `AlarmScenarioTest.labelsSecondTransmission`, and `PointDeriverTest.doubleTransmissionHasOneUnlabelledAlarmInAnyOrder` |
 | replay-after-interrogation-raised-twice | It ignores labels, and replays after each test command. | `AlarmScenarioTest.labelsReplayThatFollowsInterrogation` |
 | replayed-scan-raises-false-alarms | It ignores labels. | `AlarmScenarioTest.labelsScansThatSecondQueueReplays` |
+
+A second reader (a model) compared them with the reasons above. One was weaker than the promise: it waited 30 s for the stream, and now waits 20 s.
+That reader also ran seeds 0 to 59 on the application from before the fixes of late and replayed reports: 9 failed with an older value, and 1 with a false alarm entry.

@@ -23,3 +23,6 @@ they cannot be the default: an outstation may support only one of the two sets, 
 **Test.** `CommandScenarioTest.frameOfSuspendedGatewayDoesNotArriveAfterItsExpiryWithoutATimeTag` is expected to fail. It replaces the expected failure that 0.4.0 deleted.
 
 **Outcome in 0.4.0.** Closed as impossible without time tags. With them, the tag is now at most the expiry less the outstation's window, so the outstation refuses a late frame. See [the gateway as a pipe](../gateway-pipe.md).
+
+**A second reading (by a model) upholds the proof.** The gateway's reset of the connection is held like the frame. An outstation notices a silent link only after t3 and t1, 35 s by default, which exceeds
+the default lifetime of 10 s. Trying a time-tagged type first, and falling back at its refusal, is no safe default either: it protects neither an outstation that lacks the type nor one that ignores the tag.

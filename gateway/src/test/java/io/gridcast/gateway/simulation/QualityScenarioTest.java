@@ -42,7 +42,7 @@ class QualityScenarioTest extends ScenarioFixture {
   void groupStreamShowsPointsOfOnlyGatewayAsNotTopicalAfterKill() {
     startSettledGateway(BUFFERED);
     primary.killProcess();
-    waitUntil(() -> isNotTopicalInStream(STATUS), 30_000);
+    waitUntil(() -> isNotTopicalInStream(STATUS), 20_000);
   }
 
   @Test
