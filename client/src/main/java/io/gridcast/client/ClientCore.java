@@ -32,6 +32,7 @@ public final class ClientCore {
 
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
+  private final MemberPing ping;
   private final RequestPipeline pipeline;
   private final Subscriptions subscriptions;
   private final Supplier<ClientStatus> statusSupplier;
@@ -85,6 +86,7 @@ public final class ClientCore {
     ShardRoute route = new ShardRoute(access.descriptor(), placement, network);
     links = new ReplicaLinks(credential, route, lease, estimate, random, limiter, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, estimate, random);
+    ping = new MemberPing(lease, links, completions);
     pipeline =
         new RequestPipeline(
             credential, signer, lease, links, estimate, completions, random, nowNanos);
@@ -166,6 +168,7 @@ public final class ClientCore {
         Math.min(
             deadlineNanos,
             renewer.poll(pipeline.needsClockSample(), pipeline.hasUnsentMessages(), nowNanos));
+    ping.poll(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
     hasSubscriptionChange |= neededClockSample && !pipeline.needsClockSample();
     return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;
@@ -182,7 +185,13 @@ public final class ClientCore {
     isClosed = true;
     subscriptions.failAll(new ClientClosedException());
     pipeline.close();
+    ping.finishPing(false);
     links.close(polledAtNanos);
+  }
+
+  /** See {@link MemberPing#addListener}. The core must not be closed. */
+  void pingMembers(Consumer<Boolean> listener) {
+    ping.addListener(listener);
   }
 
   /** Returns the budget, in which another thread may reserve before {@link #addReservedMessage}. */

@@ -74,6 +74,21 @@ public final class GroupClient implements AutoCloseable {
   }
 
   /**
+   * Returns a future that completes once 4 members have renewed the lease, which takes up to a
+   * second and commits nothing. It has no timeout, and fails only if this client is closed.
+   */
+  public CompletableFuture<Void> pingMembers() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    Runnable failure = () -> future.completeExceptionally(new ClientClosedException());
+    Consumer<Boolean> listener =
+        isAnswered -> driver.runCallback(isAnswered ? () -> future.complete(null) : failure);
+    if (!driver.postTask(core -> core.pingMembers(listener))) {
+      failure.run();
+    }
+    return future;
+  }
+
+  /**
    * Returns whether the agreed time {@code expiryMicros}, which was set at {@code issuedMicros},
    * may have passed. It sends nothing, and does not depend on this machine's wall clock.
    */

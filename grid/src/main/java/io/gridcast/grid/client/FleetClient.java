@@ -33,6 +33,7 @@ public final class FleetClient implements AutoCloseable {
   private final SendOptions options;
   private final SubstationGroups substationGroups;
   private final Map<Integer, GroupProbe> probes = new ConcurrentHashMap<>();
+  private final ShardProbes shardProbes = new ShardProbes(BootClock::getNanos);
 
   // Guarded by this.
   private final Map<Integer, Connection> connections = new HashMap<>();
@@ -179,6 +180,10 @@ public final class FleetClient implements AutoCloseable {
   GroupProbe getProbe(int group) {
     return probes.computeIfAbsent(
         group, unused -> new GroupProbe(BootClock::getNanos, probes::size));
+  }
+
+  ShardProbes getShardProbes() {
+    return shardProbes;
   }
 
   synchronized GridClient connectGroup(int group) {

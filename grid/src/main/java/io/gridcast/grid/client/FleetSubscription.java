@@ -32,7 +32,7 @@ final class FleetSubscription implements Subscription {
 
   private record Item(@Nullable FleetEvent event, @Nullable GroupPosition position) {}
 
-  private record Member(GroupClient client, Reachability reachability, GroupProbe probe) {}
+  private record Member(GroupClient client, Reachability reachability, GroupProbe probe, ShardProbes.Sender pings) {}
 
   private final FleetClient fleet;
   private final FleetSelection selection;
@@ -110,7 +110,8 @@ final class FleetSubscription implements Subscription {
     GroupClient client = grid.getGroupClient();
     long deadlineNanos = BootClock.getNanos() + grid.getSendOptions().timeout().toNanos();
     GroupProbe probe = fleet.getProbe(group);
-    members.put(group, new Member(client, new Reachability(client, deadlineNanos), probe));
+    ShardProbes.Sender pings = fleet.getShardProbes().createSender(client::pingMembers);
+    members.put(group, new Member(client, new Reachability(client, deadlineNanos), probe, pings));
     GroupFollower.Start unlessOldest = selection.hasSnapshot() ? GroupFollower.Start.NOW : first;
     return new GroupFollower(
         this,
@@ -261,7 +262,7 @@ final class FleetSubscription implements Subscription {
           if (failedGroups.contains(group)) {
             return;
           }
-          String reason = member.reachability().pollReason(member.probe());
+          String reason = member.reachability().pollReason(member.probe(), member.pings());
           if (reason != null && unreachableGroups.add(group)) {
             listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
           } else if (reason == null && unreachableGroups.remove(group)) {

@@ -24,6 +24,9 @@ final class GroupProbe {
   /** 150 consoles that follow the alarms of 300 groups would otherwise triple the fleet's load. */
   private static final int MAX_IDLE_READS_PER_SECOND = 10;
 
+  /** A replica holds a ping for up to 1 s. The read that follows has the rest of the 2 s. */
+  private static final long PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   private final LongSupplier clock;
   private final IntSupplier probeCount;
 
@@ -52,13 +55,23 @@ final class GroupProbe {
     return () -> client.readNextSequence(StreamId.OUTBOX, SendOptions.DEFAULT);
   }
 
-  /** Like {@link #pollRead}, but a group that has answered waits for its share of the reads. */
+  /**
+   * Like {@link #pollRead}, but a group that has answered waits for its share of the reads.
+   * Meanwhile it polls {@code shardSilenceNanos}, and is read at once if its shard is silent.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The probe records the outcome.
-  synchronized void pollIdleRead(Supplier<CompletableFuture<?>> read) {
+  synchronized void pollIdleRead(
+      Supplier<CompletableFuture<?>> read, LongSupplier shardSilenceNanos) {
+    long nowNanos = clock.getAsLong();
     long delayNanos =
         Math.max(
             0, INTERVAL_NANOS * probeCount.getAsInt() / MAX_IDLE_READS_PER_SECOND - INTERVAL_NANOS);
-    if (unansweredSinceNanos != Long.MAX_VALUE || clock.getAsLong() - delayNanos >= nextReadNanos) {
+    if (unansweredSinceNanos != Long.MAX_VALUE || nowNanos - delayNanos >= nextReadNanos) {
+      pollRead(read);
+    } else if (nowNanos >= nextReadNanos
+        && shardSilenceNanos.getAsLong() >= PING_TIMEOUT_NANOS
+        && nowNanos - PING_TIMEOUT_NANOS >= nextReadNanos - INTERVAL_NANOS) {
+      unansweredSinceNanos = nowNanos - PING_TIMEOUT_NANOS;
       pollRead(read);
     }
   }

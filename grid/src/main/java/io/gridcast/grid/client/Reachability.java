@@ -28,12 +28,14 @@ final class Reachability {
   }
 
   /** Like {@link #pollReason()}, and also requires that {@code probe} gets answers. */
-  @Nullable String pollReason(GroupProbe probe) {
+  @Nullable String pollReason(GroupProbe probe, ShardProbes.Sender pings) {
     String reason = pollReason();
     if (reason != null || !wasReady) {
       return reason;
     }
-    probe.pollIdleRead(GroupProbe.createRead(client));
+    probe.pollIdleRead(
+        GroupProbe.createRead(client),
+        () -> pings.pollSilenceNanos(client.getStatus().view().slots()));
     return probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
   }
 

@@ -2,54 +2,122 @@ package io.gridcast.grid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.wormhole.api.Member;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class GroupProbeTest {
+  private static final int GROUPS_PER_SHARD = 12;
+
+  private final List<GroupProbe> probes = new ArrayList<>();
+  private final List<Runnable> polls = new ArrayList<>();
+  private IntPredicate answersRead = group -> true;
+  private IntPredicate answersPing = group -> true;
   private long nowNanos;
   private int readCount;
+  private int pingCount;
 
   @Test
-  void followerOf300IdleGroupsSendsTenReadsASecond() {
-    GroupProbe probe = createProbe(300);
+  void followerOf300IdleGroupsSendsTenReadsAndOnePingPerShardASecond() {
+    followGroups(300);
 
-    pollFor(probe, 300, () -> CompletableFuture.completedFuture(readCount++));
+    pollFor(300);
 
-    assertThat(readCount).as("the reads of one group in 300 s").isEqualTo(10);
+    assertThat(readCount).isEqualTo(10 * 300);
+    assertThat(pingCount).isBetween(25 * 280, 25 * 300);
   }
 
   @Test
   void reportsSilenceOfOneOfTenGroupsWithin3Seconds() {
-    assertReportsSilence(10);
+    followGroups(10);
+    answersRead = group -> group != 0;
+
+    pollFor(3);
+
+    assertThat(countSilentGroups()).isEqualTo(1);
+    assertThat(pingCount).isZero();
   }
 
   @Test
+  void reportsSilenceOfOneShardOf300GroupsWithin3Seconds() {
+    followGroups(300);
+    answersRead = group -> group >= GROUPS_PER_SHARD;
+    answersPing = answersRead;
+
+    pollFor(3);
+
+    assertThat(countSilentGroups()).isEqualTo(GROUPS_PER_SHARD);
+    assertThat(readCount).isEqualTo(GROUPS_PER_SHARD);
+  }
+
+  @Test
+  void blockedChannelOfOneGroupCausesNoReadsOfItsShard() {
+    followGroups(300);
+    answersPing = group -> group != 0;
+
+    pollFor(20);
+
+    assertThat(readCount).isZero();
+  }
+
+  /** Its shard answers the pings. */
+  @Test
   @ExpectedFailure("unreachable-comes-late")
   void reportsSilenceOfOneOf300GroupsWithin3Seconds() {
-    assertReportsSilence(300);
+    followGroups(300);
+    answersRead = group -> group != 0;
+
+    pollFor(3);
+
+    assertThat(countSilentGroups()).isEqualTo(1);
   }
 
-  private void assertReportsSilence(int groupCount) {
-    GroupProbe probe = createProbe(groupCount);
-
-    pollFor(probe, 3, CompletableFuture::new);
-
-    assertThat(probe.getSilenceNanos()).isGreaterThanOrEqualTo(Reachability.GRACE_NANOS);
+  private void followGroups(int groupCount) {
+    ShardProbes shards = new ShardProbes(() -> nowNanos);
+    for (int first = 0; first < groupCount; first += GROUPS_PER_SHARD) {
+      List<Member> members =
+          List.of(new Member(Member.State.MEMBER, 1, Identity.generate().getKey()));
+      for (int group = first; group < Math.min(groupCount, first + GROUPS_PER_SHARD); group++) {
+        GroupProbe probe = new GroupProbe(() -> nowNanos, () -> groupCount);
+        probe.recordActivity();
+        probes.add(probe);
+        addPoll(group, shards, members);
+      }
+    }
   }
 
-  private GroupProbe createProbe(int groupCount) {
-    GroupProbe probe = new GroupProbe(() -> nowNanos, () -> groupCount);
-    probe.recordActivity();
-    return probe;
+  private void addPoll(int group, ShardProbes shards, List<Member> members) {
+    ShardProbes.Sender pings =
+        shards.createSender(() -> createAnswer(answersPing.test(group), pingCount++));
+    polls.add(
+        () ->
+            probes
+                .get(group)
+                .pollIdleRead(
+                    () -> createAnswer(answersRead.test(group), readCount++),
+                    () -> pings.pollSilenceNanos(members)));
   }
 
-  private void pollFor(GroupProbe probe, int seconds, Supplier<CompletableFuture<?>> read) {
+  private static CompletableFuture<?> createAnswer(boolean isAnswered, int value) {
+    return isAnswered ? CompletableFuture.completedFuture(value) : new CompletableFuture<>();
+  }
+
+  private long countSilentGroups() {
+    return probes.stream()
+        .filter(probe -> probe.getSilenceNanos() >= Reachability.GRACE_NANOS)
+        .count();
+  }
+
+  private void pollFor(int seconds) {
     for (int step = 0; step < 10 * seconds; step++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
-      probe.pollIdleRead(read);
+      polls.forEach(Runnable::run);
     }
   }
 }
