@@ -10,6 +10,8 @@ Found by an independent tester (a model). Fixed. The fix of [filter-follows-wron
 
 **Cost.** The first such subscription starts one exchange later. A substation outside the selection or the bundle gives a `Failure`, and not an exception from `subscribe`.
 
-**Not covered.** If a cell does not answer then, all selected groups are followed until the subscription ends, with a `Gap` for each that the cursor lacks.
+**While a cell does not answer.** At first all selected groups were then followed until the subscription ended, with a `Gap` for each that the cursor lacked. Now only the silent cell's groups and the
+substation's default group are followed, and each is left once an answer rules it out. Before such a group reports that gap, it is asked whether it has ever had the substation, which costs a query for each.
+Waiting for the assignments instead would hide the substation's events for as long as an unrelated cell is down. Until the answer, such a group still gives its views and its `SnapshotEnd`.
 
-**Test.** `AssignedSubstationTest.filterFollowsOnlyTheAssignedGroup`.
+**Tests.** `AssignedSubstationTest.filterFollowsOnlyTheAssignedGroup`, `filterLeavesAGroupOnceTheCellHasRuledItOut` and `unconfirmedGroupReportsAGapOnlyIfItHasTheSubstation`.

@@ -14,18 +14,23 @@ import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.StreamId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A console and a substation whose default group is 0, but which is in group 1. */
 class AssignedSubstationTest extends FleetFixture {
@@ -59,6 +64,48 @@ class AssignedSubstationTest extends FleetFixture {
 
     assertThat(List.of(takeElement(events), takeElement(events)))
         .containsExactlyInAnyOrder(new FleetEvent.SnapshotEnd(0), new FleetEvent.SnapshotEnd(1));
+  }
+
+  @Test
+  void filterLeavesAGroupOnceTheCellHasRuledItOut() throws Exception {
+    assignSubstation(SUBSTATION, 1);
+    answeringSlotCount = 0;
+    SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(Duration.ZERO);
+    Subscription subscription = followAlarms(groups, FleetCursor.START);
+    waitForEvent(0);
+
+    answeringSlotCount = 7;
+    groups.fetchAssignments(FETCH_TIMEOUT);
+
+    List<Integer> eventGroups;
+    do {
+      runInGroup(() -> group.emitEvents(1));
+      Thread.sleep(1000);
+      eventGroups = drainEvents().stream().map(FleetEvent::group).distinct().toList();
+    } while (!eventGroups.equals(List.of(1)));
+    assertThat(subscription.getTermination()).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unconfirmedGroupReportsAGapOnlyIfItHasTheSubstation(boolean hasSubstation) throws Exception {
+    if (hasSubstation) {
+      runInGroup(() -> group.application = operation -> new Outcome(true, new byte[1]));
+    }
+    runInGroup(() -> group.emitEvents(1));
+    BlockingQueue<FleetCursor> cursors = new LinkedBlockingQueue<>();
+    createFleet(fleetBundle)
+        .subscribe(
+            new FleetSelection(StreamId.ROLE, Set.of(1), PointFilter.ALL, false, true),
+            FleetCursor.START,
+            (event, cursor) -> cursors.add(cursor));
+    answeringSlotCount = 0;
+
+    followAlarms(
+        new SubstationGroups(fleetBundle).fetchAssignments(Duration.ZERO), takeElement(cursors));
+
+    assertThat(waitForEvent(0))
+        .isInstanceOf(hasSubstation ? FleetEvent.Gap.class : FleetEvent.Change.class);
   }
 
   @Test
@@ -152,6 +199,39 @@ class AssignedSubstationTest extends FleetFixture {
     new CommandRun("alarm list --timeout 40 --bundle", writeBundle(bundle))
         .expectExitCode(0)
         .waitForNotice("omits groups=[1]");
+  }
+
+  private Subscription followAlarms(SubstationGroups groups, FleetCursor start) {
+    PointFilter filter = new PointFilter(List.of(SUBSTATION), List.of());
+    return addResource(new FleetClient(runtime, fleetBundle, SendOptions.DEFAULT, groups))
+        .subscribe(
+            new FleetSelection(StreamId.ROLE, Set.of(), filter, false, false),
+            start,
+            (event, cursor) -> {
+              if (!(event instanceof FleetEvent.Unreachable
+                  || event instanceof FleetEvent.Reachable)) {
+                events.add(event);
+              }
+            });
+  }
+
+  /** Emits events until {@code expectedGroup} has given one, and returns its first. */
+  private FleetEvent waitForEvent(int expectedGroup) throws InterruptedException {
+    while (true) {
+      runInGroup(() -> group.emitEvents(1));
+      Thread.sleep(100);
+      for (FleetEvent event : drainEvents()) {
+        if (event.group() == expectedGroup) {
+          return event;
+        }
+      }
+    }
+  }
+
+  private List<FleetEvent> drainEvents() {
+    List<FleetEvent> drained = new ArrayList<>();
+    events.drainTo(drained);
+    return drained;
   }
 
   private void followSubstation(FleetClient fleet) {

@@ -133,6 +133,15 @@ public final class SubstationGroups {
     return unansweredGroups.isEmpty() || isAssigned(substation);
   }
 
+  /** Returns false if the cells' answers show that {@code substation} is not in {@code group}. */
+  public boolean mayHoldSubstation(int group, int substation) {
+    boolean isUnanswered = unansweredGroups.contains(group); // An answer changes it last.
+    Integer assignedGroup = assignedGroups.get(substation);
+    return assignedGroup != null
+        ? assignedGroup == group
+        : isUnanswered || bundle.getSubstationGroup(substation) == group;
+  }
+
   /** Returns the deployment's groups that the bundle lacks, as far as they are known. */
   public List<Integer> listMissingGroups() {
     Set<Integer> groups = new TreeSet<>(placedGroups);

@@ -9,7 +9,6 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
-import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.json.Values;
 import java.io.IOException;
@@ -56,23 +55,13 @@ final class Connection implements AutoCloseable {
   /** Throws if the group says that it lacks {@code substation}. Another application cannot. */
   void requireSubstation(int substation) throws IOException {
     Optional<RejectedException> rejection = findRejection(substation);
-    if (rejection.isPresent() && rejection.get().getReason().contains("is not provisioned")) {
+    if (rejection.isPresent() && GridClient.isUnknownSubstation(rejection.get())) {
       throw new IOException(describeFailure(rejection.get()));
     }
   }
 
   private Optional<RejectedException> findRejection(int substation) throws IOException {
-    // The answer is not decoded, since it may be another application's.
-    return awaitResult(
-        getGroupClient()
-            .query(new GridQuery.ReadCommand(substation, 0).encode(), options)
-            .thenApply(answer -> Optional.<RejectedException>empty())
-            .exceptionallyCompose(
-                failure ->
-                    failure.getCause() instanceof RejectedException rejection
-                            && !rejection.isTemporary()
-                        ? CompletableFuture.completedFuture(Optional.of(rejection))
-                        : CompletableFuture.failedFuture(failure)));
+    return awaitResult(grid.probeSubstation(substation));
   }
 
   <R> R applyUpdate(GridUpdate<R> update) throws IOException {

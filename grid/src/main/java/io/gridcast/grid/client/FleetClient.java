@@ -135,7 +135,8 @@ public final class FleetClient implements AutoCloseable {
   /**
    * Follows the selected groups from {@code cursor}, on connections of its own. It ends when all of
    * them have failed. The runtime's listeners must be allowed to block, as they are by default. A
-   * filter on substations first asks the cells for their groups, and without an answer follows all.
+   * filter on substations first asks the cells for their groups, and follows all groups of a silent
+   * cell until that answers.
    *
    * @throws IllegalArgumentException if the cursor is of another deployment or stream, or the
    *     bundle lacks a selected group

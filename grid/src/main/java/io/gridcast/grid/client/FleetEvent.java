@@ -44,7 +44,7 @@ public sealed interface FleetEvent {
   /** The group does not answer, so its points may be outdated. The client keeps trying. */
   record Unreachable(int group, String reason) implements FleetEvent {}
 
-  /** The group continues from where it became unreachable. */
+  /** The group continues from where it became unreachable, unless the filter no longer needs it. */
   record Reachable(int group) implements FleetEvent {}
 
   /** The group is no longer followed, for example because the credential is revoked. */

@@ -32,7 +32,12 @@ final class FleetSubscription implements Subscription {
 
   private record Item(@Nullable FleetEvent event, @Nullable GroupPosition position) {}
 
-  private record Member(GroupClient client, Reachability reachability, GroupProbe probe, ShardProbes.Sender pings) {}
+  private record Member(
+      GridClient grid, Reachability reachability, GroupProbe probe, ShardProbes.Sender pings) {
+    GroupClient client() {
+      return grid.getGroupClient();
+    }
+  }
 
   private final FleetClient fleet;
   private final FleetSelection selection;
@@ -41,10 +46,17 @@ final class FleetSubscription implements Subscription {
   private final StreamFilter filter;
   private final Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
 
-  /** By group. One that has failed stays, since its events may still be queued. */
+  /** By group. One that has failed or was removed stays, since its events may still be queued. */
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
 
   private final Set<Integer> failedGroups = ConcurrentHashMap.newKeySet();
+
+  /** The members that were closed because they hold no selected substation. */
+  private final Set<GroupClient> removedClients = ConcurrentHashMap.newKeySet();
+
+  // Only the dispatch thread uses these, once it has started.
+  private final Set<Integer> followedGroups = new HashSet<>();
+  private final Set<Integer> unreachableGroups = new HashSet<>();
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile boolean isClosed;
@@ -111,7 +123,8 @@ final class FleetSubscription implements Subscription {
     long deadlineNanos = BootClock.getNanos() + grid.getSendOptions().timeout().toNanos();
     GroupProbe probe = fleet.getProbe(group);
     ShardProbes.Sender pings = fleet.getShardProbes().createSender(client::pingMembers);
-    members.put(group, new Member(client, new Reachability(client, deadlineNanos), probe, pings));
+    members.put(group, new Member(grid, new Reachability(client, deadlineNanos), probe, pings));
+    followedGroups.add(group);
     GroupFollower.Start unlessOldest = selection.hasSnapshot() ? GroupFollower.Start.NOW : first;
     return new GroupFollower(
         this,
@@ -157,7 +170,31 @@ final class FleetSubscription implements Subscription {
     }
   }
 
+  /**
+   * Returns false if {@code group} says that it has never had a selected substation. It blocks for
+   * that answer, unless a cell has named the group.
+   */
+  boolean mayHaveSelectedEvents(int group) {
+    if (!selector.isUnconfirmed(group)) {
+      return true;
+    }
+    GridClient grid = Objects.requireNonNull(members.get(group)).grid();
+    List<CompletableFuture<Boolean>> absences =
+        selector.substations().stream()
+            .map(
+                substation ->
+                    grid.probeSubstation(substation)
+                        .thenApply(
+                            found -> found.filter(GridClient::isUnknownSubstation).isPresent())
+                        .exceptionally(failure -> removedClients.contains(grid.getGroupClient())))
+            .toList();
+    return !absences.stream().allMatch(CompletableFuture::join);
+  }
+
   void failGroup(GroupClient client, Throwable cause) {
+    if (removedClients.contains(client)) {
+      return;
+    }
     failedGroups.add(client.getGroup());
     client.close();
     lastFailure = cause;
@@ -193,9 +230,8 @@ final class FleetSubscription implements Subscription {
   /** Returns once it is closed, or all groups have failed. */
   private void dispatchItems() throws InterruptedException {
     List<Item> items = new ArrayList<>();
-    Set<Integer> unreachableGroups = new HashSet<>();
     long pollAtNanos = BootClock.getNanos();
-    for (int failedCount = 0; !isClosed && failedCount < members.size(); items.clear()) {
+    for (; !isClosed && (lastFailure == null || !followedGroups.isEmpty()); items.clear()) {
       Item first = queue.poll(Reachability.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       if (first != null) {
         items.add(first);
@@ -203,11 +239,14 @@ final class FleetSubscription implements Subscription {
       }
       for (int index = 0; index < items.size() && !isClosed; index++) {
         dispatchItem(items.get(index));
-        failedCount += items.get(index).event() instanceof FleetEvent.Failure ? 1 : 0;
+        if (items.get(index).event() instanceof FleetEvent.Failure failure) {
+          followedGroups.remove(failure.group());
+        }
       }
       if (!isClosed && BootClock.getNanos() >= pollAtNanos) {
         followAssignments();
-        reportReachability(unreachableGroups);
+        removeNeedlessGroups();
+        reportReachability();
         pollAtNanos =
             BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(Reachability.POLL_INTERVAL_MILLIS);
       }
@@ -250,16 +289,32 @@ final class FleetSubscription implements Subscription {
                   lastFailure = new IllegalArgumentException(reason);
                   listener.onEvent(new FleetEvent.Failure(group, reason), cursor);
                 }
-              } else if (!members.containsKey(group)) {
+              } else if (!followedGroups.contains(group) && !failedGroups.contains(group)) {
                 addGroup(group, GroupFollower.Start.OLDEST).startFollowing();
               }
             });
   }
 
-  private void reportReachability(Set<Integer> unreachableGroups) {
+  /** Stops following the groups that a later answer of a cell has ruled out. */
+  private void removeNeedlessGroups() {
     members.forEach(
         (group, member) -> {
-          if (failedGroups.contains(group)) {
+          if (!failedGroups.contains(group)
+              && !selector.isNeeded(group)
+              && followedGroups.remove(group)) {
+            removedClients.add(member.client());
+            member.client().close();
+            if (unreachableGroups.remove(group)) { // A display would show the outage for good.
+              listener.onEvent(new FleetEvent.Reachable(group), cursor);
+            }
+          }
+        });
+  }
+
+  private void reportReachability() {
+    members.forEach(
+        (group, member) -> {
+          if (failedGroups.contains(group) || !followedGroups.contains(group)) {
             return;
           }
           String reason = member.reachability().pollReason(member.probe(), member.pings());

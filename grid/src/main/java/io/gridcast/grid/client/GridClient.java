@@ -197,6 +197,25 @@ public final class GridClient {
         .thenApply(Committed::value);
   }
 
+  /** Returns the group's lasting refusal of a query about {@code substation}, if it has one. */
+  public CompletableFuture<Optional<RejectedException>> probeSubstation(int substation) {
+    // The answer is not decoded, since it may be another application's.
+    return getGroupClient()
+        .query(new GridQuery.ReadCommand(substation, 0).encode(), options)
+        .thenApply(answer -> Optional.<RejectedException>empty())
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RejectedException rejection
+                        && !rejection.isTemporary()
+                    ? CompletableFuture.completedFuture(Optional.of(rejection))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns whether {@code rejection} says that the group has never had the substation. */
+  public static boolean isUnknownSubstation(RejectedException rejection) {
+    return rejection.getReason().contains("is not provisioned");
+  }
+
   /** Follows the alarms of the group. Only a console's stream has any. */
   public Subscription subscribeToAlarms(StreamStart start, GridEventListener listener) {
     return group.subscribe(StreamId.ROLE, start, listener);

@@ -77,7 +77,11 @@ final class GroupFollower implements EventListener {
       return;
     }
     reachedSequence = start.nextSequence();
-    boolean hasGap = position == null && first == Start.NOW_WITH_GAP && reachedSequence > 1;
+    boolean hasGap =
+        position == null
+            && first == Start.NOW_WITH_GAP
+            && reachedSequence > 1
+            && owner.mayHaveSelectedEvents(group);
     emitEvent(
         hasGap ? new FleetEvent.Gap(group, 1, reachedSequence) : null,
         position == null

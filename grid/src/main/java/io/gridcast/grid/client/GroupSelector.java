@@ -17,7 +17,7 @@ import java.util.TreeSet;
 record GroupSelector(
     Collection<Integer> allowedGroups, List<Integer> substations, SubstationGroups assignments) {
   /**
-   * Returns all allowed groups unless each substation's group is known.
+   * Returns the allowed groups that may hold a substation.
    *
    * @throws IllegalArgumentException if a substation is known to be in another group
    */
@@ -35,10 +35,18 @@ record GroupSelector(
   /** Like {@link #selectInitialGroups}, but omits a group that is not allowed. */
   Set<Integer> selectAllowedGroups() {
     Set<Integer> groups = new TreeSet<>(allowedGroups);
-    if (!substations.isEmpty() && substations.stream().allMatch(this::isKnown)) {
-      groups.retainAll(findKnownGroups().keySet());
-    }
+    groups.removeIf(group -> !isNeeded(group));
     return groups;
+  }
+
+  boolean isNeeded(int group) {
+    return substations.isEmpty()
+        || substations.stream().anyMatch(each -> assignments.mayHoldSubstation(group, each));
+  }
+
+  /** Returns whether {@code group} is only followed because a cell has not answered. */
+  boolean isUnconfirmed(int group) {
+    return !substations.isEmpty() && !findKnownGroups().containsKey(group);
   }
 
   /** Returns whether a substation's group is unknown, and no cell has been asked yet. */
