@@ -16,7 +16,11 @@ An exact count needs the time of submission in each request. That changes the pr
 Dating all requests of the first 100 ms from the stop counted 20 for 11; only one window can have waited in the socket.
 Taking only the messages of the next 200 ms as queued counted 108 of 170 on a real cell, since `publish` sends its queue over many round trips. It is now 1 s, and three stalls counted 147, 146 and 146, for 160, 151 and 152 at the input of `publish`.
 
-**Cost.** The count is an estimate: a burst in the second after a stall is overcounted. Messages that time out in a client's queue are unknown, and so is most of the queue of a client that its window of bytes holds back.
+That second made a stall of 13 s count 255 for 249, since the queue's first messages had timed out, and the test's upper bound was widened instead. It also counted 187 for 4 if a burst followed the stall.
+A request's expiry is its first message's submission plus a lifetime, so the difference of two expiries now dates the queue's start, and shows a request that was not queued. The strict bound is back.
+
+**Open.** A message that times out in a client's queue reaches no replica, so no replica can count it, unless the protocol lets clients state a figure. With different lifetimes in one session, the count is the earlier estimate.
+Most of the queue of a client that its window of bytes holds back is unknown too.
 A replica notices its own stop by a missed deadline, which can be 1 s away, so a shorter stop of 5 or more replicas can still be missed.
 
-**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.
+**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its case with those never sent is expected to fail. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Counts one group's messages that had no reply within 200 ms. A request has no send time, so the
  * messages that a client queued behind a full window of late requests are estimated: they count as
- * submitted at a steady rate since the last of those requests.
+ * submitted at a steady rate. The differences of the expiries show when that queue began and ended,
+ * unless the client's lifetimes differ.
  */
 final class LateMessageCounter {
   static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -41,6 +42,8 @@ final class LateMessageCounter {
     long sequence;
     long startNanos;
     long endNanos;
+    long expiryMicros;
+    long queueStartNanos;
     long queuedCount;
     long measuredLateCount;
     long lateQueuedCount;
@@ -64,7 +67,13 @@ final class LateMessageCounter {
       return;
     }
     if (delay != null && delay.requestCount == Limits.SESSION_WINDOW) {
-      if (nowNanos - delay.endNanos <= MAX_DRAIN_NANOS) {
+      long submittedNanos = estimateSubmissionNanos(delay, request);
+      if (nowNanos - delay.endNanos <= MAX_DRAIN_NANOS
+          && Math.abs(arrivalNanos - submittedNanos) > LATE_NANOS) {
+        if (delay.queuedCount == 0) { // Its earlier messages may have timed out in the client.
+          boolean isInStall = submittedNanos < delay.endNanos - LATE_NANOS;
+          delay.queueStartNanos = isInStall ? submittedNanos : delay.startNanos;
+        }
         addQueuedMessages(delay, messageCount, arrivalNanos, nowNanos);
         return;
       }
@@ -80,6 +89,7 @@ final class LateMessageCounter {
         delay.sequence = request.sequence();
         delay.startNanos = startNanos;
         delay.endNanos = nowNanos;
+        delay.expiryMicros = request.expiryMicros();
       }
     } else if (delay != null) {
       delays.remove(new SessionKey(request));
@@ -90,12 +100,18 @@ final class LateMessageCounter {
     delays.values().removeIf(delay -> nowNanos - delay.endNanos > MAX_IDLE_NANOS);
   }
 
+  /** Assumes that {@code request} has the lifetime of the last late one. */
+  private static long estimateSubmissionNanos(Delay delay, Request request) {
+    long offsetNanos = TimeUnit.MICROSECONDS.toNanos(request.expiryMicros() - delay.expiryMicros);
+    return delay.startNanos + Math.max(0, Math.min(offsetNanos, MAX_IDLE_NANOS));
+  }
+
   private void addQueuedMessages(Delay delay, int messageCount, long arrivalNanos, long nowNanos) {
     delay.queuedCount += messageCount;
     delay.measuredLateCount += nowNanos - arrivalNanos > LATE_NANOS ? messageCount : 0;
     double lateFraction =
-        (double) (delay.endNanos - LATE_NANOS - delay.startNanos)
-            / (double) Math.max(1, arrivalNanos - delay.startNanos);
+        (double) (delay.endNanos - LATE_NANOS - delay.queueStartNanos)
+            / (double) Math.max(1, arrivalNanos - delay.queueStartNanos);
     long estimate =
         Math.max(
             delay.measuredLateCount,

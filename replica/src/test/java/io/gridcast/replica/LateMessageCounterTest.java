@@ -48,7 +48,24 @@ class LateMessageCounterTest {
     assertThat(counter.getLateCount()).isBetween(140L, 150L);
   }
 
+  @Test
+  void countsNoBurstThatIsSubmittedAfterTheStall() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      recordRequest(sequence, 1, 40L * sequence, 40L * sequence, 6000);
+    }
+
+    recordRequest(5, 200, 6300, 6301, 6310);
+
+    assertThat(counter.getLateCount()).isEqualTo(4);
+  }
+
+  /** Its expiry says nothing about the time of its submission. */
   private void recordRequest(long sequence, int messageCount, long arrivalMillis, long nowMillis) {
+    recordRequest(sequence, messageCount, 0, arrivalMillis, nowMillis);
+  }
+
+  private void recordRequest(
+      long sequence, int messageCount, long submissionMillis, long arrivalMillis, long nowMillis) {
     Request request =
         new Request(
             new Credential(
@@ -59,7 +76,7 @@ class LateMessageCounterTest {
                 new byte[Signer.SIGNATURE_BYTES]),
             1,
             sequence,
-            0,
+            1000 * (submissionMillis + 10_000),
             0,
             false,
             Collections.nCopies(messageCount, new Operation(Operation.Kind.UPDATE, new byte[0])));

@@ -1,6 +1,7 @@
 package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Limits;
@@ -10,6 +11,7 @@ import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,7 +36,16 @@ class LateCountScenarioTest {
     int unsentCount = Math.max(0, scenario.workload.getFailureCount() - Limits.SESSION_WINDOW);
     assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
         .as("the third-highest of %s", listLateCounts())
-        .isBetween(clientLateCount - unsentCount - 5, clientLateCount + 5);
+        .isCloseTo(clientLateCount - unsentCount, within(5L));
+  }
+
+  @Test
+  @ExpectedFailure("late-count-misses-late-messages")
+  void countIncludesMessagesThatTimedOutInTheClientsQueue() {
+    runPause(4, 13_000);
+
+    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .isCloseTo(clientLateCount, within(5L));
   }
 
   @Test
