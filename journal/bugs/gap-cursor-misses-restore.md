@@ -9,6 +9,8 @@ had expired. The cursor was accepted, and skipped them.
 
 **Fix.** At a gap it takes the latest log entry that the client has seen, which includes the read that locates the subscription's start.
 
-**Limit.** A gap of events that are newer than the client's last lease or reply still depends on the retained event. Those numbers were reported as missing.
+**Open.** A gap of events that are newer than the client's last lease or reply still depends on the retained event. It takes a backup from the seconds between the two, and no later event before the restore.
+The skipped numbers were reported as missing. A fix would hold each gap until a newer lease, which delays every command behind an acknowledged one by a round trip, or add the entry to the gap's frame, on which
+3 members need not agree. Neither was built.
 
-**Test.** `NumberCursorTest.restoreInvalidatesCursorAfterGapWhoseLastNumberIsDroppedAgain`.
+**Test.** `NumberCursorTest.restoreInvalidatesCursorAfterGapWhoseLastNumberIsDroppedAgain`, and `restoreInvalidatesCursorAfterGapThatIsNewerThanTheLease`, which is expected to fail.

@@ -95,7 +95,8 @@ final class EventDispatcher implements Subscription, EventListener {
   }
 
   @Override
-  public void onStart(StreamCursor cursor) {
+  public void onStart(StreamCursor located) {
+    StreamCursor cursor = getLineage().resolveStart(located);
     int historyNumber = beginHistory(cursor);
     StreamCursor tracked = cursor.withProgress(progress);
     addCall(
@@ -106,7 +107,8 @@ final class EventDispatcher implements Subscription, EventListener {
   }
 
   @Override
-  public void onHistoryChange(StreamCursor cursor) {
+  public void onHistoryChange(StreamCursor located) {
+    StreamCursor cursor = getLineage().resolveStart(located);
     int historyNumber = beginHistory(cursor);
     StreamCursor tracked = cursor.withProgress(progress);
     addCall(
@@ -171,9 +173,13 @@ final class EventDispatcher implements Subscription, EventListener {
     addCall(() -> listener.onSkip(nextSequence));
   }
 
+  private Lineage getLineage() {
+    return Lineage.create(driver.getCore().getLease().getGroupLog(), stream);
+  }
+
   /** Returns the history's number. */
   private int beginHistory(StreamCursor cursor) {
-    progress = new StreamProgress(cursor);
+    progress = new StreamProgress(cursor, BranchPosition.getBranchMicros(getLineage().forks()));
     if (isAcknowledging) {
       acknowledger = new OutboxAcknowledger(driver.getCore(), Objects.requireNonNull(binding));
       acknowledger.acknowledgeEarlier(cursor);
@@ -215,10 +221,10 @@ final class EventDispatcher implements Subscription, EventListener {
   private void addEventCall(Event event, Runnable call) {
     OutboxAcknowledger target = acknowledger;
     StreamProgress current = Objects.requireNonNull(progress);
-    List<Fork> forks = driver.getCore().getLease().getForks();
+    Lineage lineage = getLineage();
     addCall(
         () -> {
-          current.recordEvent(event, forks);
+          current.recordEvent(event, lineage);
           if (binding == null) {
             call.run();
           } else {

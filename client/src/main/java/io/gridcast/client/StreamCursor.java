@@ -165,15 +165,16 @@ public final class StreamCursor {
   /** Returns the position after {@code event}. */
   public StreamCursor advancePast(Event event) {
     StreamProgress source = progress != null ? progress : StreamProgress.findCurrent(this);
-    return advancePast(event, source == null ? List.of() : source.getForks());
+    return advancePast(event, source == null ? Lineage.UNKNOWN : source.getLineage());
   }
 
-  /** Returns the position after {@code event}, which was read on the branch of {@code forks}. */
-  StreamCursor advancePast(Event event, List<Fork> forks) {
+  /** Returns the position after {@code event}, which was read on {@code lineage}. */
+  StreamCursor advancePast(Event event, Lineage lineage) {
     return withPosition(event.sequence() + 1, event.timestampMicros())
         .withLastEntry(
-            new BranchPosition(lastEntry.branchMicros(), event.logIndex(), event.timestampMicros())
-                .resolveBranch(forks));
+            lineage.resolveEntry(
+                new BranchPosition(
+                    lastEntry.branchMicros(), event.logIndex(), event.timestampMicros())));
   }
 
   /**

@@ -17,10 +17,14 @@ final class StreamProgress {
 
   private volatile StreamCursor position;
 
-  /** Those of the branch on which the last event was read. A subscription can outlive a fork. */
-  private volatile List<Fork> forks = List.of();
+  /** The branch on which the last event was read. A subscription can outlive a fork. */
+  private volatile Lineage lineage = Lineage.UNKNOWN;
 
-  StreamProgress(StreamCursor start) {
+  /** A gap may cover events of this branch that follow every entry which the client has seen. */
+  private final long startBranchMicros;
+
+  StreamProgress(StreamCursor start, long startBranchMicros) {
+    this.startBranchMicros = startBranchMicros;
     position = start.withProgress(null);
   }
 
@@ -43,8 +47,8 @@ final class StreamProgress {
         : null;
   }
 
-  List<Fork> getForks() {
-    return forks;
+  Lineage getLineage() {
+    return lineage;
   }
 
   /** Runs a {@code call} of the listener, which may advance a cursor that it has parsed. */
@@ -58,9 +62,9 @@ final class StreamProgress {
     }
   }
 
-  synchronized void recordEvent(Event event, List<Fork> eventForks) {
-    forks = eventForks;
-    position = position.advancePast(event, eventForks);
+  synchronized void recordEvent(Event event, Lineage eventLineage) {
+    lineage = eventLineage;
+    position = position.advancePast(event, eventLineage);
   }
 
   /**
@@ -75,7 +79,7 @@ final class StreamProgress {
                 nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
             .withLastEntry(
                 committedEntry
-                    .withBranch(position.lastEntry().branchMicros())
+                    .withBranch(Math.max(startBranchMicros, position.lastEntry().branchMicros()))
                     .resolveBranch(gapForks));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import java.time.Duration;
 import java.util.Arrays;
@@ -129,6 +130,27 @@ class NumberCursorTest extends LoopbackFixture {
     subscribe(StreamStart.at(1));
     StreamCursor saved = waitForCursor(4);
 
+    forkLog(backupIndex);
+    commitEvents(4);
+
+    assertThatThrownBy(resumeAt(saved)::join).hasCauseInstanceOf(InvalidCursorException.class);
+  }
+
+  @Test
+  @ExpectedFailure("gap-cursor-misses-restore")
+  void restoreInvalidatesCursorAfterGapThatIsNewerThanTheLease() throws InterruptedException {
+    subscribe(StreamStart.OLDEST);
+    long backupIndex = callGroup(() -> group.logIndex);
+    runInGroup(
+        () -> {
+          group.isSigning = false; // No renewal names the gap's entry.
+          group.firstSequence = 4;
+          group.logIndex++;
+          group.emitEvents(3);
+        });
+    StreamCursor saved = waitForCursor(4);
+
+    runInGroup(() -> group.isSigning = true);
     forkLog(backupIndex);
     commitEvents(4);
 
