@@ -12,8 +12,10 @@ import io.gridcast.grid.message.PointFilter;
 import io.gridcast.json.EventJson;
 import io.gridcast.json.JsonFields;
 import io.gridcast.json.JsonText;
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Fork;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,12 +96,61 @@ class StreamInterfacesTest extends FleetFixture {
           group.emitEvents(4);
         });
 
-    List<String> received = new ArrayList<>();
-    for (int count = 0; count < 3; count++) {
-      JsonNode line = takeElement(lines);
-      received.add(line.get("type").asText() + " " + line.get("sequence"));
+    assertThat(takeSummaries(3)).containsExactly("gap 2", LIVE + " 4", LIVE + " 5");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void resumesExactlyAfterItsCursor(Interface type) throws Exception {
+    emitEvents(3, Transaction.NO_EXPIRY, 1);
+    Event first = callGroup(() -> group.events.get(0));
+    CompletableFuture<StreamCursor> saved = new CompletableFuture<>();
+    try (GroupClient client = runtime.connect(bundle, 0)) {
+      client.subscribe(
+          StreamId.ROLE,
+          StreamStart.OLDEST,
+          new EventListener() {
+            @Override
+            public void onStart(StreamCursor start) {
+              saved.complete(start.advancePast(first));
+            }
+
+            @Override
+            public void onEvent(Event event) {}
+          });
+      saved.join();
     }
-    assertThat(received).containsExactly("gap 2", LIVE + " 4", LIVE + " 5");
+    resumeConsumer();
+
+    startFollower(
+        type,
+        false,
+        type == Interface.GROUP_CLIENT
+            ? saved.join().toString()
+            : FleetCursor.ofStream(saved.join()).toString());
+
+    assertThat(takeSummaries(2)).containsExactly(LIVE + " 2", LIVE + " 3");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsARestoreAndContinuesAtTheOldestEvent(Interface type) throws Exception {
+    runInGroup(() -> group.logIndex++);
+    emitEvents(1, Transaction.NO_EXPIRY, 1);
+    resumeConsumer();
+    startFollower(type, true, null);
+    assertThat(takeType()).isEqualTo(LIVE);
+
+    runInGroup(
+        () -> {
+          group.linkListeners.values().forEach(ScriptedReplica::disconnect);
+          group.forks.add(new Fork(0, group.getCellMicros()));
+          group.events.clear();
+          group.logIndex += 100;
+          group.emitEvents(2);
+        });
+
+    assertThat(takeSummaries(3)).containsExactly("history_change null", LIVE + " 1", LIVE + " 2");
   }
 
   @ParameterizedTest
@@ -135,6 +186,34 @@ class StreamInterfacesTest extends FleetFixture {
     assertThat(reachabilityChanges.poll(10, TimeUnit.SECONDS)).isEqualTo("unreachable");
     runInGroup(() -> group.isCommitting = true);
     assertThat(takeElement(reachabilityChanges)).isEqualTo("reachable");
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GROUP_CLIENT")
+  void groupThatStartsLateGivesExactlyTheEventsSinceTheSubscription(Interface type)
+      throws Exception {
+    emitEvents(50, Transaction.NO_EXPIRY, 1);
+    runInGroup(
+        () -> {
+          group.cellOffsetMicros += 60_000_000;
+          group.isCommitting = false;
+        });
+    resumeConsumer();
+    startFollower(type, false, null);
+    while (callGroup(
+        () ->
+            group.linkListeners.values().stream()
+                .allMatch(link -> link.countFrames(ClientFrame.Submit.class) == 0))) {
+      Thread.sleep(10);
+    }
+
+    Thread.sleep(500);
+    emitEvents(2, Transaction.NO_EXPIRY, 1);
+    runInGroup(() -> group.isCommitting = true);
+    Thread.sleep(1000);
+    emitEvents(1, Transaction.NO_EXPIRY, 1);
+
+    assertThat(takeSummaries(3)).containsExactly(LIVE + " 51", LIVE + " 52", LIVE + " 53");
   }
 
   @Test
@@ -212,7 +291,12 @@ class StreamInterfacesTest extends FleetFixture {
     String start = startsAtOldest ? "oldest" : "now";
     switch (type) {
       case GROUP_CLIENT ->
-          runtime.connect(bundle, 0).subscribe(StreamId.ROLE, StreamStart.OLDEST, new Listener());
+          runtime
+              .connect(bundle, 0)
+              .subscribe(
+                  StreamId.ROLE,
+                  cursor == null ? StreamStart.OLDEST : StreamStart.at(StreamCursor.parse(cursor)),
+                  new Listener());
       case FLEET_CLIENT ->
           createFleet(bundle)
               .subscribe(
@@ -304,6 +388,16 @@ class StreamInterfacesTest extends FleetFixture {
     return takeElement(lines).get("type").asText();
   }
 
+  /** Returns the type and the sequence number of each line. */
+  private List<String> takeSummaries(int count) throws InterruptedException {
+    List<String> summaries = new ArrayList<>();
+    while (summaries.size() < count) {
+      JsonNode line = takeElement(lines);
+      summaries.add(line.get("type").asText() + " " + line.get("sequence"));
+    }
+    return summaries;
+  }
+
   private List<String> takeTypes(int count) throws InterruptedException {
     List<String> types = new ArrayList<>();
     while (types.size() < count) {
@@ -321,6 +415,11 @@ class StreamInterfacesTest extends FleetFixture {
     @Override
     public void onExpired(Event event) {
       consumeLine(EventJson.putEvent(JsonText.createObject(), event, true));
+    }
+
+    @Override
+    public void onHistoryChange(StreamCursor start) {
+      consumeLine(JsonText.createObject().put("type", "history_change"));
     }
 
     @Override

@@ -44,6 +44,7 @@ final class FleetSubscription implements Subscription {
   private final GroupSelector selector;
   private final FleetListener listener;
   private final StreamFilter filter;
+  private final long subscribedAtNanos = BootClock.getNanos();
   private final Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
 
   /** By group. One that has failed or was removed stays, since its events may still be queued. */
@@ -150,6 +151,10 @@ final class FleetSubscription implements Subscription {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  long getSubscribedAtNanos() {
+    return subscribedAtNanos;
   }
 
   StreamFilter getFilter() {

@@ -34,7 +34,7 @@ final class GroupFollower implements EventListener {
   private final FleetSelection selection;
   private final SnapshotReader snapshot;
   private final GroupProbe probe;
-  private final Start first;
+  private volatile Start first;
 
   // Only the calls of the group's listener use these, and those come one at a time.
   private final LapsedPoints lapsedPoints = new LapsedPoints();
@@ -60,7 +60,18 @@ final class GroupFollower implements EventListener {
     this.position = saved;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Either outcome subscribes.
   void startFollowing() {
+    if (position == null && first == Start.NOW && !selection.hasSnapshot()) {
+      new StartLocator(client, selection.stream(), owner.getSubscribedAtNanos())
+          .locateStart()
+          .whenComplete(
+              (start, failure) -> {
+                first = failure == null ? first : Start.NOW_WITH_GAP;
+                subscribeAt(failure == null ? StreamStart.at(start) : StreamStart.NOW);
+              });
+      return;
+    }
     StreamStart unsaved = first == Start.OLDEST ? StreamStart.OLDEST : StreamStart.NOW;
     subscribeAt(position == null ? unsaved : StreamStart.at(position.stream()));
   }
