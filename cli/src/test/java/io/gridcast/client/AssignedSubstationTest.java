@@ -16,6 +16,8 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -199,6 +201,25 @@ class AssignedSubstationTest extends FleetFixture {
     new CommandRun("alarm list --timeout 40 --bundle", writeBundle(bundle))
         .expectExitCode(0)
         .waitForNotice("omits groups=[1]");
+  }
+
+  @Test
+  void watchNamesAnAddedGroupThatTheBundleLacks() throws Exception {
+    addResource(new CommandRun("watch --groups all --bundle", writeBundle(bundle)))
+        .waitForNotice("omits groups=[1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarms", "groups"})
+  void httpListNamesAnAddedGroupThatTheBundleLacks(String path) throws Exception {
+    serviceGroups = new SubstationGroups(bundle).fetchAssignments(FETCH_TIMEOUT);
+
+    HttpURLConnection request = createRequest(path);
+
+    // A busy machine can make the group unreachable.
+    InputStream body =
+        request.getResponseCode() == 200 ? request.getInputStream() : request.getErrorStream();
+    assertThat(new String(body.readAllBytes(), UTF_8)).contains("\"missing_groups\":[1]");
   }
 
   private Subscription followAlarms(SubstationGroups groups, FleetCursor start) {

@@ -46,6 +46,9 @@ abstract class FleetFixture extends LoopbackFixture {
   /** The slots below it answer placement queries. */
   volatile int answeringSlotCount = 7;
 
+  /** What the service knows of the placement, or null for nothing. */
+  SubstationGroups serviceGroups;
+
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private HttpService service;
 
@@ -132,9 +135,11 @@ abstract class FleetFixture extends LoopbackFixture {
     Path tokenFile = directory.resolve("token");
     if (service == null) {
       InetSocketAddress address = InetSocketAddress.createUnresolved("127.0.0.1", 0);
-      service =
-          addResource(
-              new HttpService(createFleet(bundle), address, BearerToken.readOrCreate(tokenFile)));
+      FleetClient fleet =
+          serviceGroups == null
+              ? createFleet(bundle)
+              : addResource(new FleetClient(runtime, bundle, SendOptions.DEFAULT, serviceGroups));
+      service = addResource(new HttpService(fleet, address, BearerToken.readOrCreate(tokenFile)));
     }
     URI uri = URI.create("http://127.0.0.1:" + service.getPort() + "/v1/" + path);
     HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);

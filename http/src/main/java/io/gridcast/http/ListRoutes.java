@@ -35,6 +35,8 @@ final class ListRoutes {
 
   private static final int BUFFER_BYTES = 64 * 1024;
 
+  private static final String MISSING_GROUPS_KEY = "missing_groups";
+
   private final FleetClient fleet;
   private final GroupCalls calls;
   private final Semaphore fleetListPermits = new Semaphore(MAX_FLEET_LISTS);
@@ -88,6 +90,9 @@ final class ListRoutes {
 
   private void listGroups(Exchange exchange) throws IOException {
     ObjectNode json = JsonText.createObject().put("client", fleet.getClientId().toString());
+    fleet
+        .listMissingGroups()
+        .forEach(group -> json.withArrayProperty(MISSING_GROUPS_KEY).add(group));
     ArrayNode entries = json.putArray("entries");
     Map<Integer, CompletableFuture<Void>> probes = new TreeMap<>();
     fleet.listGroups().forEach(group -> probes.put(group, fleet.probeGroup(group)));
@@ -124,7 +129,12 @@ final class ListRoutes {
       List<T> entries =
           calls.callGroup(
               grid, unused -> grid.readList(query.apply(PointRange.ofSubstation(substation))));
-      writeLists(exchange, Map.of(grid.getGroupClient().getGroup(), entries), Map.of(), formatter);
+      writeLists(
+          exchange,
+          Map.of(grid.getGroupClient().getGroup(), entries),
+          Map.of(),
+          List.of(),
+          formatter);
       return;
     }
     if (!fleetListPermits.tryAcquire()) {
@@ -145,7 +155,7 @@ final class ListRoutes {
                   failures.put(group, Refusal.fromFailure(e));
                 }
               });
-      writeLists(exchange, lists, failures, formatter);
+      writeLists(exchange, lists, failures, fleet.listMissingGroups(), formatter);
     } finally {
       fleetListPermits.release();
     }
@@ -156,6 +166,7 @@ final class ListRoutes {
       Exchange exchange,
       Map<Integer, List<T>> lists,
       Map<Integer, Refusal> failures,
+      List<Integer> missingGroups,
       BiConsumer<ObjectNode, T> formatter)
       throws IOException {
     int status = failures.isEmpty() ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503;
@@ -171,6 +182,13 @@ final class ListRoutes {
         body.writeArrayFieldStart("failed_groups");
         for (Map.Entry<Integer, Refusal> failure : failures.entrySet()) {
           body.writeTree(failure.getValue().toJson().put("group", failure.getKey()));
+        }
+        body.writeEndArray();
+      }
+      if (!missingGroups.isEmpty()) { // No error, since a console may be meant to lack them.
+        body.writeArrayFieldStart(MISSING_GROUPS_KEY);
+        for (int group : missingGroups) {
+          body.writeNumber(group);
         }
         body.writeEndArray();
       }

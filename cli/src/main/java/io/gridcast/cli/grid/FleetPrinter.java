@@ -1,6 +1,7 @@
 package io.gridcast.cli.grid;
 
 import io.gridcast.api.Role;
+import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.SubstationGroups;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,17 @@ final class FleetPrinter implements WatchShutdown.Printer {
   static final int IO_THREAD_COUNT = 4;
 
   private static final long POLL_TIMEOUT_MILLIS = 100;
+  private static final long GROUP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A refresh costs each cell 7 handshakes. */
+  private static final int GROUP_CHECKS_PER_REFRESH = 60;
 
   private final GridSubcommand command;
   private final JsonOutput output;
   private final @Nullable Path cursorPath;
   private long remainingCount;
+  private long groupCheckCount;
+  private long nextGroupCheckNanos = Long.MIN_VALUE;
   private @Nullable FleetCursor unsavedCursor;
   private volatile boolean isStopped;
   private volatile CountDownLatch longLineEnd = new CountDownLatch(0);
@@ -60,7 +68,13 @@ final class FleetPrinter implements WatchShutdown.Printer {
             new FleetClient(runtime, bundle, command.client.getSendOptions(), substationGroups);
         FleetLines lines = new FleetLines(fleet, selection, start)) {
       command.printNotice("following as " + bundle.getClient());
+      boolean followsAll =
+          selection.groups().isEmpty() && selection.filter().substations().isEmpty();
+      List<Integer> printedGroups = List.of();
       while (!isStopped && remainingCount > 0 && !lines.isExhausted()) {
+        if (followsAll) {
+          printedGroups = printMissingGroups(bundle, substationGroups, printedGroups);
+        }
         FleetLines.Batch batch = lines.pollBatch(POLL_TIMEOUT_MILLIS);
         try {
           if (batch != null) {
@@ -89,6 +103,23 @@ final class FleetPrinter implements WatchShutdown.Printer {
   @Override
   public void awaitLongLine() throws InterruptedException {
     longLineEnd.await();
+  }
+
+  /** Returns the groups that it has named. A group may be added while the stream runs. */
+  private List<Integer> printMissingGroups(
+      ClientBundle bundle, SubstationGroups assignments, List<Integer> printedGroups) {
+    if (BootClock.getNanos() < nextGroupCheckNanos) {
+      return printedGroups;
+    }
+    nextGroupCheckNanos = BootClock.getNanos() + GROUP_CHECK_INTERVAL_NANOS;
+    if (groupCheckCount++ % GROUP_CHECKS_PER_REFRESH == 0) {
+      assignments.refreshAssignments();
+    }
+    List<Integer> missingGroups = assignments.listMissingGroups();
+    if (!missingGroups.equals(printedGroups)) {
+      ListPrinter.printMissingGroups(command, "the stream", bundle, missingGroups);
+    }
+    return missingGroups;
   }
 
   /** Each write has one line, or as many as a pipe takes whole or not at all. */

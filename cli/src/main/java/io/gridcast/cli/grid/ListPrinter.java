@@ -50,10 +50,15 @@ final class ListPrinter {
     CompletableFuture<SubstationGroups> assignments =
         CompletableFuture.supplyAsync(() -> command.client.fetchSubstationGroups(bundle));
     printLists(bundle, query, formatter);
-    List<Integer> missingGroups = assignments.join().listMissingGroups();
+    printMissingGroups(command, "the list", bundle, assignments.join().listMissingGroups());
+  }
+
+  static void printMissingGroups(
+      GridSubcommand command, String subject, ClientBundle bundle, List<Integer> missingGroups) {
     if (!missingGroups.isEmpty()) {
       command.printNotice(
-          "the list omits groups="
+          subject
+              + " omits groups="
               + missingGroups
               + ", which the bundle of "
               + bundle.getClient()

@@ -10,6 +10,7 @@ import io.gridcast.monitoring.http.ListenAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -64,7 +65,13 @@ public final class ServeCommand extends GridSubcommand {
       InetSocketAddress bound =
           InetSocketAddress.createUnresolved(address.getHostString(), service.getPort());
       printNotice("serving " + bundle.getClient() + " at " + ListenAddress.toUri(bound, "/v1"));
+      List<Integer> printedGroups = List.of();
       while (true) { // A substation that is added later can be in any group.
+        List<Integer> missingGroups = fleet.listMissingGroups();
+        if (!missingGroups.equals(printedGroups)) {
+          ListPrinter.printMissingGroups(this, "each list and stream", bundle, missingGroups);
+          printedGroups = missingGroups;
+        }
         Thread.sleep(POLL_INTERVAL_MILLIS);
         substationGroups.refreshAssignments();
       }

@@ -1,6 +1,7 @@
 package io.gridcast.grid.client;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Encodable;
 import io.gridcast.client.ClientBundle;
@@ -64,6 +65,13 @@ public final class FleetClient implements AutoCloseable {
   /** Returns the bundle's groups in ascending order. */
   public List<Integer> listGroups() {
     return bundle.groups().stream().map(GroupAccess::getGroup).sorted().toList();
+  }
+
+  /** See {@link SubstationGroups#listMissingGroups}. A substation needs no other group. */
+  public List<Integer> listMissingGroups() {
+    return getClientId().role() == Role.SUBSTATION
+        ? List.of()
+        : substationGroups.listMissingGroups();
   }
 
   /**
