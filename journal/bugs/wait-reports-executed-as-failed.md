@@ -11,3 +11,6 @@ Found by an independent tester (a model). Fixed. The fix of [stopped-command-wai
 **Cost.** If the substation is away, the exit still comes at the expiry, with `unknown` and the refusal.
 
 **Test.** `StoppedCommandTest`.
+
+**No promise has changed.** In 0.4.0 too, only the substation's claim stored `failed`, and a command whose substation stayed away got no result. Storing it at the tag would be this bug again.
+The manual now names the claim. This fix had dropped the check of the exit code from `ControlRoomIT.checkStoppedCommand`, which now claims the command and checks the code and `failed` again.

@@ -7,6 +7,9 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
+import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.host.LocalCell;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +30,7 @@ class ControlRoomIT {
   void consolesShareTagsAndAlarms() throws Exception {
     try (LocalCell cell = LocalCell.startNew(directory.resolve("cell"), 2, Duration.ofMinutes(2))) {
       checkTagsThroughGateway();
-      checkStoppedCommand();
+      checkStoppedCommand(cell);
       checkAlarmList();
       checkReadOnlyConsole();
       checkFailedGroup(cell);
@@ -77,7 +80,7 @@ class ControlRoomIT {
     }
   }
 
-  private void checkStoppedCommand() throws Exception {
+  private void checkStoppedCommand(LocalCell cell) throws Exception {
     assertThat(runCommand(2, "tag set --substation 2 2001,2002 --reason crew").getErrors())
         .contains("is a list");
     assertThat(runCommand(2, "tag set --substation 2 2001-2003 --reason crew").getErrors())
@@ -87,6 +90,14 @@ class ControlRoomIT {
       runCommand(0, "tag set --substation 2 9 --reason crew");
       command.waitForNotice(
           "is stopped, unless the substation acts without a claim: the point is tagged: crew");
+      ClientBundle bundle = cell.getDeployment().getClientBundle(ClientId.ofSubstation(2));
+      try (ClientRuntime runtime = ClientRuntime.start()) {
+        GridClient substation = new GridClient(runtime.connect(bundle, 0));
+        CommandState state = substation.readCommand(2, 1).join().orElseThrow();
+        substation.submitUpdate(new CommandClaim(state.issued())).join();
+      }
+      assertThat(command.expectExitCode(1).getErrors())
+          .contains("status=failed: the point is tagged: crew");
     }
   }
 
