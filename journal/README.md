@@ -650,7 +650,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`key rotate --authority --finish` ended the access of a bundle that had just been issued](bugs/finish-locks-out-current-bundle.md)
 - [`--finish` ended the access of a bundle from an interrupted authority rotation](bugs/finish-locks-out-second-cell.md)
 - [`FleetClient` gave an expired command as live](bugs/fleet-delivers-expired-command.md)
-- [Without `--digest`, `restore` accepts a forged backup](bugs/forged-backup-plants-data.md)
+- [Without `--digest`, `restore` accepted a forged backup](bugs/forged-backup-plants-data.md)
 - [One faulty member got unsigned commands applied in a group that moved into its shard](bugs/forged-request-applies-after-move.md)
 - [One faulty member got an administrator's unsigned request applied during a restore](bugs/forged-request-applies-after-restore.md)
 - [A format after an authority rotation lost roster entries](bugs/format-after-rotation-loses-revocations.md)

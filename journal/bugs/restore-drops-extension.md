@@ -12,7 +12,8 @@ grid application from a user's without a new field. `RestoreVersions` refuses to
 
 **Cost.** A restore after `format` needs the last image pinned again. A backup of this release does not restore into replicas of 0.4.0.
 
-**What remains.** A backup of 0.4.0 names no extension. It is refused by a plain group if it has an extension's rows, but an extension that stores nothing leaves no trace, and
-any extension is accepted in its place. A group that still runs an image of 0.4.0 accepts it as before.
+**Backups of 0.4.0.** They name no extension, and no row holds a version. An extension that stores nothing leaves the same bytes as none, so no check can tell them apart.
+`restore` therefore refuses such a backup of the grid application until the operator states, with `--same-extension`, that the right one is active. That option keeps the refusal
+of a plain group for a backup with an extension's rows, which `--change-application` would not.
 
-**Test.** `RestoreVersionsTest`, and `FaultyExtensionIT.backupAndMoveIdentifyAnExtensionByItsOwnJar`.
+**Tests.** `RestoreVersionsTest`, `FaultyExtensionIT.backupAndMoveIdentifyAnExtensionByItsOwnJar`, and the refusals in `ReleasedDataIT`.

@@ -30,33 +30,35 @@ class BackupIT {
   @Test
   void restoresConfirmedValuesUnderNewKeysAndAnotherPlacement() throws Exception {
     Path oldCell = scratch.resolve("old");
+    String digest;
     try (Run dev = startCell(oldCell, 1)) {
       dev.waitUntilReady();
-      writeBackup(oldCell);
+      digest = writeBackup(oldCell);
     }
     Path cell = scratch.resolve("new");
     try (Run dev = startCell(cell, 2)) {
       dev.waitUntilReady();
       assertRefused("use another path", "backup", "--dir", cell, "--out", backup);
       assertRefused("expected 00", "restore", "--dir", cell, "--from", backup, "--digest", "00");
+      assertRefused("may be forged", "restore", "--dir", cell, "--from", backup);
+      Object[] restore = {"restore", "--dir", cell, "--from", backup, "--digest", digest};
       flipFirstBitOfGroup1();
-      assertRefused("is damaged: file=state-1-", "restore", "--dir", cell, "--from", backup);
+      assertRefused("is damaged: file=state-1-", restore);
       flipFirstBitOfGroup1();
 
-      assertThat(gridcast.getOutput("restore", "--dir", cell, "--from", backup))
-          .startsWith("restored groups=2 already_restored=0");
+      assertThat(gridcast.getOutput(restore)).startsWith("restored groups=2 already_restored=0");
 
       assertThat(readPoint(cell, 0)).isEqualTo(10);
       assertThat(readPoint(cell, 1)).isEqualTo(12);
       gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 20);
-      assertThat(gridcast.getOutput("restore", "--dir", cell, "--from", backup))
-          .startsWith("restored groups=0 already_restored=2");
+      assertThat(gridcast.getOutput(restore)).startsWith("restored groups=0 already_restored=2");
       assertThat(readPoint(cell, 0)).isEqualTo(20);
       gridcast.getOutput("backup", "--dir", cell, "--out", backup);
     }
   }
 
-  private void writeBackup(Path cell) throws Exception {
+  /** Returns the digest. */
+  private String writeBackup(Path cell) throws Exception {
     gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 10);
     gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", 11);
     gridcast.getOutput("client", "revoke", "--dir", cell, "--substation", 0);
@@ -64,7 +66,7 @@ class BackupIT {
     gridcast.getOutput("backup", "--dir", cell, "--out", backup);
     gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", 12);
     Path bundle = cell.resolve("clients/administrator-0.bundle");
-    gridcast.getOutput("backup", "--dir", bundle, "--out", backup, "--groups", 1);
+    String output = gridcast.getOutput("backup", "--dir", bundle, "--out", backup, "--groups", 1);
 
     for (Path file : FileTrees.listTree(backup)) {
       if (!file.endsWith("lock")) {
@@ -76,6 +78,7 @@ class BackupIT {
     if (FileTrees.isRoot()) { // Only root can mount a volume.
       backUpToAFullDisk(cell);
     }
+    return output.substring(output.lastIndexOf('=') + 1);
   }
 
   /** The volume holds the lock, the index and 3 more pages, which is too little. */

@@ -230,9 +230,10 @@ class GrowthIT {
     try (Run dev =
         gridcast.startCommand("dev", "--dir", cell, "--groups", GROUP_COUNT, "--shards", 1)) {
       dev.waitUntilReady();
-      assertRefused("gridcast group add", "restore", "--dir", cell, "--from", backup);
+      Object[] restore = {"restore", "--dir", cell, "--from", backup, "--accept-unverified"};
+      assertRefused("gridcast group add", restore);
       gridcast.getOutput("group", "add", "--dir", cell, "--count", 2);
-      gridcast.getOutput("restore", "--dir", cell, "--from", backup);
+      gridcast.getOutput(restore);
       gridcast.getOutput("client", "add", "--dir", cell, "--substation", 8, "--groups", 3);
       for (int substation : List.of(3, 8)) {
         assertThat(gridcast.getOutput("read", "--dir", cell, "--substation", substation, "point"))

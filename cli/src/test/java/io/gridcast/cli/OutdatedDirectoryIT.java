@@ -80,6 +80,7 @@ class OutdatedDirectoryIT {
         .startsWith("backed up groups=3");
     assertThat(runCommand(2, copyDirectory(originalFleet), "restore --from " + backup).getErrors())
         .as("the refusal of a restore into groups that were written")
+        .contains("the group has data")
         .doesNotContain("group add");
   }
 

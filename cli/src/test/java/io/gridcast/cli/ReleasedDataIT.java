@@ -4,6 +4,8 @@ import static io.gridcast.cli.UpgradeIT.findBasePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
+import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +57,9 @@ class ReleasedDataIT {
     try (Run dev = startCell("new", 2, "--groups", 2)) {
       dev.waitUntilReady();
 
-      getLines("restore --dir new --from backups/grid");
+      assertRefused("may be forged", "restore --dir new --from backups/grid");
+      assertRefused("--same-extension", formatRestoreCommand("grid"));
+      getLines(formatRestoreCommand("grid") + " --same-extension");
 
       assertPrints("backup-points-0", "read --dir new --substation 0 --json");
       assertPrints("points-1", "read --dir new --substation 1 --json");
@@ -75,7 +80,8 @@ class ReleasedDataIT {
     try (Run dev = startCell("new", 1, "--application", "feeder/application.jar")) {
       dev.waitUntilReady();
 
-      getLines("restore --dir new --from backups/feeder");
+      assertRefused("--same-extension", formatRestoreCommand("feeder"));
+      getLines(formatRestoreCommand("feeder") + " --same-extension");
 
       assertThat(getFeederStatus("new", 1)).startsWith("breaker_failed");
       assertThat(getFeederStatus("new", 2)).isEqualTo("in_service");
@@ -93,7 +99,7 @@ class ReleasedDataIT {
       dev.waitUntilReady();
       getLines("client add --dir new --console 0");
 
-      getLines("restore --dir new --from backups/permits");
+      getLines(formatRestoreCommand("permits"));
 
       assertThat(showPermit("new", 12)).isEqualTo("bay 12 is held by console-0");
     }
@@ -122,6 +128,19 @@ class ReleasedDataIT {
         new ArrayList<>(List.of("dev", "--dir", name, "--base-port", findBasePort(groupCount)));
     arguments.addAll(List.of(options));
     return gridcast.startCommand(arguments.toArray());
+  }
+
+  /** The digest that the release printed is the end of its index. */
+  private String formatRestoreCommand(String name) throws IOException {
+    byte[] index = Files.readAllBytes(scratch.resolve("backups/" + name + "/backup.index"));
+    String digest = HexFormat.of().formatHex(index, index.length - Digest.BYTES, index.length);
+    return "restore --dir new --from backups/" + name + " --digest " + digest;
+  }
+
+  private void assertRefused(String reason, String command) throws Exception {
+    Outcome outcome = gridcast.runCommand((Object[]) command.split(" ", -1));
+    assertThat(outcome.exitCode()).as(outcome.toString()).isEqualTo(2);
+    assertThat(outcome.errors()).contains(reason);
   }
 
   private String getFeederStatus(String cell, int substation) throws Exception {

@@ -42,8 +42,20 @@ public final class RestoreCommand extends OperatorCommand {
   @Option(
       names = "--digest",
       paramLabel = "HEX",
-      description = "Refuse the backup unless it has this digest, which `backup` printed.")
+      description =
+          "Refuse the backup unless it has this digest, which `backup` printed. Needed after a change of keys.")
   private @Nullable String expectedDigest;
+
+  @Option(
+      names = "--accept-unverified",
+      description = "Restore without a digest or a valid signature, although it may be forged.")
+  private boolean acceptsUnverified;
+
+  @Option(
+      names = "--same-extension",
+      description =
+          "For a backup of release 0.4.0: the groups run the extension that it had, or none if it had none.")
+  private boolean hasSameExtension;
 
   @Option(
       names = "--change-application",
@@ -59,6 +71,12 @@ public final class RestoreCommand extends OperatorCommand {
       throw new IOException("the backup has digest=" + digest + ", expected " + expectedDigest);
     }
     ClientBundle administrator = directory.getClientBundle(Provisioner.ADMINISTRATOR);
+    if (expectedDigest == null && !acceptsUnverified) {
+      restore.checkSignature(administrator);
+    }
+    if (hasSameExtension) {
+      restore.confirmExtension();
+    }
     List<Integer> groups =
         requestedGroups.isEmpty()
             ? restore.getIndex().snapshots().stream().map(GroupSnapshot::group).toList()

@@ -75,6 +75,11 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
           log.accept("a group has moved; continuing with the new placement");
         }
       }
+      if (!directory.signIndex(earlier, snapshots, administrator)) {
+        log.accept(
+            "warning: the other groups of backup=%s have no valid signature, so its restore needs --digest"
+                .formatted(path));
+      }
       BackupIndex index = earlier.withSnapshots(snapshots);
       directory.commitIndex(index, snapshots);
       return new Backup(index, stateBytes, fetchedBytes);

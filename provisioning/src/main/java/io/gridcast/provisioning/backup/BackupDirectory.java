@@ -1,7 +1,9 @@
 package io.gridcast.provisioning.backup;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.files.FileTrees;
@@ -40,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class BackupDirectory {
   private static final String INDEX_FILE = "backup.index";
   private static final int MAX_INDEX_BYTES = 64 << 20;
+  private static final String SIGNATURE_PREFIX = "signature-";
+  private static final int MAX_SIGNATURE_BYTES = 1024;
   private static final Pattern STATE_FILE =
       Pattern.compile("state-(\\d{1,9})-([0-9a-f]{64})(\\.part)?");
 
@@ -101,6 +105,38 @@ final class BackupDirectory {
     }
   }
 
+  /** Returns whether {@code index} has a signature that {@code administrator} can verify. */
+  boolean hasValidSignature(BackupIndex index, ClientBundle administrator) throws IOException {
+    Path file = getSignatureFile(index);
+    if (!Files.exists(file)) {
+      return false;
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      return Decoder.decode(input.readNBytes(MAX_SIGNATURE_BYTES), BackupSignature::readFrom)
+          .verifyDigest(index.computeDigest(), administrator);
+    } catch (MalformedDataException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Signs the index that {@code newSnapshots} make of {@code earlier}, before its commit. Returns
+   * false if that keeps a group of an unverified index, which may be forged.
+   */
+  boolean signIndex(
+      BackupIndex earlier, List<GroupSnapshot> newSnapshots, ClientBundle administrator)
+      throws IOException {
+    BackupIndex index = earlier.withSnapshots(newSnapshots);
+    if (index.snapshots().size() > newSnapshots.size()
+        && !hasValidSignature(earlier, administrator)) {
+      return false;
+    }
+    FileTrees.writePrivateFile(
+        getSignatureFile(index),
+        BackupSignature.signDigest(index.computeDigest(), administrator).encode());
+    return true;
+  }
+
   /**
    * Makes {@code index} the backup, and deletes the files that its {@code newSnapshots} replace.
    */
@@ -109,6 +145,13 @@ final class BackupDirectory {
     newSnapshots.forEach(snapshot -> neededFiles.put(snapshot.group(), listFiles(snapshot)));
     FileTrees.writePrivateFile(path.resolve(INDEX_FILE), index.encodeFile());
     retainFiles(neededFiles::get);
+    Path signatureFile = getSignatureFile(index);
+    for (Path file : FileTrees.listDirectory(path)) {
+      if (String.valueOf(file.getFileName()).startsWith(SIGNATURE_PREFIX)
+          && !file.equals(signatureFile)) {
+        Files.delete(file);
+      }
+    }
   }
 
   /** Deletes what failed backups have fetched. It keeps all files of a group that is damaged. */
@@ -185,6 +228,11 @@ final class BackupDirectory {
       digests.add(snapshot.root());
       return digests;
     }
+  }
+
+  /** The name has the digest, so the earlier index keeps its signature until it is replaced. */
+  private Path getSignatureFile(BackupIndex index) {
+    return path.resolve(SIGNATURE_PREFIX + index.computeDigest());
   }
 
   private boolean hasIndex() {

@@ -28,6 +28,7 @@ public final class Restore {
   private final BackupDirectory directory;
   private final BackupIndex index;
   private final Map<Integer, GroupSnapshot> snapshots = new TreeMap<>();
+  private boolean isExtensionConfirmed;
 
   /** Reads the index of the backup at {@code path}, which may be read-only. */
   public Restore(Path path) throws IOException {
@@ -52,6 +53,21 @@ public final class Restore {
 
   public BackupIndex getIndex() {
     return index;
+  }
+
+  /** Throws unless an administrator of the deployment of {@code administrator} wrote the backup. */
+  public void checkSignature(ClientBundle administrator) throws IOException {
+    if (!directory.hasValidSignature(index, administrator)) {
+      throw new IOException(
+          ("backup=%s may be forged: it has no signature of this deployment's present keys; pass"
+                  + " the --digest that `backup` printed, or --accept-unverified if that is lost")
+              .formatted(path));
+    }
+  }
+
+  /** Takes the operator's word that the groups run the extension of a backup that names none. */
+  public void confirmExtension() {
+    isExtensionConfirmed = true;
   }
 
   /**
@@ -138,6 +154,14 @@ public final class Restore {
                     : "")
                 + "; roll out the application or extension that was pinned at the time of the"
                 + " backup, or pass --change-application to replace it");
+      } else if (!changesApplication
+          && !isExtensionConfirmed
+          && snapshot.summary().application().equals(StateSummary.GRID_APPLICATION)) {
+        throw new IOException(
+            "nothing was changed, because of "
+                + change
+                + "; release 0.4.0 did not record extensions, so check that the groups run the one"
+                + " of the backup's time, or none if it had none, and pass --same-extension");
       } else if (!snapshot.summary().application().equals(target.application())) {
         changes.add(change);
       }

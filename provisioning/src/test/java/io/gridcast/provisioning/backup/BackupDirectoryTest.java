@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.CellKeys;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
@@ -17,15 +25,16 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableWriter;
 import io.gridcast.storage.table.ValueReference;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -33,6 +42,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupDirectoryTest {
   private static final byte[] APPLICATION_KEY = {5, 1};
+
+  private final Identity authority = Identity.generate();
+  private final ClientBundle administrator = issueBundle(authority, Provisioner.ADMINISTRATOR, 0);
 
   @TempDir Path path;
 
@@ -55,13 +67,76 @@ class BackupDirectoryTest {
   }
 
   @Test
-  @ExpectedFailure("forged-backup-plants-data")
   void refusesAnIndexThatNoBackupWrote() throws IOException {
     GroupSnapshot forged =
         writeSnapshot(0, writer -> writer.addValue(APPLICATION_KEY, new byte[1]));
     Files.write(path.resolve("backup.index"), new BackupIndex(1, List.of(forged)).encodeFile());
 
-    assertThatThrownBy(() -> new BackupDirectory(path).readIndex()).isInstanceOf(IOException.class);
+    assertRefused(administrator);
+  }
+
+  @Test
+  void acceptsTheSignatureOfAnyCopyOfTheAdministratorsDirectory() throws IOException {
+    writeBackup(administrator, 0);
+    writeBackup(issueBundle(authority, Provisioner.ADMINISTRATOR, 0), 1);
+
+    new Restore(path).checkSignature(administrator);
+    assertThat(listSignatureFiles()).hasSize(1);
+  }
+
+  @Test
+  void refusesTheSignatureOfAnotherIndex() throws IOException {
+    writeBackup(administrator, 0);
+    byte[] signature = Files.readAllBytes(listSignatureFiles().get(0));
+    writeBackup(administrator, 1);
+
+    Files.write(listSignatureFiles().get(0), signature);
+    assertRefused(administrator);
+    Files.write(listSignatureFiles().get(0), new byte[3]);
+    assertRefused(administrator);
+  }
+
+  @Test
+  void refusesTheSignatureOfAnotherAuthorityOrRole() throws IOException {
+    writeBackup(issueBundle(Identity.generate(), Provisioner.ADMINISTRATOR, 0), 0);
+    assertRefused(administrator);
+    writeBackup(issueBundle(authority, ClientId.ofConsole(0), 0), 0);
+    assertRefused(administrator);
+  }
+
+  @Test
+  void refusesTheSignatureOfAReplacedKey() throws IOException {
+    writeBackup(administrator, 0);
+    assertRefused(issueBundle(authority, Provisioner.ADMINISTRATOR, 1));
+
+    CellKeys keys = CellKeys.INITIAL.addAuthorityKey(authority, Identity.generate().getKey(), 1);
+    new Restore(path).checkSignature(issueBundle(authority, Provisioner.ADMINISTRATOR, 0, keys));
+    assertRefused(
+        issueBundle(authority, Provisioner.ADMINISTRATOR, 0, keys.retireEarlierAuthorities()));
+  }
+
+  @Test
+  void backupOfOneGroupDoesNotSignAnotherGroupsForgery() throws IOException {
+    writeBackup(issueBundle(Identity.generate(), Provisioner.ADMINISTRATOR, 0), 0);
+
+    writeBackup(administrator, 1);
+    assertRefused(administrator);
+
+    writeBackup(administrator, 0, 1);
+    new Restore(path).checkSignature(administrator);
+  }
+
+  @Test
+  void earlierBackupKeepsItsSignatureUntilTheCommit() throws IOException {
+    writeBackup(administrator, 0);
+    BackupDirectory directory = new BackupDirectory(path);
+
+    directory.signIndex(
+        directory.readIndex(),
+        List.of(writeSnapshot(0, writer -> writer.addValue(APPLICATION_KEY, new byte[2]))),
+        administrator);
+
+    new Restore(path).checkSignature(administrator);
   }
 
   @Test
@@ -107,6 +182,49 @@ class BackupDirectoryTest {
         .contains("warning: cannot change the mode", "from rwxrwx--- to rwx------");
     assertThat(process.waitFor()).isZero();
     assertThat(new BackupDirectory(path).readIndex().groupCount()).isOne();
+  }
+
+  private void assertRefused(ClientBundle restorer) {
+    assertThatThrownBy(() -> new Restore(path).checkSignature(restorer))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("may be forged");
+  }
+
+  private List<Path> listSignatureFiles() throws IOException {
+    return FileTrees.listDirectory(path).stream()
+        .filter(file -> file.toString().contains("/signature-"))
+        .toList();
+  }
+
+  private void writeBackup(ClientBundle signer, int... groups) throws IOException {
+    BackupDirectory directory = new BackupDirectory(path);
+    directory.lockForWriting(2, line -> {}).close();
+    List<GroupSnapshot> snapshots = new ArrayList<>();
+    for (int group : groups) {
+      snapshots.add(writeSnapshot(group, writer -> writer.addValue(APPLICATION_KEY, new byte[1])));
+    }
+    BackupIndex earlier = directory.readIndex();
+    directory.signIndex(earlier, snapshots, signer);
+    directory.commitIndex(earlier.withSnapshots(snapshots), snapshots);
+  }
+
+  private static ClientBundle issueBundle(Identity issuer, ClientId client, long generation) {
+    return issueBundle(issuer, client, generation, CellKeys.INITIAL);
+  }
+
+  private static ClientBundle issueBundle(
+      Identity issuer, ClientId client, long generation, CellKeys keys) {
+    Identity identity = Identity.generate();
+    GroupDescriptor descriptor =
+        new GroupDescriptor(
+            0,
+            Collections.nCopies(7, InetSocketAddress.createUnresolved("127.0.0.1", 1)),
+            Collections.nCopies(7, issuer.getKey()),
+            issuer.getKey(),
+            keys);
+    Credential credential = Credential.issue(issuer, 0, client, generation, identity.getKey());
+    return new ClientBundle(
+        identity.formatPrivateKey(), 2, 1, List.of(new GroupAccess(credential, descriptor)));
   }
 
   private GroupSnapshot writeSnapshot(int group, Consumer<TableWriter> rowWriter) {
