@@ -43,6 +43,17 @@ That remedy had a gap. Each host checks its own disk, so the fourth may refuse a
 The replay first wrote into `state.dat`, as the conversion does. On paper that failed twice: it frees the older checkpoints, which are the evidence,
 and a refused replay leaves its own nodes, which a repetition would take for a replica's. So it now writes to a scratch file.
 
-**What cannot be detected.** Two runs of the old release that differ only in a result after the last written checkpoint leave equal disks. The threat model states that.
+**What cannot be detected.** Two runs of the old release that differ only in a result after the last written checkpoint leave equal disks.
 
 **Tests.** `ReplayTest`, `ReleasedJvmTest`, and `ReleasedLogTest.replayReachesTheRootThatTheReleaseCommitted` for all three releases.
+
+## The third fix: a safe default
+
+Since no check can detect that case, the default must not depend on one. The upgrade now refuses to replay any message of an operator's application, unless it gets `--accept-replay`.
+A restart of the old release without clients leaves nothing to replay, also after a power failure. The bundled grid application reads nothing of its host, and is replayed as before.
+
+A scan of the jar for calls such as `System.getenv` would refuse less often. It was rejected as unsound: the JDK reads the time zone, the locale and files on the application's behalf.
+
+**Cost.** One restart of the old release, or one option. `dev` has no such option, so a directory with messages to replay needs one `upgrade --accept-replay`.
+
+**Tests.** `ReplayTest.refusesToReplayAnOperatorsApplicationByDefault`, which failed before, and `ApplicationUpgradeIT`.

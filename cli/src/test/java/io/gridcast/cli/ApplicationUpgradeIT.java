@@ -33,7 +33,14 @@ class ApplicationUpgradeIT {
   @EnumSource
   void devUpgradesACellWithAnOperatorsApplication(ReleaseFixture fixture) throws Exception {
     fixture.unpackInto(scratch, "permits");
-    try (Run dev = startWithReplicasJvm("dev", "--dir", "permits", "--base-port", findBasePort(1));
+    Object[] startDev = {"dev", "--dir", "permits", "--base-port", findBasePort(1)};
+    assertThat(startWithReplicasJvm(startDev).waitForExit().errors()).contains("--accept-replay");
+    assertThat(
+            startWithReplicasJvm("upgrade", "--dir", "permits", "--accept-replay")
+                .waitForExit()
+                .exitCode())
+        .isZero();
+    try (Run dev = startWithReplicasJvm(startDev);
         ClientRuntime runtime = ClientRuntime.start()) {
       dev.waitUntilReady();
       GroupClient client =
@@ -52,7 +59,10 @@ class ApplicationUpgradeIT {
   @Test
   void eachGroupKeepsItsResultsInAnUnfinishedRollout() throws Exception {
     ReleaseFixture.V0_2_0.unpackInto(scratch, "rollout");
-    assertThat(startWithReplicasJvm("upgrade", "--dir", "rollout").waitForExit().errors())
+    assertThat(
+            startWithReplicasJvm("upgrade", "--dir", "rollout", "--accept-replay")
+                .waitForExit()
+                .errors())
         .contains("groups with different applications");
     try (Run dev =
             gridcast.startCommand("dev", "--dir", "rollout", "--base-port", findBasePort(2));

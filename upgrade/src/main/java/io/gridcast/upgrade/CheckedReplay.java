@@ -6,6 +6,7 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,13 +15,14 @@ import java.util.Objects;
  * Computes the state in which a group of an earlier release stopped, and refuses it unless it
  * agrees with all that the disks hold of the replicas' own results. It changes none of their files.
  */
-record CheckedReplay(ReleasedLog.Group group, Replay replay, List<ReleasedHost> hosts) {
+record CheckedReplay(
+    ReleasedLog.Group group, Replay replay, List<ReleasedHost> hosts, boolean acceptsReplay) {
   /** Returns the root, in {@code nodes}, of the state after the group's last entry. */
   Digest computeRoot(ReleasedNodes nodes) throws IOException, InterruptedException {
     if (group.tail().entries().isEmpty()) {
       return group.tail().start().root();
     }
-    checkJvm();
+    checkEnvironment();
     Map<Digest, byte[]> batches =
         ReleasedBatches.findBatches(
             group.id(), Objects.requireNonNullElse(group.extendedTail(), group.tail()), hosts);
@@ -42,9 +44,14 @@ record CheckedReplay(ReleasedLog.Group group, Replay replay, List<ReleasedHost> 
     return result.root();
   }
 
-  /** The bundled grid application reads nothing of its JVM. */
-  private void checkJvm() {
-    List<String> doubts = replay.jvm().doubts();
+  /** The bundled grid application reads nothing of its JVM or its host. */
+  private void checkEnvironment() {
+    List<String> doubts = new ArrayList<>(replay.jvm().doubts());
+    if (!acceptsReplay) {
+      doubts.add(
+          "no disk holds their results (if those depend on no file, environment variable or other"
+              + " property of the host, run `gridcast upgrade` with --accept-replay)");
+    }
     if (!doubts.isEmpty() && group.tail().hasBatch() && !replay.code().ranOnlyBundledGrid()) {
       throw createRefusal(String.join(", and ", doubts));
     }

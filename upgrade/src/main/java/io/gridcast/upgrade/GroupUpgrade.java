@@ -60,7 +60,8 @@ final class GroupUpgrade implements Closeable {
   MigratedRows migrateRows(GroupOrigin origin, UpgradeOptions options)
       throws IOException, InterruptedException {
     try {
-      Digest root = new CheckedReplay(group, replay, hosts).computeRoot(nodes);
+      Digest root =
+          new CheckedReplay(group, replay, hosts, options.acceptsReplay()).computeRoot(nodes);
       ReleasedState state = new ReleasedState(nodes, root);
       GroupLimits limits = StateMigration.readLimits(state);
       StateMigration.migrateState(

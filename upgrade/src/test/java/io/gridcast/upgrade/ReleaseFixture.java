@@ -28,7 +28,8 @@ public enum ReleaseFixture {
           ReleasedJvm.JAVA_HOME_VARIABLE,
           System.getProperty("java.home"));
 
-  static final UpgradeOptions OPTIONS = new UpgradeOptions(ENVIRONMENT, null, line -> {});
+  static final UpgradeOptions OPTIONS =
+      new UpgradeOptions(ENVIRONMENT, null, line -> {}).withAcceptedReplay();
 
   Release getRelease() {
     return Release.valueOf(name());

@@ -108,6 +108,16 @@ class ReplayTest {
         .hasMessageContainingAll(ReleasedJvm.OPTIONS_VARIABLE, "stop the clients");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void refusesToReplayAnOperatorsApplicationByDefault(ReleaseFixture fixture) throws Exception {
+    Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "permits"));
+    UpgradeOptions options = new UpgradeOptions(ReleaseFixture.ENVIRONMENT, null, line -> {});
+
+    assertThatThrownBy(() -> Upgrade.upgradeDeployment(deployment, options))
+        .hasMessageContainingAll("--accept-replay", "stop the clients");
+  }
+
   @Test
   void needsNoRecordOfTheJvmIfACheckpointCoversEveryMessage() throws Exception {
     ReleasedCell cell = ReleasedCell.unpackCell(ReleaseFixture.V0_3_0, directory, "permits");
@@ -119,7 +129,15 @@ class ReplayTest {
     ReleasedJvm jvm = ReleasedJvm.readJvm(cell.bundle(), cell.image(), Map.of());
 
     assertThat(jvm.doubts()).isNotEmpty();
-    assertThat(computeRoot(cell, createGroup(views), jvm)).isNotEqualTo(Digest.ZERO);
+    CheckedReplay replay =
+        new CheckedReplay(
+            createGroup(views),
+            cell.createReplay(0, jvm),
+            cell.hosts(),
+            /* acceptsReplay= */ false);
+    try (ReleasedNodes nodes = cell.openNodes(0)) {
+      assertThat(replay.computeRoot(nodes)).isNotEqualTo(Digest.ZERO);
+    }
   }
 
   /** The probe stands for an application that computes something else in the replay's JVM. */
@@ -183,7 +201,9 @@ class ReplayTest {
   private static Digest computeRoot(ReleasedCell cell, ReleasedLog.Group group, ReleasedJvm jvm)
       throws Exception {
     try (ReleasedNodes nodes = cell.openNodes(0)) {
-      return new CheckedReplay(group, cell.createReplay(0, jvm), cell.hosts()).computeRoot(nodes);
+      return new CheckedReplay(
+              group, cell.createReplay(0, jvm), cell.hosts(), /* acceptsReplay= */ true)
+          .computeRoot(nodes);
     }
   }
 

@@ -97,6 +97,7 @@ public final class DevCommand extends OperatorCommand {
                 System.getenv(),
                 application.jar,
                 Objects.requireNonNullElse(shardCount, 0),
+                /* acceptsReplay= */ false,
                 this::printNote));
       }
       updatedDeployment = Deployment.createDevelopment(directory, inventory, application.jar);

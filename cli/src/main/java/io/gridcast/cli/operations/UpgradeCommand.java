@@ -44,6 +44,12 @@ public final class UpgradeCommand extends OperatorCommand {
   private @Nullable Integer shardCount;
 
   @Option(
+      names = "--accept-replay",
+      description =
+          "Apply your own application's last messages again. Their results must depend on nothing of the host.")
+  private boolean acceptsReplay;
+
+  @Option(
       names = "--undo",
       description =
           "Return a host or a dev directory to its earlier release, before its first start.")
@@ -88,6 +94,7 @@ public final class UpgradeCommand extends OperatorCommand {
             System.getenv(),
             gridApplication,
             Objects.requireNonNullElse(shardCount, 0),
+            acceptsReplay,
             this::printNote);
     if (HostBundle.isBundle(directory)) {
       if (shardCount != null) {
