@@ -721,6 +721,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`status` says `healthy` for a group that a move has left paused](bugs/status-hides-paused-group.md)
 - [`command --wait` reported a stopped command as `unknown`, at its expiry](bugs/stopped-command-waits-for-unknown.md)
 - [`tag set 2001,2002` succeeded and protected neither breaker](bugs/tag-on-list-protects-nothing.md)
+- [Consoles from 500,000,000 shared the markers of other consoles](bugs/high-consoles-share-markers.md)
 - [Timers of a verified application fired out of order](bugs/timers-fire-out-of-order.md)
 - [A passing read error let a replica overwrite committed batches](bugs/transient-read-error-erases-batches.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)

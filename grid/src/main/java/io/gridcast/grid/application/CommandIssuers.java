@@ -63,18 +63,14 @@ final class CommandIssuers {
             && !isOnlyRotated(console, row.generation(), generation, state));
   }
 
-  /**
-   * Returns whether only rotations have led from {@code oldGeneration} to {@code generation}. A
-   * revocation exceeds the end marker, and the next rotation raises the start marker above it.
-   */
+  /** Returns whether only rotations have led from {@code oldGeneration} to {@code generation}. */
   private static boolean isOnlyRotated(
       ClientId console, long oldGeneration, long generation, StateReader state) {
     long startGeneration =
-        state.getCredentialGeneration(ConsoleMarkers.getRotationStartId(console));
+        ConsoleMarkers.findRotationStart(console, generation, state::getCredentialGeneration);
     return startGeneration > 0
         && oldGeneration >= startGeneration - 1
-        && oldGeneration < generation
-        && generation <= state.getCredentialGeneration(ConsoleMarkers.getRotationEndId(console));
+        && oldGeneration < generation;
   }
 
   private static Row readRow(GridEvent.CommandIssued issued, StateReader state) {

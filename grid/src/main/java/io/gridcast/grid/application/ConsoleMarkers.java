@@ -2,43 +2,73 @@ package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 
 /**
  * The ids of the roster entries in which the administrator records facts about a console. Each is
  * the id of an administrator that has no bundle.
  */
 public final class ConsoleMarkers {
-  /** The ids have room for the markers of consoles with a lower index. */
+  /**
+   * Consoles with a lower index have ids of their own. For the others, each rotation has ids from a
+   * hash of the console and the new generation.
+   */
   public static final int CONSOLE_INDEX_LIMIT = 500_000_000;
 
   /** The administrator index of the first console's first marker. */
   public static final int FIRST_INDEX = 2_000_000;
 
   private static final int IDS_PER_CONSOLE = 4;
+  private static final int FIRST_HASHED_INDEX = FIRST_INDEX + IDS_PER_CONSOLE * CONSOLE_INDEX_LIMIT;
+  private static final int HASHED_PAIR_COUNT = (Integer.MAX_VALUE - FIRST_HASHED_INDEX) / 2;
 
   private ConsoleMarkers() {}
 
   /** Its {@code isProvisioned} says whether the console is read-only from its generation on. */
   public static ClientId getReadOnlyId(ClientId console) {
-    return getConsoleId(console, 0);
+    int index = Objects.checkIndex(console.index(), CONSOLE_INDEX_LIMIT);
+    return new ClientId(Role.ADMINISTRATOR, FIRST_INDEX + IDS_PER_CONSOLE * index);
   }
 
   /**
-   * Its generation is one above the highest that the groups had before the console's last
-   * consecutive rotations.
+   * Its generation is one above the highest that the groups had before the console's consecutive
+   * rotations up to {@code generation}.
    */
-  public static ClientId getRotationStartId(ClientId console) {
-    return getConsoleId(console, 1);
+  public static ClientId getRotationStartId(ClientId console, long generation) {
+    return new ClientId(Role.ADMINISTRATOR, computeStartIndex(console, generation));
   }
 
-  /** Has the generation of the console's last rotation. */
-  public static ClientId getRotationEndId(ClientId console) {
-    return getConsoleId(console, 2);
+  /** Has the generation of the rotation to {@code generation}, or of a later one. */
+  public static ClientId getRotationEndId(ClientId console, long generation) {
+    return new ClientId(Role.ADMINISTRATOR, computeStartIndex(console, generation) + 1);
   }
 
-  private static ClientId getConsoleId(ClientId console, int offset) {
-    return new ClientId(
-        Role.ADMINISTRATOR,
-        FIRST_INDEX + IDS_PER_CONSOLE * (console.index() % CONSOLE_INDEX_LIMIT) + offset);
+  /**
+   * Returns the generation of the start marker if a rotation of {@code console} has issued {@code
+   * generation}, or else 0. A revocation exceeds the end marker, and the next rotation raises the
+   * start marker above it.
+   */
+  public static long findRotationStart(
+      ClientId console, long generation, ToLongFunction<ClientId> getMarkerGeneration) {
+    long start = getMarkerGeneration.applyAsLong(getRotationStartId(console, generation));
+    if (start == 0 || start > generation) {
+      return 0;
+    }
+    long end = getMarkerGeneration.applyAsLong(getRotationEndId(console, generation));
+    // After a collision, a hashed id has the generation of another console's rotation.
+    boolean isRotated =
+        console.index() < CONSOLE_INDEX_LIMIT ? generation <= end : generation == end;
+    return isRotated ? start : 0;
+  }
+
+  private static int computeStartIndex(ClientId console, long generation) {
+    if (console.index() < CONSOLE_INDEX_LIMIT) {
+      return getReadOnlyId(console).index() + 1;
+    }
+    byte[] key = new Encoder(12).putInt(console.index()).putLong(generation).toBytes();
+    return FIRST_HASHED_INDEX + 2 * Math.floorMod(Digest.compute(key).word0(), HASHED_PAIR_COUNT);
   }
 }

@@ -105,12 +105,33 @@ class RevokedConsoleTest {
         .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
   }
 
-  /** Sets the markers as {@code client rotate} does, and uses the new bundle. */
+  @ParameterizedTest
+  @CsvSource({"0,500000000", "500000000,0", "500000000,2000000000"})
+  void rotationOfAnotherConsoleRevivesNoCommand(int replacedIndex, int rotatedIndex) {
+    ClientId replaced = ClientId.ofConsole(replacedIndex);
+    ClientId rotated = ClientId.ofConsole(rotatedIndex);
+    Command command = SELECT.withAction(Command.Action.DIRECT_OPERATE);
+    group.applyUpdate(replaced, command);
+    group.applyUpdate(rotated, command);
+
+    group.credentialGenerations.put(replaced, 100L);
+    rotateCredential(rotated, 1, 200);
+
+    assertThat(List.of(claimCommand(1), claimCommand(2)))
+        .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
+  }
+
   private void rotateCredential(long startGeneration, long generation) {
+    rotateCredential(REVOKED_CONSOLE, startGeneration, generation);
+  }
+
+  /** Sets the markers as {@code client rotate} does, and uses the new bundle. */
+  private void rotateCredential(ClientId console, long startGeneration, long generation) {
     group.credentialGenerations.put(
-        ConsoleMarkers.getRotationStartId(REVOKED_CONSOLE), startGeneration);
-    group.credentialGenerations.put(ConsoleMarkers.getRotationEndId(REVOKED_CONSOLE), generation);
-    group.credentialGenerations.put(REVOKED_CONSOLE, generation);
+        ConsoleMarkers.getRotationStartId(console, generation), startGeneration);
+    group.credentialGenerations.put(
+        ConsoleMarkers.getRotationEndId(console, generation), generation);
+    group.credentialGenerations.put(console, generation);
   }
 
   private CommandClaim.Status claimCommand(long commandNumber) {

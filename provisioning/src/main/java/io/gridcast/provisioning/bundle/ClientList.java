@@ -3,6 +3,7 @@ package io.gridcast.provisioning.bundle;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.grid.application.ConsoleMarkers;
 import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
@@ -158,9 +159,12 @@ public final class ClientList {
         if (client.role() == Role.CONSOLE) {
           groupMarkers.add(
               new RosterEntry(
-                  RosterMarkers.getRotationStartId(client), computeRotationStart(client), true));
+                  ConsoleMarkers.getRotationStartId(client, generation),
+                  computeRotationStart(client),
+                  true));
           groupMarkers.add(
-              new RosterEntry(RosterMarkers.getRotationEndId(client), generation, true));
+              new RosterEntry(
+                  ConsoleMarkers.getRotationEndId(client, generation), generation, true));
         }
       }
     }
@@ -173,16 +177,12 @@ public final class ClientList {
   /** Consecutive rotations share their start, so that a command outlives all of them. */
   private long computeRotationStart(ClientId console) {
     long generation = getRosterGeneration(console);
-    return isRotatedGeneration(console, generation)
-        ? getRosterGeneration(RosterMarkers.getRotationStartId(console))
-        : generation + 1;
+    long startGeneration = findRotationStart(console, generation);
+    return startGeneration > 0 ? startGeneration : generation + 1;
   }
 
-  private boolean isRotatedGeneration(ClientId console, long generation) {
-    long startGeneration = getRosterGeneration(RosterMarkers.getRotationStartId(console));
-    return startGeneration > 0
-        && generation >= startGeneration
-        && generation <= getRosterGeneration(RosterMarkers.getRotationEndId(console));
+  private long findRotationStart(ClientId console, long generation) {
+    return ConsoleMarkers.findRotationStart(console, generation, this::getRosterGeneration);
   }
 
   /**
@@ -208,7 +208,7 @@ public final class ClientList {
   Map<Integer, RosterEntry> listRotationEntries(ClientId console) {
     long generation = getGenerations(console).values().stream().reduce(0L, Math::max);
     Map<Integer, RosterEntry> raisedEntries = new TreeMap<>();
-    if (isRotatedGeneration(console, generation)) {
+    if (findRotationStart(console, generation) > 0) {
       getEntries(console)
           .forEach(
               (group, entry) ->

@@ -75,12 +75,4 @@ public final class RosterMarkers {
   static ClientId getReadOnlyId(ClientId console) {
     return ConsoleMarkers.getReadOnlyId(console);
   }
-
-  static ClientId getRotationStartId(ClientId console) {
-    return ConsoleMarkers.getRotationStartId(console);
-  }
-
-  static ClientId getRotationEndId(ClientId console) {
-    return ConsoleMarkers.getRotationEndId(console);
-  }
 }

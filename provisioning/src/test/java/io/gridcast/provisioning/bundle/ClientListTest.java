@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.grid.application.ConsoleMarkers;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.Inventory;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientListTest {
@@ -165,7 +167,7 @@ class ClientListTest {
 
   @Test
   void rotationStartRisesOnlyAfterAReplacement() throws IOException {
-    ClientId startId = RosterMarkers.getRotationStartId(CONSOLE);
+    ClientId startId = ConsoleMarkers.getRotationStartId(CONSOLE, 1);
     deployment.addRosterEntries(0, List.of(new RosterEntry(CONSOLE, rotateConsole(), true)));
     deployment.writeRosters();
     long generation = rotateConsole();
@@ -178,10 +180,54 @@ class ClientListTest {
         .isEqualTo(generation + 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500_000_000, 2_000_000_000})
+  void rotationOfAnotherConsoleDoesNotKeepTheOldKeyValid(int index) throws IOException {
+    ClientId other = ClientId.ofConsole(index);
+    deployment.issueClientBundle(other, List.of(0, 1));
+    long generation = rotateConsole(CONSOLE);
+    Provisioner.open(deployment).supersedeUnknownBundles(other);
+    deployment.issueClientBundle(other, List.of(0, 1));
+    long otherGeneration = rotateConsole(other);
+    for (ClientId console : List.of(CONSOLE, other)) {
+      Files.delete(deployment.getClientRegistry().getBundleFile(console));
+    }
+    deployment.addRosterEntries(
+        1,
+        List.of(
+            new RosterEntry(CONSOLE, generation, true),
+            new RosterEntry(other, otherGeneration, true)));
+
+    deployment.writeRosters();
+
+    assertThat(new ClientList(deployment).getGeneration(CONSOLE)).isEqualTo(generation);
+    assertThat(new ClientList(deployment).getGeneration(other)).isEqualTo(otherGeneration);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,500000000", "500000000,0", "500000000,1000000000"})
+  void rotationOfAnotherConsoleRevokesNothing(int index, int rotatedIndex) throws IOException {
+    ClientId console = ClientId.ofConsole(index);
+    ClientId rotated = ClientId.ofConsole(rotatedIndex);
+    deployment.issueClientBundle(console, List.of(0, 1));
+    deployment.issueClientBundle(rotated, List.of(0, 1));
+    // As after a withdrawal of group 1 and its addition.
+    deployment.addRosterEntries(1, List.of(new RosterEntry(console, 5, true)));
+
+    rotateConsole(rotated);
+    deployment.writeRosters();
+
+    assertThat(new ClientList(deployment).getGenerations(console)).isEqualTo(Map.of(0, 0L, 1, 5L));
+  }
+
   private long rotateConsole() throws IOException {
+    return rotateConsole(CONSOLE);
+  }
+
+  private long rotateConsole(ClientId console) throws IOException {
     ClientList clients = new ClientList(deployment);
-    long generation = clients.recordRotation(List.of(CONSOLE));
-    clients.rotateBundle(CONSOLE, generation);
+    long generation = clients.recordRotation(List.of(console));
+    clients.rotateBundle(console, generation);
     return generation;
   }
 
