@@ -21,7 +21,7 @@ Released credentials have number 0, so their bytes are unchanged. The price is a
 | a tag for each of the sender's keys (chosen) | 16 bytes and one HMAC more for each frame, only during a rotation |
 
 The wormhole only reloads a file and reports which peers have the new key. The host decides when to drop the old one.
-The name of the sync marker derives from the control key, so a wormhole's first restart after a rotation counts as a reboot.
+The name of the sync marker derives from the control key, so the wormhole [moves that file](bugs/restart-after-rotation-counts-as-reboot.md).
 
 **Secrets travel by the operator's copy.** A channel that the old keys protect would give a thief the new ones.
 

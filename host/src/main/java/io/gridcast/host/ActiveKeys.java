@@ -105,8 +105,14 @@ final class ActiveKeys {
     WormholeKeys configured = WormholeKeys.read(bundle.getKeyFile());
     reportObsoleteControlKey(configured);
     if (!configured.publicKey().equals(active.publicKey()) || hasNewerControlKey(configured)) {
-      // Clients accept only the signing key that the present placement names.
-      HostBundle.open(bundle.directory()).checkKeys(configured);
+      // Clients accept only the signing key that the cell's placement names, and the host may yet
+      // discard the bundle's copy.
+      HostBundle current = HostBundle.open(bundle.directory());
+      current
+          .findStoredPlacement()
+          .map(current::withPlacement)
+          .orElse(current)
+          .checkKeys(configured);
       adoptKeys(configured);
     } else if (Files.notExists(getFile(bundle))) {
       writeKeys(active.controlKeys(), active.controlKeyVersion(), active);
@@ -116,8 +122,13 @@ final class ActiveKeys {
   private void adoptKeys(WormholeKeys configured) throws IOException {
     List<byte[]> keys = active.controlKeys();
     if (hasNewerControlKey(configured)) {
-      // After an unfinished rotation, only the oldest key is known to every host.
-      keys = List.of(configured.controlKeys().get(0), keys.get(keys.size() - 1));
+      // If this host's last rotation is unfinished, another host may have only its new key, or only
+      // the oldest one. A datagram has room for 3 tags.
+      byte[] newKey = configured.controlKeys().get(0);
+      keys =
+          keys.size() == 1
+              ? List.of(newKey, keys.get(0))
+              : List.of(newKey, keys.get(0), keys.get(keys.size() - 1));
     }
     writeKeys(
         keys, Math.max(active.controlKeyVersion(), configured.controlKeyVersion()), configured);

@@ -76,6 +76,23 @@ class ActiveKeysTest {
     assertThat(readActiveKeys().controlKeys()).containsExactly(secondKey, firstKey);
   }
 
+  /** The other hosts may have ended the first rotation, or never have begun it. */
+  @Test
+  void secondRotationKeepsBothKeysOfAnUnfinishedOne() throws IOException {
+    ActiveKeys running = startHost();
+    byte[] initialKey = readActiveKeys().controlKeys().get(0);
+    byte[] firstKey = rotateControlKey();
+    pollKeys(running);
+
+    byte[] secondKey = rotateControlKey();
+    pollKeys(running);
+    assertThat(readActiveKeys().controlKeys()).containsExactly(secondKey, firstKey, initialKey);
+
+    byte[] thirdKey = rotateControlKey();
+    startHost();
+    assertThat(readActiveKeys().controlKeys()).containsExactly(thirdKey, secondKey, initialKey);
+  }
+
   @Test
   void startsWithItsActiveKeyUntilThePlacementNamesTheNewOne() throws IOException {
     WormholeKeys initial = WormholeKeys.read(bundle.getKeyFile());

@@ -100,6 +100,9 @@ public final class ConfigWriter {
     if (keys.controlKeys().size() > 1) {
       values.put("previous_control_secret", hex.formatHex(keys.controlKeys().get(1)));
     }
+    if (keys.controlKeys().size() > 2) {
+      values.put("oldest_control_secret", hex.formatHex(keys.controlKeys().get(2)));
+    }
     values.put("signing_secret", hex.formatHex(keys.privateKey().getEncoded()));
     values.put("public_key", keys.publicKey());
     return formatProperties(values);

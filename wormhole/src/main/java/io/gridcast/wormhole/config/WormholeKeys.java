@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * One wormhole's secrets. During a rotation, the cell's previous control key follows the new.
+ * One wormhole's secrets. During a rotation, up to two earlier control keys follow the new.
  *
  * @param controlKeyVersion rises with each rotation; 0 for the cell's initial control key
  */
@@ -32,8 +32,10 @@ public record WormholeKeys(
     PropertiesFile file = new PropertiesFile(path);
     Function<String, byte[]> parser = text -> Digest.parseHex(text).encode();
     List<byte[]> controlKeys = new ArrayList<>(List.of(file.getValue("control_secret", parser)));
-    if (file.containsKey("previous_control_secret")) {
-      controlKeys.add(file.getValue("previous_control_secret", parser));
+    for (String name : List.of("previous_control_secret", "oldest_control_secret")) {
+      if (file.containsKey(name)) {
+        controlKeys.add(file.getValue(name, parser));
+      }
     }
     long version =
         file.containsKey("control_version") ? file.getValue("control_version", Long::parseLong) : 0;

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -23,7 +24,7 @@ import java.util.Set;
 public final class SyncMarker {
   private static final int FILE_BYTES = 2 * Long.BYTES;
 
-  private final Path file;
+  private Path file;
   private long id = new SecureRandom().nextLong();
   private long syncedMicros;
   private boolean hasFailed;
@@ -40,6 +41,14 @@ public final class SyncMarker {
       handleFailure(e);
     }
     writeFile();
+  }
+
+  /** Takes over the file of an earlier control key. The first of {@code files} has the newest. */
+  static SyncMarker openFirstExisting(List<Path> files) {
+    SyncMarker marker =
+        new SyncMarker(files.stream().filter(Files::exists).findFirst().orElse(files.get(0)));
+    marker.moveFile(files.get(0));
+    return marker;
   }
 
   /** Every user can write to /dev/shm, but without the key none can predict the name. */
@@ -63,6 +72,19 @@ public final class SyncMarker {
   void recordSync(long timestampMicros) {
     if (timestampMicros > syncedMicros) {
       syncedMicros = timestampMicros;
+      writeFile();
+    }
+  }
+
+  /** Deletes first, so that a crash leaves no outdated file. */
+  void moveFile(Path newFile) {
+    if (!newFile.equals(file)) {
+      try {
+        Files.deleteIfExists(file);
+      } catch (IOException e) {
+        handleFailure(e);
+      }
+      file = newFile;
       writeFile();
     }
   }

@@ -15,6 +15,7 @@ import io.gridcast.wormhole.core.OperatorOrders;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ public final class Wormhole {
 
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
+  private final SyncMarker syncMarker;
   private final SystemPorts ports;
   private final FileStorage storage;
   private final WormholeCore core;
@@ -49,6 +51,7 @@ public final class Wormhole {
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
     diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.
     supervisor = new ReplicaSupervisor(config, loop);
+    syncMarker = SyncMarker.openFirstExisting(listMarkerFiles(keys));
     ports =
         new SystemPorts(
             config,
@@ -57,7 +60,7 @@ public final class Wormhole {
             supervisor,
             new AuditLog(config.getAuditFile(), diskWorker),
             keys,
-            new SyncMarker(SyncMarker.getFile(keys.controlKeys().get(0), config.core().host())));
+            syncMarker);
     storage =
         new FileStorage(
             config.dataDirectory(),
@@ -125,10 +128,20 @@ public final class Wormhole {
     try {
       WormholeKeys keys = WormholeKeys.read(config.keyFile());
       ports.signer = keys;
+      Path markerFile = listMarkerFiles(keys).get(0);
+      runOnLoop(() -> syncMarker.moveFile(markerFile));
       return callOnLoop(() -> channel.authenticator.setKeys(keys.controlKeys()));
     } catch (IOException | IllegalArgumentException e) {
       throw new RefusedException("cannot read the keys: " + e);
     }
+  }
+
+  private List<Path> listMarkerFiles(WormholeKeys keys) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (byte[] controlKey : keys.controlKeys()) {
+      files.add(SyncMarker.getFile(controlKey, config.core().host()));
+    }
+    return files;
   }
 
   private void setTransferRate(long bytesPerSecond) {

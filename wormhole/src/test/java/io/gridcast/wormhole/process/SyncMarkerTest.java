@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,22 @@ class SyncMarkerTest {
 
     assertThat(reopened.getId()).isEqualTo(marker.getId());
     assertThat(reopened.getSyncedMicros()).isEqualTo(20);
+  }
+
+  @Test
+  void keepsItsIdThroughRotationsOfTheControlKey() {
+    Path oldFile = directory.resolve("old");
+    Path newFile = directory.resolve("new");
+    Path newestFile = directory.resolve("newest");
+    SyncMarker marker = new SyncMarker(oldFile);
+    marker.moveFile(newFile);
+    marker.recordSync(20);
+
+    SyncMarker reopened = SyncMarker.openFirstExisting(List.of(newestFile, newFile));
+
+    assertThat(reopened.getId()).isEqualTo(marker.getId());
+    assertThat(reopened.getSyncedMicros()).isEqualTo(20);
+    assertThat(directory.toFile().list()).containsExactly("newest");
   }
 
   @Test
