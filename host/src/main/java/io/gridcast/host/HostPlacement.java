@@ -47,7 +47,8 @@ final class HostPlacement {
   static HostBundle selectPlacement(HostBundle bundle) throws IOException {
     Placement own = bundle.getPlacement();
     Placement stored = hasData(bundle) ? bundle.findStoredPlacement().orElse(own) : own;
-    if (stored.supersedes(own) && listShardIds(stored).equals(listShardIds(own))) {
+    if ((stored.supersedes(own) || isOutdatedRotation(own, stored))
+        && listShardIds(stored).equals(listShardIds(own))) {
       PlacementFile.writePlacement(bundle.directory(), stored);
       return bundle.withPlacement(stored);
     }
@@ -74,6 +75,7 @@ final class HostPlacement {
           PlacementFile.findPlacement(current.directory(), current.authorityKey());
       if (copied.isPresent()) {
         offerPlacement(copied.get());
+        discardOutdatedRotation(copied.get());
       }
       bundleFileTime = modifiedTime;
     }
@@ -88,6 +90,23 @@ final class HostPlacement {
       bundle = bundle.withPlacement(candidate);
       log.accept(bundle.host().name() + " has the placement with version=" + candidate.version());
     }
+  }
+
+  private synchronized void discardOutdatedRotation(Placement copied) throws IOException {
+    if (isOutdatedRotation(copied, bundle.getPlacement())) {
+      PlacementFile.writePlacement(bundle.directory(), bundle.getPlacement());
+      log.accept(
+          ("warning: %s keeps its old key, since the placement changed after `gridcast key rotate"
+                  + " --host`; repeat that command, and copy its files")
+              .formatted(bundle.host().name()));
+    }
+  }
+
+  /** Returns whether {@code copied} has a new wormhole key, but lacks another command's change. */
+  private static boolean isOutdatedRotation(Placement copied, Placement held) {
+    return !copied.keys().wormholeKeys().equals(held.keys().wormholeKeys())
+        && copied.keys().version() >= held.keys().version()
+        && !copied.supersedes(held);
   }
 
   /** Only `audit` and the dashboard need the history, so a full disk must not stop the host. */

@@ -11,13 +11,22 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.PlacementFile;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.AdminClient;
+import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host never returns to a placement from before a move. */
 class HostPlacementTest {
@@ -56,6 +65,44 @@ class HostPlacementTest {
     assertThat(running.getBundle().getPlacement()).isEqualTo(moved);
     assertThatThrownBy(() -> HostPlacement.selectPlacement(HostBundle.open(bundle.directory())))
         .hasMessageContaining("other shards than the stored data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsItsKeyAndTheMoveAgainstAnOutdatedRotation(boolean isRunning) throws IOException {
+    Placement initial = bundle.getPlacement();
+    Placement moved =
+        initial
+            .withAssignment(new GroupAssignment(0, 3, 0, 1, GroupAssignment.Phase.COMPLETE))
+            .signVersion(authority, 3);
+    Files.createDirectories(bundle.getReplicaDirectory(0, 0));
+    List<String> lines = new ArrayList<>();
+    HostPlacement running = new HostPlacement(HostPlacement.selectPlacement(bundle), lines::add);
+    WormholeKeys oldKeys = WormholeKeys.read(bundle.getKeyFile());
+    ActiveKeys activeKeys = new ActiveKeys(bundle, oldKeys, line -> {});
+    PlacementFile.writePlacement(bundle.directory(), moved);
+    running.pollFiles();
+
+    WormholeKeys newKeys = ConfigWriter.generateKeys(oldKeys.controlKeys().get(0), 0);
+    List<VerificationKey> publicKeys = new ArrayList<>(bundle.wormholeKeys());
+    publicKeys.set(0, newKeys.publicKey());
+    Files.writeString(bundle.getKeyFile(), ConfigWriter.formatKeys(newKeys));
+    PlacementFile.writePlacement(
+        bundle.directory(),
+        initial.withKeys(initial.keys().replaceWormholeKeys(publicKeys)).signVersion(authority, 2));
+    Files.setLastModifiedTime(bundle.getPlacementFile(), FileTime.fromMillis(1000));
+    if (isRunning) {
+      activeKeys.updateKeys(
+          new AdminClient(bundle.directory().resolve("no-socket"), Duration.ofSeconds(1)));
+      running.pollFiles();
+      assertThat(WormholeKeys.read(ActiveKeys.getFile(bundle)).getKey())
+          .isEqualTo(oldKeys.getKey());
+      assertThat(lines).anyMatch(line -> line.contains("repeat that command"));
+    }
+
+    HostBundle restarted = HostPlacement.selectPlacement(HostBundle.open(bundle.directory()));
+    assertThat(restarted.getPlacement()).isEqualTo(moved);
+    assertThat(ActiveKeys.selectStartKeys(restarted).getKey()).isEqualTo(oldKeys.getKey());
   }
 
   @Test

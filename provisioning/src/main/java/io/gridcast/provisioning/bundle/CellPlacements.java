@@ -4,6 +4,7 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.PlacementCalls;
 import io.gridcast.client.PlacementExchange;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
@@ -90,6 +91,16 @@ public final class CellPlacements {
   private Placement storeNewest(List<PlacementExchange> exchanges) throws IOException {
     Placement fetched = selectNewest(exchanges);
     if (!getPlacement().supersedes(fetched) && !getPlacement().equals(fetched)) {
+      CellKeys ownKeys = getPlacement().keys();
+      if (ownKeys.continuesFrom(fetched.keys())
+          && !ownKeys.wormholeKeys().equals(fetched.keys().wormholeKeys())) {
+        cellBundle = cellBundle.withPlacement(fetched);
+        writePlacement(fetched.withKeys(ownKeys));
+        throw new IOException(
+            ("cell=%s has changed its placement before it got the key of the last `gridcast key rotate"
+                    + " --host`; copy wormhole.key and placement to that host again, and repeat the command")
+                .formatted(cell));
+      }
       storePlacement(fetched);
       copyToHostBundles();
     }

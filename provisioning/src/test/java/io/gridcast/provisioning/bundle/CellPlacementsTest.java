@@ -143,6 +143,20 @@ class CellPlacementsTest {
   }
 
   @Test
+  void keepsAnUnpublishedWormholeKeyThroughAnotherDirectorysChange() throws IOException {
+    HostKeyRotation.rotateWormholeKey(Deployment.open(directory), "host-3");
+    placements = new CellPlacements(Deployment.open(directory), 0);
+    Placement rotated = placements.getPlacement();
+    commitOtherChange(replicas.placement.withAssignment(OTHER_ADDITION));
+
+    assertThatThrownBy(placements::fetchPlacement).hasMessageContaining("to that host again");
+
+    Placement copied = Deployment.open(directory).getHostBundle("host-3").getPlacement();
+    assertThat(copied.keys()).isEqualTo(rotated.keys());
+    assertThat(copied.supersedes(placements.fetchPlacement())).isTrue();
+  }
+
+  @Test
   void appliesChangeAgainAfterAConflict() throws IOException {
     publishOwnAddition(() -> commitOtherChange(replicas.placement.withAssignment(OTHER_ADDITION)));
 
