@@ -2,10 +2,12 @@ package io.gridcast.provisioning.backup;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.replica.execution.SnapshotRows;
 import io.gridcast.replica.execution.SnapshotValidator;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.backup.BackupIndex;
@@ -109,12 +111,12 @@ public final class Restore {
       for (AdministratorSession.ShardGroups shard : shards.stream().skip(1).toList()) {
         log.accept("shard=" + shard.shard() + ": verifying the backup");
         for (int group : shard.groups()) {
-          directory.openFiles(getSnapshot(group)).close();
+          openCheckedFiles(group, administrator).close();
         }
       }
       for (AdministratorSession.ShardGroups shard : shards) {
         log.accept("shard=" + shard.shard() + ": reading the backup");
-        restoreShard(session, shard);
+        restoreShard(session, shard, administrator);
       }
       return replies.size();
     }
@@ -176,13 +178,33 @@ public final class Restore {
     }
   }
 
-  private void restoreShard(AdministratorSession session, AdministratorSession.ShardGroups shard)
+  /** Refuses a snapshot whose roster would revoke {@code administrator} at the adoption. */
+  OfflineCheckpoint openCheckedFiles(int group, ClientBundle administrator) throws IOException {
+    GroupSnapshot snapshot = getSnapshot(group);
+    GroupAccess access = administrator.getGroup(group);
+    OfflineCheckpoint files = directory.openFiles(snapshot);
+    if (snapshot.authorityKey().equals(access.descriptor().authorityKey())
+        && SnapshotRows.readGeneration(files::forEachRow, administrator.getClient())
+            > access.credential().generation()) {
+      files.close();
+      throw new IOException(
+          ("group=%s of the backup has revoked this administrator's bundle, which precedes `gridcast key"
+                  + " rotate --authority`; install the hosts from a newer directory, or from a new `gridcast init`")
+              .formatted(group));
+    }
+    return files;
+  }
+
+  private void restoreShard(
+      AdministratorSession session,
+      AdministratorSession.ShardGroups shard,
+      ClientBundle administrator)
       throws IOException {
     List<ShardRestore.Source> sources = new ArrayList<>();
     try {
       for (int group : shard.groups()) {
         sources.add(
-            new ShardRestore.Source(getSnapshot(group), directory.openFiles(getSnapshot(group))));
+            new ShardRestore.Source(getSnapshot(group), openCheckedFiles(group, administrator)));
       }
       session.runTransfer(
           shard,

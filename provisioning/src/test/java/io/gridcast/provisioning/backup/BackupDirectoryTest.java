@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.protocol.CellKeys;
+import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
@@ -26,7 +28,6 @@ import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableWriter;
 import io.gridcast.storage.table.ValueReference;
 import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -140,6 +141,24 @@ class BackupDirectoryTest {
   }
 
   @Test
+  void refusesASnapshotThatWouldRevokeTheAdministrator() throws IOException {
+    int rosterSection = 6;
+    byte[] key =
+        ClientIds.write(new Encoder(6).putByte(rosterSection), Provisioner.ADMINISTRATOR).toBytes();
+    byte[] entry = new Encoder(9).putLong(5).putBoolean(true).toBytes();
+    GroupSnapshot snapshot = writeSnapshot(0, writer -> writer.addValue(key, entry));
+    Files.write(path.resolve("backup.index"), new BackupIndex(2, List.of(snapshot)).encodeFile());
+    Restore restore = new Restore(path);
+
+    assertThatThrownBy(() -> restore.openCheckedFiles(0, administrator))
+        .hasMessageContaining("has revoked this administrator's bundle");
+    restore.openCheckedFiles(0, issueBundle(authority, Provisioner.ADMINISTRATOR, 5)).close();
+    restore
+        .openCheckedFiles(0, issueBundle(Identity.generate(), Provisioner.ADMINISTRATOR, 0))
+        .close();
+  }
+
+  @Test
   void deletesOnlyTheFilesOfFailedBackups() throws IOException {
     BackupDirectory directory = new BackupDirectory(path);
     directory.lockForWriting(2, line -> {}).close();
@@ -246,7 +265,7 @@ class BackupDirectoryTest {
           1,
           new HistoryId(1),
           List.of(),
-          VerificationKey.NONE,
+          authority.getKey(),
           new StateSummary(Limits.STATE_VERSION, Digest.ZERO, 0));
     }
   }

@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +18,17 @@ public final class SnapshotRows {
         Arrays.copyOf(StateKeys.ACTIVATION, StateKeys.ACTIVATION.length + 1),
         (key, value) -> activationMicros.set(Decoder.decode(value, Decoder::getLong)));
     return activationMicros.get();
+  }
+
+  /** Returns the lowest generation of {@code client} that the group's roster accepts. */
+  public static long readGeneration(SnapshotValidator.Rows rows, ClientId client) {
+    AtomicLong generation = new AtomicLong();
+    byte[] rosterKey = StateKeys.getRosterKey(client);
+    rows.forEachRow(
+        rosterKey,
+        Arrays.copyOf(rosterKey, rosterKey.length + 1),
+        (key, value) -> generation.set(Roster.readEntry(new Decoder(value), client).generation()));
+    return generation.get();
   }
 
   /** Returns whether the application has a row with {@code fromKey <= key < toKey}. */
