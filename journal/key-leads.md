@@ -13,5 +13,24 @@ Independent testers (models) reported these from reading, or saw them once.
 | `restore` does not refuse a deployment without the substations' assignments. | The manual was wrong: they can follow the restore, and it now says so. |
 | A restore with new keys lowers `getCredentialGeneration`. | No bug in the grid application, from reading: all earlier commands have expired, and `CommandIssuers` compares for equality. The manual now tells applications to do the same. |
 | A cursor of 0.1.0 that is unused since the upgrade is refused after a restore. | It has no log index, so `GroupLog.isInherited` cannot tell whether the backup holds its event. Accepting it could skip events. |
-| The first restart after `key rotate --cell` counts as a reboot. | Open, confirmed by reading `SyncMarker.getFile`. On 4 hosts at once it expires commands early, and never late. |
-| Two rotations of the control key can cut one host off. | Open, confirmed by reading `ActiveKeys.adoptKeys`. It needs a host that missed the end of the first rotation, and lasts until the others have the second key. A fix needs a third key in the wormhole. |
+| The first restart after `key rotate --cell` counts as a reboot. | [Fixed](bugs/restart-after-rotation-counts-as-reboot.md). |
+| Two rotations of the control key can cut one host off. | [Fixed](bugs/second-control-rotation-cuts-host-off.md). |
+| An activation between a backup's checkpoint and the following reply labels the backup with the newer version. | No bug, from reading. An activation can follow any entry, so this is the state of a group that activated directly after the checkpoint. It is restored with the version that was active when `backup` ended. |
+| After a restore, a missing checkpoint cannot be recovered while the pinned image lacks the backup's version. | No fix is possible: the recovery applies entries, which needs that version's code. The refusal truncates nothing, and a pin ends it: `RolloutScenarioTest.backupOfADroppedVersionIsRecoveredOnceThePinnedImageKeepsIt`. |
+| A hostile replica can withhold its report, and block a truncation until its host is stopped. | No fix is possible: it looks like the only correct holder of the data, cut off. A timeout would [lose that data](log-truncation.md). The command names the host. |
+| After an upgrade from 0.1.0, an unused substation with a reissued and moved bundle has its commands refused until its first message. | No fix is possible: 0.1.0 left the same files as for a revoked one, and [the refusal is the safer error](bugs/upgrade-provisions-revoked-substation.md). |
+| A `Random` of 0.2.0 inside a `SealedObject` is unreadable. | [Open](bugs/serialized-random-of-0.2.0-is-refused.md) since 0.3.0. The row is encrypted, and the JDK creates the stream, so neither the upgrade nor the instrumentation reaches it. |
+
+## What `client add --groups` does to a console's key
+
+The manual promises that `add` revokes the earlier bundle, and that `add --groups` gives a console more groups and keeps its key.
+
+| the request | 0.4.0 | now |
+| --- | --- | --- |
+| has a group that the console lacks | keeps the key | keeps the key |
+| repeats such a request that failed | could replace the key, and lock the console out | keeps the key, and completes it |
+| repeats such a request that succeeded | replaced the key, and locked the console out | changes nothing, exits with 2, and says how to replace the key |
+| otherwise adds no group, as after a theft | replaces the key | replaces the key |
+
+So the key is kept in every case in which 0.4.0 kept it, and in two more. The only script that breaks is one that repeats an addition of groups in order to replace the key.
+It fails visibly, and the changelog has the step. Keeping the key in the last row [left a stolen one valid](bugs/readded-console-keeps-stolen-key.md).

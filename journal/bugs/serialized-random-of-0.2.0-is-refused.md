@@ -17,3 +17,4 @@ if the fields are equal. No row changes, and the worker knows no old number.
 **Cost.** One comparison for each class descriptor. A stream that is constructed by reflection, or inside the JDK as in `SealedObject`, is not replaced.
 
 **Test.** `SerializedRandomTest`. It now reads through instrumented code, as an application does; a plain stream cannot accept two numbers.
+`readsTheSealedRowOfRelease020` is expected to fail.
