@@ -180,6 +180,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Leads on the clients that needed no change](client-leads.md)
 - [Leads on extensions and verified calls](extension-leads.md)
 - [Leads on keys, rosters and upgrades](key-leads.md)
+- [Killing the administrator's commands](interrupted-commands.md)
 - [Roster markers](roster-markers.md)
 
 ## Bugs
@@ -722,6 +723,10 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`command --wait` reported a stopped command as `unknown`, at its expiry](bugs/stopped-command-waits-for-unknown.md)
 - [`tag set 2001,2002` succeeded and protected neither breaker](bugs/tag-on-list-protects-nothing.md)
 - [Consoles from 500,000,000 shared the markers of other consoles](bugs/high-consoles-share-markers.md)
+- [Another administrator's move cancelled `key rotate --host`](bugs/move-cancels-key-rotation.md)
+- [A restore with an older `fleet` locked the administrator out](bugs/restore-locks-out-administrator.md)
+- [The first restart after `key rotate --cell` counted as a reboot](bugs/restart-after-rotation-counts-as-reboot.md)
+- [A second rotation of the control key could cut a host off](bugs/second-control-rotation-cuts-host-off.md)
 - [Timers of a verified application fired out of order](bugs/timers-fire-out-of-order.md)
 - [A passing read error let a replica overwrite committed batches](bugs/transient-read-error-erases-batches.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)

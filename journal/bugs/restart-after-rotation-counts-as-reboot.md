@@ -12,4 +12,4 @@
 
 **Cost.** 35 lines in the wormhole.
 
-**Tests.** `SyncMarkerTest.keepsItsIdThroughRotationsOfTheControlKey`, and `KeyRotationIT`, which compares the markers' ids before and after the rotation.
+**Tests.** `SyncMarkerTest.keepsItsIdThroughRotationsOfTheControlKey`.

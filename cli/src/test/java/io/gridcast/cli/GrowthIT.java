@@ -214,6 +214,7 @@ class GrowthIT {
     assertRefused("lacks cell=1", "client", "rotate", "--dir", copy, "--all");
     assertRefused("lacks cell=1", "client", "revoke", "--dir", copy, "--console", 2);
     assertRefused("lacks cell=1", "key", "rotate", "--dir", copy, "--authority");
+    assertRefused("lacks cell=1", "client", "list", "--dir", copy);
     assertRefused("lacks cell=1", "init", scratch.resolve("inventory.toml"), "--dir", copy);
     Path backup = scratch.resolve("partial-backup");
     assertRefused("lacks cell=1", "backup", "--dir", copy, "--out", backup);

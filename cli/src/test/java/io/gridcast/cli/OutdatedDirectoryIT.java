@@ -38,18 +38,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs the administrator's commands from copies of the directory that precede an added group, a
- * move, and the changes of each test.
+ * move, and the changes of each test. It also kills them midway, and repeats them.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OutdatedDirectoryIT {
   @TempDir static Path scratch;
+  private static Installation gridcast;
   private static Path fleet;
   private static Path originalFleet;
   private static Run dev;
 
   @BeforeAll
   static void startCell() throws Exception {
-    Installation gridcast = Installation.unpack(scratch);
+    gridcast = Installation.unpack(scratch);
     fleet = scratch.resolve("cell");
     dev =
         gridcast.startCommand(
@@ -223,6 +224,57 @@ class OutdatedDirectoryIT {
     assertThat(fetchPlacement().keys().wormholeKeys()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"add,20,3", "rotate,21,2", "revoke,22,2"})
+  void killedKeyChangeCanBeRepeated(String verb, int console, int renameNumber) throws Exception {
+    runCommand(0, fleet, "client add --groups 0,2 --console " + console);
+    ClientBundle earlier = readBundle(fleet, "console-" + console);
+
+    killAndRepeat(renameNumber, fleet, "client " + verb + " --console " + console);
+
+    assertThat(listUsableGroups(readBundle(fleet, "console-" + console)))
+        .isEqualTo(verb.equals("revoke") ? List.of() : List.of(0, 2));
+    assertThat(listUsableGroups(earlier)).isEmpty();
+  }
+
+  @Test
+  void killedAdditionOfGroupsCanBeRepeated() throws Exception {
+    runCommand(0, fleet, "client add --console 23 --groups 0");
+    ClientBundle inService = readBundle(fleet, "console-23");
+
+    killAndRepeat(4, fleet, "client add --console 23 --groups 1");
+
+    assertThat(listUsableGroups(inService)).containsExactly(0);
+    assertThat(listUsableGroups(readBundle(fleet, "console-23"))).containsExactly(0, 1);
+  }
+
+  @Test
+  void killedBackupAndListCanBeRepeated() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    Path backup = scratch.resolve("killed-backup");
+
+    killAndRepeat(2, copy, "client list");
+    killAndRepeat(4, copy, "backup --out " + backup);
+
+    runCommand(2, copy, "restore --from " + backup).waitForNotice("the group has data");
+  }
+
+  @Test
+  void copyLearnsOfARevocation() throws Exception {
+    runCommand(0, fleet, "client add --substation 24");
+    ClientBundle revoked = readBundle(fleet, "substation-24");
+    Path copy = copyDirectory(fleet);
+    runCommand(0, fleet, "client revoke --substation 24");
+
+    runCommand(2, copyDirectory(copy), "client rotate --substation 24").waitForNotice("is revoked");
+    assertThat(runCommand(0, copyDirectory(copy), "client list").getLines())
+        .anyMatch(line -> line.matches("substation-24 +revoked.*"));
+    runCommand(0, copy, "client add --substation 24");
+
+    assertThat(listUsableGroups(revoked)).isEmpty();
+    assertThat(listUsableGroups(readBundle(copy, "substation-24"))).containsExactly(0);
+  }
+
   /** It follows the tests that count the groups. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
@@ -249,12 +301,34 @@ class OutdatedDirectoryIT {
   @Order(Integer.MAX_VALUE)
   void copyWithoutTheNewAuthorityKeyIssuesNoBundle() throws Exception {
     runCommand(0, fleet, "client add --substation 7");
+    killAndRepeat(1, fleet, "group add");
     runCommand(0, fleet, "key rotate --authority");
+    Placement placement = fetchPlacement(fleet);
 
-    for (String verb : List.of("add", "rotate")) {
-      runCommand(2, copyDirectory(originalFleet), "client " + verb + " --substation 7")
-          .waitForNotice("was rotated");
+    for (String command :
+        List.of(
+            "client add --substation 7",
+            "client rotate --substation 7",
+            "client revoke --substation 7",
+            "client list",
+            "group add",
+            "key rotate --authority",
+            "key rotate --authority --finish --force",
+            "backup --out " + scratch.resolve("refused-backup"))) {
+      runCommand(2, copyDirectory(originalFleet), command).waitForNotice("was rotated");
     }
+    Object[] move = {
+      "group", "move", "--dir", copyDirectory(originalFleet), "--group", 0, "--shard", 0
+    };
+    assertThat(gridcast.runCommand(move).errors()).contains("was rotated");
+    assertThat(fetchPlacement(fleet).version()).isEqualTo(placement.version());
+  }
+
+  private static void killAndRepeat(int renameNumber, Path directory, String command)
+      throws Exception {
+    CommandKiller.killAtRename(
+        gridcast, renameNumber, (Object[]) (command + " --dir " + directory).split(" ", -1));
+    runCommand(0, directory, command);
   }
 
   private static CommandRun runCommand(int expectedExitCode, Path directory, String command)
@@ -263,7 +337,11 @@ class OutdatedDirectoryIT {
   }
 
   private static Placement fetchPlacement() throws IOException {
-    return new CellPlacements(Deployment.open(copyDirectory(originalFleet)), 0).fetchPlacement();
+    return fetchPlacement(originalFleet);
+  }
+
+  private static Placement fetchPlacement(Path directory) throws IOException {
+    return new CellPlacements(Deployment.open(copyDirectory(directory)), 0).fetchPlacement();
   }
 
   private static ClientBundle readBundle(Path directory, String client) throws IOException {

@@ -3,6 +3,7 @@ package io.gridcast.cli;
 import static io.gridcast.cli.UpgradeIT.findBasePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.gridcast.base.Digest;
 import io.gridcast.cli.Installation.Outcome;
@@ -10,14 +11,21 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
+import io.gridcast.gateway.process.DirectorySpool;
+import io.gridcast.host.Ports;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.upgrade.ReleaseFixture;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
  * the present one.
  */
 class ReleasedDataIT {
+  /** Heartbeats are lines too, so this bounds the wait. */
+  private static final int MAX_STREAM_LINES = 200;
+
   @TempDir Path scratch;
   private Installation gridcast;
 
@@ -48,7 +59,59 @@ class ReleasedDataIT {
       getLines("group move --dir grid --group 1 --shard 0");
 
       assertPrints("points-1", "read --dir grid --substation 1 --json");
+      assertEventIdContinues();
+      assertSpoolOpens();
     }
+  }
+
+  /** The id is from before the release's last entries, one of which is the point "last". */
+  private void assertEventIdContinues() throws Exception {
+    String address = "127.0.0.1:" + Ports.findFreeRange(1);
+    try (Run serve =
+        gridcast.startCommand(
+            "serve", "--dir", "grid", "--token-file", "token", "--listen", address)) {
+      Installation.waitUntil(
+          "serve",
+          () ->
+              !serve.process().isAlive()
+                  || Files.readString(serve.errorFile()).contains("serving"));
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://" + address + "/v1/events?snapshot=true"))
+              .header("Authorization", "Bearer " + readText("token"))
+              .header("Last-Event-ID", readText("expected/event-id"))
+              .build();
+      try (Stream<String> lines =
+          HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+        assertThat(
+                lines
+                    .limit(MAX_STREAM_LINES)
+                    .filter(line -> line.matches(".*\"(last|gap|failure|snapshot_end)\".*"))
+                    .findFirst())
+            .get(STRING)
+            .contains("\"last\"")
+            .doesNotContain("\"gap\"", "\"failure\"", "\"snapshot_end\"");
+      }
+    }
+  }
+
+  /** The release's gateway was stopped while its group was paused. */
+  private void assertSpoolOpens() throws Exception {
+    Path directory = FileTrees.listDirectory(scratch.resolve("grid/spool")).get(0);
+    DirectorySpool spool = new DirectorySpool(directory, line -> {});
+    spool.reserveSpace(); // Verifies each entry of the journal of commands.
+    assertThat(spool.readLogs()).singleElement().matches(log -> !log.records().isEmpty());
+
+    String outstation = "127.0.0.1:" + Ports.findFreeRange(1);
+    String command = "gateway --dir grid --substation 5 --time-tagged-commands --outstation ";
+    try (Run gateway = gridcast.startCommand((Object[]) (command + outstation).split(" ", -1))) {
+      Installation.waitUntil(
+          "the log's submission", () -> !gateway.process().isAlive() || spool.readLogs().isEmpty());
+      assertThat(spool.readLogs()).as(Files.readString(gateway.errorFile())).isEmpty();
+    }
+  }
+
+  private String readText(String name) throws IOException {
+    return Files.readString(scratch.resolve(name)).strip();
   }
 
   @Test
