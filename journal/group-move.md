@@ -77,6 +77,24 @@ All 7 hosts of `dev` and the command shared 32 cores. The pause is the command's
 A move of 2.6 GB took 17 s in all. A large state on a disk, and 4 GB, were not measured. The last 10 small moves, 3 of them killed, followed the fix of the views
 and returned to no shard. The audit found no violation in their 39,981 calls.
 
+## Moves with random kills
+
+`experiments/finds/core/history/run --moves N` ran 100 moves of 3 groups between 2 shards, each shard with 2 hostile members. `--attacks` added `LATE_VOTE` and `REPLAY_ORDERS`.
+The first needs an accomplice among the clients, so it acts only in the simulator. Other work kept the load average at 90 to 300, so the times say nothing.
+
+| seed | `--rates`, `--rebuild-interval` | moves | kills of the command, source, target, all hosts | calls | lies | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 60,300; 10 | 25 | 7, 6, 6, 6 | 193,961 | 597,387 | 1 move exited early |
+| 2 | 60,300; 10 | 25 | 7, 6, 6, 6 | 160,538 | 736,698 | 2 moves and 1 repeat exited early |
+| 3, after the fix | 40; 20 | 50 | 13, 13, 12, 12 | 58,747 | 272,678 | none |
+
+98 kills met a running command, 33 came within 1 s of its freeze, and 12 were power failures. Every move ended by itself or by a repeat, and no check of the clients' history failed.
+Each early exit was the [first fetch of the placement](bugs/move-exits-at-cell-restart.md) while a kill kept the cell from answering. In seed 3 that fetch waited 3 times.
+
+- Seed 1 first had 14 more violations: `already_claimed` for an unclaimed command after a power failure. That is [intended](bugs/restore-reports-executed-as-expired.md), and the checker was outdated.
+- 13 correct replicas were rebuilt for `CRASH_LOOP`, after several kills of their shard in a row. No correct host logged an exception.
+- In seed 3 the whole machine stalled for 5 minutes during a repeat, which then finished.
+
 ## Rules in detail
 
 ```text

@@ -1,6 +1,6 @@
 # A backup fails if one of its groups moves meanwhile
 
-**Found** by two independent testers (models), from reading. Reproduced on a real cell.
+**Found** by two independent testers (models), from reading. Reproduced on a real cell, where the same backup took 9 s after the fix.
 
 **Symptom.** The backup waited for 120 s, and failed with "made no progress".
 

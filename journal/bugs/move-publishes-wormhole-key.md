@@ -1,6 +1,6 @@
 # `group move` publishes a wormhole's key before its host has it
 
-**Found** by an independent tester (a model), from reading.
+**Found** by an independent tester (a model), from reading. Reproduced on a real cell, where the fixed command refused.
 
 **Symptom.** Between `key rotate --host` and the copy of its files, a move sent the new public key to the cell. Clients refused that host, and its next start failed.
 
