@@ -39,15 +39,25 @@ public final class SimulatedImages {
   public Image buildImage(int number, boolean isFaulty) {
     versions.remove(getVersion(number));
     versions.add(0, getVersion(number));
+    Image image = addImage(RETAINED_VERSION_COUNT);
+    if (isFaulty) {
+      faultyImages.add(image.digest());
+    }
+    return image;
+  }
+
+  /** Adds an image of the version built last, as {@code --keep} for each other version would. */
+  public Image buildImageWithAllVersions() {
+    return addImage(versions.size());
+  }
+
+  private Image addImage(int versionCount) {
     Image image =
         new Image(
             new Digest(0, images.size() + 1L, 0, 0),
             new ImageManifest(
-                Limits.STATE_VERSION, versions.stream().limit(RETAINED_VERSION_COUNT).toList()));
+                Limits.STATE_VERSION, versions.stream().limit(versionCount).toList()));
     images.put(image.digest(), image);
-    if (isFaulty) {
-      faultyImages.add(image.digest());
-    }
     return image;
   }
 

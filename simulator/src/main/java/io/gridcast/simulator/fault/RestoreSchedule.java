@@ -16,13 +16,17 @@ import java.util.Map;
 /**
  * Rolls back the replicas' directories of all hosts once, which exceeds the fault bounds. From then
  * on an operator repeats {@code cold-start --accept-data-loss}, whatever other faults are in
- * effect.
+ * effect. If no step is possible, the operator pins an image with all versions, as the runbook
+ * says.
  */
 public final class RestoreSchedule {
   private static final long MAX_ORDER_GAP_NANOS = 500 * Nanos.MILLISECOND;
 
   /** Each costs the recovery one step of about 6 s, and the cell remembers only 32. */
   private static final int MAX_CHECKPOINTS_SINCE_BACKUP = 8;
+
+  /** A pin replaces the one that the hosts are checking, so it must leave that one time. */
+  private static final long PIN_INTERVAL_NANOS = 10 * Nanos.SECOND;
 
   private final Cell cell;
   private final Environment environment;
@@ -31,6 +35,8 @@ public final class RestoreSchedule {
 
   /** The backups' checkpoint of each group, until a step is taken without one of the hosts. */
   private final Map<Integer, Long> minKeptIndexes = new HashMap<>();
+
+  private long nextPinNanos;
 
   public RestoreSchedule(Cell cell, SeededRandom random) {
     this.cell = cell;
@@ -91,6 +97,11 @@ public final class RestoreSchedule {
       return;
     }
     environment.getTrace().recordEvent(shard, answer);
+    if (answer.step() == Step.IMPOSSIBLE && environment.getNowNanos() >= nextPinNanos) {
+      nextPinNanos = environment.getNowNanos() + PIN_INTERVAL_NANOS;
+      faults.pinImage(
+          random.nextInt(Thresholds.SLOT_COUNT), cell.getImages().buildImageWithAllVersions());
+    }
     if (answer.step() == Step.WAIT || answer.step() == Step.IMPOSSIBLE) {
       return;
     }
