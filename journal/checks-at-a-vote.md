@@ -34,10 +34,12 @@ A member votes only for a record that it has built itself.
 | `CHECKPOINT` | one is needed after this index | The entry tests the index. A needless checkpoint is harmless. |
 | a checkpoint's root | the state at an index | A fact of the log before that index. |
 
-Two gaps remain, both from reading and neither reproduced:
+Two gaps remain. Neither was reproduced, and by reading neither changes a row wrongly:
 
 - A restore continues at the backup's index, which may lie below the shard's. A round after the adoption could then have the index of an earlier round of the empty group, whose record still has votes.
   The backup's last index must lie just below that round's, and the fourth vote must precede the checkpoint that the adoption starts.
+  A `RESULT` also names its first call's number, and an adoption keeps the queue's next number, so no earlier one decides the round. A `TIMEOUT` or `THROTTLE` can, but only
+  delays calls or rejects one as not applied, on all members alike.
 - For a restore, the application and the limits are tested when the order applies, and not at the `ADOPT` entry. An activation between the two is that of a rollout, which the restored rows would meet anyway.
 
 ## Other leads on ordering
@@ -48,5 +50,6 @@ Two gaps remain, both from reading and neither reproduced:
 | An accusation of flooding sustains itself | [Reproduced and fixed](bugs/fetches-prolong-accusation.md). |
 | Replayed exports displace the staging transfer | [Ruled out](bugs/replayed-orders-delete-moved-group.md). |
 | A slower member pays for the chunks of a large `RESULT` record, since a commit explains only 2 fetches | Not reproduced. By reading it takes over 125 fetched chunks a second, which is the whole rate of bytes that a peer serves. Retries could lower that. |
-| A group that returns with the same open compaction step gets no vote for it | Not reproduced. `RecordVoter` never clears `hasCommitted`, but the other shard would have to leave that step open for the whole stay. |
-| A member behind a slow log disk counts toward a rebuild's quorum; open proposals cost time in each poll | Not examined. |
+| A group that returns with the same open compaction step gets no vote for it | [Reproduced and fixed](bugs/returning-group-stops-compacting.md). |
+| A member behind a slow log disk counts toward a rebuild's quorum | True, as a silent hostile member does. Its host now [follows the log](bugs/kh5-slow-log-disk-stays-behind.md). An order removes a member first only from a view of 7, which leaves 4 prompt ones beside 2 bad hosts. A third bad host exceeds the bound for the deadline. From reading. |
+| Open proposals cost time in each poll | Not examined. |

@@ -163,7 +163,7 @@ final class GroupReplica implements GroupStatus {
       adopter.poll(isCurrent(), sealedIndex, nowNanos);
       if (shard.context().isMember()) {
         timerVoter.updateVote(this::getBackpressure, nowNanos);
-        maintenanceVoter.voteForCompaction(nowNanos);
+        maintenanceVoter.voteForCompaction(executor.getGroupOrigin(), delivery, nowNanos);
         maintenanceVoter.voteForCheckpoint(
             sealedIndex, needsCheckpoint(sealedIndex), delivery, nowNanos);
       }

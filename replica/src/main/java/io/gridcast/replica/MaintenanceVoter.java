@@ -1,6 +1,7 @@
 package io.gridcast.replica;
 
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.replica.delivery.DeliveryQueue;
@@ -29,13 +30,18 @@ final class MaintenanceVoter {
   }
 
   /** Votes for the newest step whose output this member has computed and synced. */
-  void voteForCompaction(long nowNanos) {
+  void voteForCompaction(GroupOrigin origin, DeliveryQueue delivery, long nowNanos) {
     byte[] body = context.getStore().pollCompactionRecord();
     if (body != null) {
       if (compactionDigest != null) {
         recordVoter.closeRecord(compactionDigest);
       }
       compactionDigest = addRecord(RecordHeader.Kind.COMPACTION, 0, body, nowNanos);
+      // A group can return to this shard with a step that committed here after its export.
+      long arrivalIndex = origin.getArrival().lastIndex() - origin.indexOffset();
+      if (delivery.getCommitIndex(compactionDigest) <= arrivalIndex) {
+        recordVoter.ignoreLastCommit(compactionDigest);
+      }
     }
   }
 

@@ -127,6 +127,28 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     finishRun();
   }
 
+  /** The source commits the step after its export, and the target never does. */
+  @Test
+  void compactsGroupThatReturnsWithTheSameOpenStep() {
+    startCell(1, 1, false, List.of());
+    SimulatedShard source = scenario.shard;
+    scenario.cell.getShards().forEach(shard -> dropCompactionVotes(shard, true));
+    scenario.runTraffic(100, 45 * Nanos.SECOND);
+    signMove(1);
+    GroupMove move = pauseMoveAt(GroupMove.Step.ADOPTING);
+    dropCompactionVotes(source, false);
+    scenario.waitUntil("a step in the source", () -> source.getCompactions().getCommitCount() > 0);
+    administrator.process.resume();
+    waitForStep(move, GroupMove.Step.COMPLETE);
+    signMove(0);
+    long commitCount = source.getCompactions().getCommitCount();
+
+    runMoveUntil(GroupMove.Step.COMPLETE);
+    scenario.runTraffic(20, 15 * Nanos.SECOND);
+
+    assertThat(source.getCompactions().getCommitCount()).isGreaterThan(commitCount);
+  }
+
   @Test
   void outlastsLastCopyThatIsSlowerThanTheProgressTimeout() {
     startCell(1, 1, false, List.of());
@@ -365,6 +387,13 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
       placements.signAssignment(replacement.withId(placements.getNewest().version() + 1));
     }
     fail("the replacements do not end");
+  }
+
+  private static void dropCompactionVotes(SimulatedShard shard, boolean isDropping) {
+    for (SimulatedReplica replica : shard.getReplicas()) {
+      replica.setCallFilter(
+          call -> isDropping && shard.getCompactions().isCompactionVote(call) ? null : call);
+    }
   }
 
   private GroupMove pauseMoveAt(GroupMove.Step step) {

@@ -64,6 +64,11 @@ final class BatchRetention {
     return true;
   }
 
+  /** Returns the last index of a kept {@code digest}, or 0. */
+  long getLastIndex(Digest digest) {
+    return lastIndexes.getOrDefault(digest, 0L);
+  }
+
   boolean isKept(Digest digest) {
     return lastIndexes.containsKey(digest);
   }

@@ -105,6 +105,11 @@ public final class DeliveryQueue {
     return dispatcher.hasCommitted(digest);
   }
 
+  /** Returns the index of the last commit that {@link #hasCommitted} knows, or 0. */
+  public long getCommitIndex(Digest digest) {
+    return dispatcher.getCommitIndex(digest);
+  }
+
   /** Queues the next entry, with its batch if that is at hand. */
   public void addEntry(LogEntry entry, @Nullable EncodedBatch batch, long nowNanos) {
     if (!hasReceivedEntry && entry.index() != welcome.checkpoint().index() + 1) {

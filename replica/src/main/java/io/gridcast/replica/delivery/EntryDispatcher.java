@@ -81,6 +81,10 @@ final class EntryDispatcher {
     appliedReporter = new AppliedReporter(context, shardState);
   }
 
+  long getCommitIndex(Digest digest) {
+    return retention.getLastIndex(digest);
+  }
+
   boolean hasCommitted(Digest digest) {
     return retention.isKept(digest);
   }

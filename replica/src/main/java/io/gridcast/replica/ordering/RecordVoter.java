@@ -58,6 +58,15 @@ public final class RecordVoter {
     return digest;
   }
 
+  /** Votes for an open record although it has committed, because that commit no longer holds. */
+  public void ignoreLastCommit(Digest digest) {
+    OpenRecord open = records.get(digest);
+    if (open != null && open.hasCommitted) {
+      open.hasCommitted = false;
+      repeatVote(digest, open);
+    }
+  }
+
   /** Stops voting for a record whose subject is decided. */
   public void closeRecord(Digest digest) {
     OpenRecord open = records.remove(digest);
