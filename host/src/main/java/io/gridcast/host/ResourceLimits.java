@@ -37,6 +37,9 @@ public record ResourceLimits(
   /** Digests, indexes and filters take 2% of a state with rows of 200 bytes, and 4% at 50 bytes. */
   private static final int INDEX_HEAP_DIVISOR = 16;
 
+  /** With the longest keys they take 10%, and replaced rows add a quarter until their merge. */
+  private static final int MAX_INDEX_HEAP_DIVISOR = 7;
+
   /** For each group: above its part of the replica's heap and its worker's, without indexes. */
   private static final long SCARCE_MEMORY_BYTES = 1536L << 20;
 
@@ -109,7 +112,7 @@ public record ResourceLimits(
   long getReplicaHeapMib() {
     return JvmProfile.BASE_HEAP_MIB
         + (groupCount - 1L) * HEAP_MIB_PER_ADDITIONAL_GROUP
-        + (stateBytes >> 20) / INDEX_HEAP_DIVISOR;
+        + (stateBytes >> 20) / MAX_INDEX_HEAP_DIVISOR;
   }
 
   int getMaxThreadCount() {

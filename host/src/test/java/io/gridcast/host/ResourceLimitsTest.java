@@ -26,6 +26,15 @@ class ResourceLimitsTest {
         .isGreaterThan(shard.getReplicaHeapMib() + 12 * shard.getWorkerHeapMib());
   }
 
+  /** The store's {@code MergePolicyTest} measures the indexes. */
+  @Test
+  void heapHoldsTheIndexesOfAFullShardWithTheLongestKeys() {
+    ResourceLimits shard = computeLimits(5);
+    double indexMib = (double) (shard.stateBytes() >> 20) * 0.105 * 1.25;
+
+    assertThat(shard.getReplicaHeapMib() - indexMib).isGreaterThan(12 * 128);
+  }
+
   private static ResourceLimits computeLimits(int shardCount) {
     Inventory inventory = Inventory.createLocal(60, 9000).withShardsPerCell(shardCount);
     return ResourceLimits.compute(

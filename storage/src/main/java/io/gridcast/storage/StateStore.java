@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public interface StateStore extends RowStore {
   int MAX_KEY_BYTES = 320;
   int MAX_VALUE_BYTES = 544 * 1024;
+  long UNKNOWN_LIVE_BYTES = Long.MAX_VALUE;
 
   /** Returns the smallest key that is greater than {@code key}. */
   static byte[] getNextKey(byte[] key) {
@@ -56,8 +57,17 @@ public interface StateStore extends RowStore {
   /** Returns false while so much is waiting to be written that the caller must not write more. */
   boolean canStartCheckpoint();
 
-  /** Freezes the writes so far, in constant time, as this group's part of a shard's checkpoint. */
-  void startCheckpoint(long index);
+  /**
+   * Freezes the writes so far, in constant time, as this group's part of a shard's checkpoint.
+   *
+   * @param liveBytes about the size of the rows, or {@link #UNKNOWN_LIVE_BYTES}. Files far above it
+   *     start a merge, so it must be equal on all replicas.
+   */
+  void startCheckpoint(long index, long liveBytes);
+
+  default void startCheckpoint(long index) {
+    startCheckpoint(index, UNKNOWN_LIVE_BYTES);
+  }
 
   /** Returns the size of the files of the newest manifest. */
   long getStateBytes();

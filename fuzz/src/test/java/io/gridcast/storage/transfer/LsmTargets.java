@@ -147,7 +147,9 @@ public final class LsmTargets {
     Snapshot snapshot = new Snapshot(manifest.runs(), catalog, new BlockCache(1 << 20));
     snapshot.get(new byte[] {1});
     snapshot.isCached(new byte[] {7});
-    snapshot.iterateRange(new byte[] {0}, MAX_KEY).forEachRemaining(row -> {});
+    snapshot
+        .iterateRange(new byte[] {0}, MAX_KEY)
+        .forEachRemaining(row -> Objects.requireNonNull(row.getValue()));
     computeStep(manifest, catalog);
   }
 

@@ -242,7 +242,7 @@ public final class GroupQueue {
     long startNanos = shard.getPorts().clock().getAsLong();
     sealedIndex = dueCheckpointIndexes.removeFirst();
     executor.sealCheckpoint();
-    context.getStore().startCheckpoint(sealedIndex);
+    context.getStore().startCheckpoint(sealedIndex, executor.getLiveBytes());
     context.requestPoll();
     long pauseMicros = (shard.getPorts().clock().getAsLong() - startNanos) / 1000;
     if (shard.isMember()

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * application runs at once, and a verified one's calls wait in {@link Rounds}.
  */
 public final class Executor {
+  /** An estimate for the sessions, stored replies and outboxes, whose total nothing counts. */
+  private static final long UNCOUNTED_ROW_BYTES = 8 << 20;
+
   private static final int STATE_VERSION = Limits.STATE_VERSION;
 
   /** Receives what applying produces. */
@@ -451,6 +454,20 @@ public final class Executor {
     adoption.flushChanges();
     ledger.removeDebtsRepaidBy(appliedMicros);
     store.put(StateKeys.METADATA, encodeMetadata(ledger));
+  }
+
+  /**
+   * Returns about the size of the group's rows, at a sealed checkpoint. Unless the application's
+   * rows have shrunk, the store's own policy suffices, and no stream's header is read.
+   */
+  public long getLiveBytes() {
+    if (!hasRevisedRules) {
+      return StateStore.UNKNOWN_LIVE_BYTES;
+    }
+    StateQuota.Usage usage = quota.getTotalUsage();
+    return usage.peakBytes() - usage.usedBytes() < UNCOUNTED_ROW_BYTES
+        ? StateStore.UNKNOWN_LIVE_BYTES
+        : usage.usedBytes() + streams.sumSharedBytes() + UNCOUNTED_ROW_BYTES;
   }
 
   static byte[] encodeMetadata(WorkLedger ledger) {

@@ -95,7 +95,7 @@ public class MemoryStateStore implements StateStore {
   }
 
   @Override
-  public void startCheckpoint(long index) {
+  public void startCheckpoint(long index, long liveBytes) {
     throw new UnsupportedOperationException();
   }
 }

@@ -116,6 +116,10 @@ final class SharedStream extends EventStream {
     new TreeMap<>(bytesByShare).forEach((id, byteCount) -> encoder.putInt(id).putLong(byteCount));
   }
 
+  long getPageBytes() {
+    return storedBytes;
+  }
+
   boolean hasTotals(Map<Integer, Long> expectedBytesByShare) {
     return bytesByShare.equals(expectedBytesByShare)
         && storedBytes == bytesByShare.values().stream().mapToLong(Long::longValue).sum()

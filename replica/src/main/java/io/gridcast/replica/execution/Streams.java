@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Acknowledgement;
@@ -123,6 +124,16 @@ public final class Streams {
   /** Returns about how much {@link #flushChanges} would write, apart from the few open pages. */
   long getUnflushedBytes() {
     return (long) changedStreams.size() * CHANGED_STREAM_BYTES;
+  }
+
+  /** Returns the size of the shared streams' stored pages. */
+  long sumSharedBytes() {
+    long byteCount = ((SharedStream) getStream(StreamKey.GROUP)).getPageBytes();
+    for (Role role : Role.values()) {
+      StreamKey key = StreamKey.resolve(StreamId.ROLE, new ClientId(role, 0));
+      byteCount += ((SharedStream) getStream(key)).getPageBytes();
+    }
+    return byteCount;
   }
 
   void flushChanges() {

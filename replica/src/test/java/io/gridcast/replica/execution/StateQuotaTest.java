@@ -8,6 +8,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.storage.StateStore;
 import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,6 +35,23 @@ class StateQuotaTest {
       assertThat(fillQuota(ClientId.ofSubstation(substation), LARGE_BYTES)).isPositive();
     }
     assertThat(fixture.countStoredBytes()).isLessThan(40 << 20);
+  }
+
+  @Test
+  void liveBytesAreKnownOnlyAfterDeletionsUnderTheRevisedRules() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    long rowCount = fillQuota(WRITER, LARGE_BYTES) / LARGE_BYTES;
+    assertThat(fixture.executor.getLiveBytes()).isEqualTo(StateStore.UNKNOWN_LIVE_BYTES);
+
+    for (int row = 16; row < rowCount; row++) {
+      byte[] key = createKey(row);
+      fixture.commitUpdate(WRITER, (message, transaction) -> transaction.delete(key));
+    }
+    fixture.restoreFromCheckpoint();
+
+    assertThat(fixture.executor.getLiveBytes()).isBetween(9L << 20, 10L << 20);
+    fixture.executor.setRevisedRules(false);
+    assertThat(fixture.executor.getLiveBytes()).isEqualTo(StateStore.UNKNOWN_LIVE_BYTES);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.List;
 final class CheckpointWrite {
   private final long index;
   private final Memtable memtable;
+  private final long liveBytes;
   private final ManagedCatalog files;
   private final ManifestHistory history;
   private final Runnable onFinished;
@@ -27,11 +28,13 @@ final class CheckpointWrite {
   CheckpointWrite(
       long index,
       Memtable memtable,
+      long liveBytes,
       ManagedCatalog files,
       ManifestHistory history,
       Runnable onFinished) {
     this.index = index;
     this.memtable = memtable;
+    this.liveBytes = liveBytes;
     this.files = files;
     this.history = history;
     this.onFinished = onFinished;
@@ -53,7 +56,7 @@ final class CheckpointWrite {
     return files.createJob(
         this::writeFiles,
         () -> {
-          history.addCheckpoint(new Checkpoint(index, root), tables);
+          history.addCheckpoint(new Checkpoint(index, root), tables, liveBytes);
           onFinished.run();
           onPublished.run();
         });
@@ -63,7 +66,7 @@ final class CheckpointWrite {
     FileCatalog catalog = files.getCatalog();
     List<BlockFile> newFiles = new ArrayList<>();
     tables = RunWriter.writeMemtable(catalog, memtable, newFiles);
-    Manifest manifest = baseManifest.addRun(tables, catalog.getOptions());
+    Manifest manifest = baseManifest.addCheckpoint(tables, liveBytes, catalog.getOptions());
     if (!manifest.equals(previousManifest)) {
       root = manifest.writeFile(catalog, newFiles);
     }

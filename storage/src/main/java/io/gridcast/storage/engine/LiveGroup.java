@@ -75,8 +75,8 @@ final class LiveGroup {
     reportedManifests.add(history.getReadableManifest());
   }
 
-  void queueCheckpoint(long index, Memtable memtable) {
-    waitingEdits.add(() -> startWrite(index, memtable));
+  void queueCheckpoint(long index, Memtable memtable, long liveBytes) {
+    waitingEdits.add(() -> startWrite(index, memtable, liveBytes));
   }
 
   void queueRecord(CompactionRecord record) {
@@ -179,10 +179,11 @@ final class LiveGroup {
     return digests;
   }
 
-  private void startWrite(long index, Memtable memtable) {
+  private void startWrite(long index, Memtable memtable, long liveBytes) {
     isWritingCheckpoint = true;
     writeQueue.accept(
-        new CheckpointWrite(index, memtable, files, history, () -> finishWrite(memtable)));
+        new CheckpointWrite(
+            index, memtable, liveBytes, files, history, () -> finishWrite(memtable)));
   }
 
   private void finishWrite(Memtable memtable) {

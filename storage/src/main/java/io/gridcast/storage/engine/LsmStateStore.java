@@ -113,11 +113,11 @@ public final class LsmStateStore implements StateStore {
   }
 
   @Override
-  public void startCheckpoint(long index) {
+  public void startCheckpoint(long index, long liveBytes) {
     checkCheckpointIndex(index, rows != null, lastStartedIndex);
     lastStartedIndex = index;
     Memtable frozen = getRows().freezeMemtable();
-    engine.postToLiveGroup(group -> group.queueCheckpoint(index, frozen));
+    engine.postToLiveGroup(group -> group.queueCheckpoint(index, frozen, liveBytes));
   }
 
   @Override

@@ -61,8 +61,9 @@ final class ManifestHistory {
     return newestCheckpoint;
   }
 
-  void addCheckpoint(Checkpoint checkpoint, List<TableInfo> tables) {
-    manifests.replaceAll(manifest -> manifest.addRun(tables, catalog.getOptions()));
+  void addCheckpoint(Checkpoint checkpoint, List<TableInfo> tables, long liveBytes) {
+    manifests.replaceAll(
+        manifest -> manifest.addCheckpoint(tables, liveBytes, catalog.getOptions()));
     newestCheckpoint = new RetainedCheckpoint(checkpoint, getNewestManifest(), recordCount);
     unsyncedCheckpoints.add(newestCheckpoint);
   }

@@ -74,7 +74,18 @@ public record Manifest(List<Run> runs, List<ValueFile> valueFiles, long backlogB
     return runs.stream().mapToInt(run -> Math.max(1, run.inputs().size())).sum();
   }
 
-  /** Returns the manifest after a checkpoint that wrote {@code tables}. */
+  /**
+   * Returns the manifest after a checkpoint that wrote {@code tables}. See {@link
+   * io.gridcast.storage.StateStore#startCheckpoint(long, long)} for {@code liveBytes}.
+   */
+  public Manifest addCheckpoint(List<TableInfo> tables, long liveBytes, LsmOptions options) {
+    Manifest next = addRun(tables, options);
+    return next.findMergeIndex() < 0 && MergePolicy.hasObsoleteValues(next, liveBytes, options)
+        ? new Manifest(List.of(Run.createMerge(next.runs)), next.valueFiles, 0)
+        : next;
+  }
+
+  /** Returns the manifest with {@code tables} as its newest run. */
   public Manifest addRun(List<TableInfo> tables, LsmOptions options) {
     if (tables.isEmpty()) {
       return this;

@@ -1,6 +1,7 @@
 package io.gridcast.storage.lsm;
 
 import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.StateStore;
 import io.gridcast.storage.table.TableInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +67,27 @@ public final class MergePolicy {
       endIndex = startIndex;
     }
     return runs;
+  }
+
+  /**
+   * Returns whether the files exceed 1.8 times {@code liveBytes}, and a merge of all runs may free
+   * large values. The runs do not show the size of the values that their rows have replaced.
+   */
+  static boolean hasObsoleteValues(Manifest manifest, long liveBytes, LsmOptions options) {
+    if (liveBytes == StateStore.UNKNOWN_LIVE_BYTES) {
+      return false;
+    }
+    long largeBytes = manifest.valueFiles().stream().mapToLong(ValueFile::fileBytes).sum();
+    long totalBytes = largeBytes;
+    for (Run run : manifest.runs()) {
+      largeBytes += run.sumTables(TableInfo::ownValueBytes);
+      totalBytes += run.sumTables(TableInfo::fileBytes);
+    }
+    // One merge drops the references to a file, and the next copies out what is left in it.
+    return totalBytes > liveBytes / 5 * 9 + options.tableBytes()
+        && largeBytes >= totalBytes / 4
+        && (manifest.runs().size() > 1
+            || manifest.valueFiles().stream().anyMatch(file -> !file.isDense(options)));
   }
 
   /** A tombstone counts as the average row that it frees, so that deletions return their space. */

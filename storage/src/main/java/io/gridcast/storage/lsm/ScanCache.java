@@ -143,10 +143,13 @@ final class ScanCache {
     @Override
     public Map.Entry<byte[], byte[]> next() {
       Map.Entry<byte[], byte[]> row = rows.next();
+      // Taking a large value may read it, which ends the hot rows.
+      byte[] value = segment != null && rows.isHot() ? row.getValue() : null;
       if (segment != null
+          && value != null
           && rows.isHot()
-          && tryReserveBytes(row.getKey().length + row.getValue().length)) {
-        segment.rows.add(row);
+          && tryReserveBytes(row.getKey().length + value.length)) {
+        segment.rows.add(Map.entry(row.getKey(), value));
         segment.endKey = StateStore.getNextKey(row.getKey());
       } else {
         segment = null;

@@ -89,7 +89,10 @@ public final class Snapshot {
     return true;
   }
 
-  /** Iterates over the values and tombstones with {@code fromKey <= key < toKey}. */
+  /**
+   * Iterates over the values and tombstones with {@code fromKey <= key < toKey}. An entry's value
+   * must be taken while the catalog holds the files.
+   */
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
     return scanCache.iterateRange(fromKey, toKey);
   }
@@ -180,11 +183,43 @@ public final class Snapshot {
       }
       isKeyTaken = true;
       Row row = cursor.getVersion(0);
-      return Map.entry(
-          row.copyKey(),
-          row.kind() == Row.Kind.TOMBSTONE
-              ? Memtable.getTombstone()
-              : row.readValue(catalog, this));
+      return switch (row.kind()) {
+        case TOMBSTONE -> Map.entry(row.copyKey(), Memtable.getTombstone());
+        case INLINE -> Map.entry(row.copyKey(), row.readValue(catalog, this));
+        case REFERENCE -> new LargeValueEntry(row, this);
+      };
+    }
+  }
+
+  /** Reads its value on demand, since a memtable may hide it. */
+  private final class LargeValueEntry implements Map.Entry<byte[], byte[]> {
+    private final Row row;
+    private final RangeReader reader;
+    private final byte[] key;
+    private byte @Nullable [] value;
+
+    LargeValueEntry(Row row, RangeReader reader) {
+      this.row = row;
+      this.reader = reader;
+      key = row.copyKey();
+    }
+
+    @Override
+    public byte[] getKey() {
+      return key;
+    }
+
+    @Override
+    public byte[] getValue() {
+      if (value == null) {
+        value = row.readValue(catalog, reader);
+      }
+      return value;
+    }
+
+    @Override
+    public byte[] setValue(byte[] newValue) {
+      throw new UnsupportedOperationException();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.gridcast.storage.lsm;
 
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.StateStore;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.memtable.Memtable;
@@ -25,12 +26,16 @@ final class TestTree {
   }
 
   void addRun(Consumer<Memtable> writer) {
+    addRun(writer, StateStore.UNKNOWN_LIVE_BYTES);
+  }
+
+  void addRun(Consumer<Memtable> writer, long liveBytes) {
     Memtable memtable = new Memtable(1);
     writer.accept(memtable);
     List<BlockFile> newFiles = new ArrayList<>();
     List<TableInfo> tables = RunWriter.writeMemtable(catalog, memtable, newFiles);
     catalog.publishFiles(newFiles);
-    manifest = manifest.addRun(tables, catalog.getOptions());
+    manifest = manifest.addCheckpoint(tables, liveBytes, catalog.getOptions());
   }
 
   /** Returns false if no merge is in progress. */

@@ -87,6 +87,28 @@ class LocalStoreTest {
     assertThat(store.getSkippedKeyCount()).isBetween(19_999L, 22_000L);
   }
 
+  @Test
+  void scanReadsNoLargeValueThatAMemtableHides() {
+    TestCluster cluster = TestCluster.createFullSizeCluster();
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    StateStore store = replica.store;
+    List<byte[]> keys =
+        LongStream.range(0, 200)
+            .mapToObj(number -> new Encoder(8).putLong(number).toBytes())
+            .toList();
+    keys.forEach(key -> store.put(key, new byte[60_000]));
+    cluster.writeCheckpoint(replica, 1);
+    keys.subList(0, 100).forEach(store::delete);
+    keys.subList(100, 199).forEach(key -> store.put(key, key));
+    long initialReadCount = store.getDeviceReadCount();
+
+    List<Map.Entry<byte[], byte[]>> rows = store.scan(keys.get(0), new byte[] {1}, 1000);
+
+    assertThat(store.getDeviceReadCount() - initialReadCount).isLessThan(5);
+    assertThat(rows).hasSize(100);
+    assertThat(rows.get(99).getValue()).isEqualTo(new byte[60_000]);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesModelWhenWritesAndScansAlternate(long seed) {
