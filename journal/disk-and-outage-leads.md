@@ -13,6 +13,9 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 | `image_refused` shows only on its own host. | True, and unchanged. The others raise `overdue` with `lastStop=IMAGE_REFUSED`. |
 | The control network's unit fails if its interface comes late. | From reading. It now waits for the interface. It was not run under systemd. |
 | `start` does not check the socket buffer limit. | The default limit [suffices now](bugs/dead-hosts-fill-control-socket.md). |
+| A restore keeps an earlier incarnation's files until it is complete, so a replica that returns after a merge of all runs needs room for both states. | True by reading, and kept: until then an old file may be the last copy, or the source of a fallback. The old files are at most what the replica held before, and a rebuild needs the same room. Not run on a full disk. |
+| One small run of an idle group keeps its whole pack. | True by reading, and bounded: 4 MiB for each of its small runs and its manifest, until its next merge. Rewriting packs would add syncs to idle groups. The manual's table lists it. |
+| A hostile predecessor restarts its successor, postpones a report, or leaves junk. | Read again, and not run. Each [remainder](bugs/predecessor-delays-successor.md) delays only the hostile slot's own rebuild, and ends with the predecessor at its exposure bound. |
 | Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
 
 ## Seeds 16176 and 35379

@@ -10,4 +10,6 @@ The predecessor serves meanwhile, and no message was late. The benchmark reports
 **Cause.** Not established. The wormhole keeps entries back to the older of two checkpoints. Presumably checkpoints committed before the starting replica had read the
 thousands of entries that follow its own.
 
-**Test.** None: it has not been reproduced.
+**Fix to try.** The wormhole could keep a joiner's undelivered entries beyond the second checkpoint, up to a bound. That adds to the trusted code, for one second of a rare rebuild.
+
+**Test.** `RebuildTest.successorOutlastsABurstOfCheckpointsAtItsStart` is expected to fail. It shows the presumed cause on simulated hosts.

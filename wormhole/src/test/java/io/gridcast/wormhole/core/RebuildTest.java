@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Diagnostics;
@@ -118,6 +119,25 @@ class RebuildTest {
 
     assertThat(cell.isComplete()).isTrue();
     assertThat(host.launches).extracting(ReplicaLaunch::wipesDirectory).containsOnly(false);
+  }
+
+  /** Two checkpoints commit while the starting successor reads nothing for 200 ms. */
+  @Test
+  @ExpectedFailure("successor-falls-behind-at-its-start")
+  void successorOutlastsABurstOfCheckpointsAtItsStart() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 3);
+    SimulatedHost host = cell.hosts.get(6);
+    host.onReplicaStarted = replica -> replica.reading = false;
+    cell.waitUntil(10_000, () -> cell.getShard(0).view().hasSuccessor(host.index));
+
+    for (int millis = 0; millis < 200; millis++) {
+      cell.voteForNextBatch(0);
+      cell.runFor(1);
+    }
+
+    assertThat(cell.getEvents(AuditEvent.Type.SUCCESSOR))
+        .extracting(AuditEvent::reason)
+        .containsExactly("JOINING");
   }
 
   @Test
