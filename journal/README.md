@@ -626,8 +626,15 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [The dashboard's history was false after a restart, and vanished in an outage](bugs/dashboard-history-is-false.md)
 - [Four parts of the dashboard misled](bugs/dashboard-misleads.md)
 - [A delayed attempt of a keyed command was accepted after its repetition was refused](bugs/delayed-command-follows-its-refusal.md)
+- [A slot was wiped for the silence of a replica that had ended with its host](bugs/ended-boot-wipes-slot.md)
 - [A substation with a full reserve could not store a refusal](bugs/full-reserve-drops-refusal.md)
+- [The indexes of long keys exceeded their part of the heap](bugs/long-keys-exceed-index-heap.md)
+- [Exits on a disk without inodes counted as crashes](bugs/missing-inodes-count-as-crashes.md)
 - [After a truncation or a rollback, an old number named a new tag or alarm](bugs/numbers-repeat-after-truncation.md)
+- [Replicas whose directory was deleted and created again exited with the last copy](bugs/replaced-directory-ends-replicas.md)
+- [A group that moved away and back could stop compacting](bugs/returning-group-stops-compacting.md)
+- [A returning host stepped the agreed time forward](bugs/returning-host-undoes-slew.md)
+- [A scan read the large values that a memtable hid](bugs/scan-reads-hidden-values.md)
 - [After a truncation or a rollback, `cancel N` can stop another command](bugs/truncation-reuses-command-numbers.md)
 - [After a restore, `readHistory` omitted the earlier alarms](bugs/restore-hides-alarms-from-history.md)
 - [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)
@@ -636,7 +643,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A replayed scan ended the active alarm of a measurement](bugs/replayed-scan-ends-measurement-alarm.md)
 - [Replicas whose directory was deleted exited with the last copy](bugs/deleted-directory-ends-replicas.md)
 - [Deleting the files while a table was written ended every replica](bugs/deleted-files-end-replicas.md)
-- [Deleted or shortened large records keep their disk space](bugs/deleted-records-keep-disk-space.md)
+- [Deleted or shortened large records kept their disk space](bugs/deleted-records-keep-disk-space.md)
 - [A double transmission raised two alarms without the label](bugs/double-transmission-unlabelled-twice.md)
 - [A cursor of a stream without events was refused as withdrawn](bugs/empty-stream-cursor-refused.md)
 - [A message of an evicted session was signed again in a new epoch](bugs/evicted-message-outlives-epoch.md)
@@ -737,3 +744,4 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [After an upgrade from 0.1.0, a gateway's old values read as good](bugs/upgrade-keeps-gateway-points-good.md)
 - [A revocation of 0.1.0 was listed as active after the upgrade](bugs/upgrade-omits-revocation-from-roster.md)
 - [A group that waited for a rebuild closed a console's links to its whole shard](bugs/waiting-group-stops-other-groups.md)
+- [Failed erasures and unwritten log lines accumulated in the wormhole](bugs/wormhole-accumulates-resources.md)
