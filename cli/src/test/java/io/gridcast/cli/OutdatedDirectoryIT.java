@@ -1,6 +1,8 @@
 package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.cli.Installation.Run;
@@ -14,10 +16,14 @@ import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.transfer.GroupSnapshot;
+import io.gridcast.provisioning.backup.Backup;
 import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.GroupAddition;
+import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.provisioning.growth.GroupMover;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,7 +31,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -83,6 +92,27 @@ class OutdatedDirectoryIT {
         .as("the refusal of a restore into groups that were written")
         .contains("the group has data")
         .doesNotContain("group add");
+  }
+
+  @Test
+  void backupFollowsGroupThatMovesMeanwhile() throws Exception {
+    ClientBundle administrator = Deployment.open(fleet).getClientBundle(Provisioner.ADMINISTRATOR);
+    AtomicBoolean hasMoved = new AtomicBoolean();
+    // The first line is about shard=0, after the backup has found group=1 in shard=1.
+    Consumer<String> log =
+        line -> {
+          if (!hasMoved.getAndSet(true)) {
+            assertThatCode(
+                    () -> GroupMover.moveGroup(Deployment.open(fleet), 1, 0, false, note -> {}))
+                .doesNotThrowAnyException();
+          }
+        };
+
+    Backup backup =
+        Backup.writeBackup(administrator, Set.of(1, 2), scratch.resolve("moving-backup"), log);
+
+    assertThat(fetchPlacement().getShard(0).groups()).contains(1);
+    assertThat(backup.index().snapshots()).map(GroupSnapshot::group).containsExactly(1, 2);
   }
 
   @Test
@@ -220,6 +250,8 @@ class OutdatedDirectoryIT {
         copy, placement -> placement.withKeys(placement.keys().replaceWormholeKeys(keys)));
 
     runCommand(2, copy, "group add").waitForNotice("key rotate --host");
+    assertThatThrownBy(() -> GroupMover.moveGroup(Deployment.open(copy), 0, 0, false, line -> {}))
+        .hasMessageContaining("key rotate --host");
 
     assertThat(fetchPlacement().keys().wormholeKeys()).isEmpty();
   }
