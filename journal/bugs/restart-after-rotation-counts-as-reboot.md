@@ -12,4 +12,4 @@
 
 **Cost.** 35 lines in the wormhole.
 
-**Tests.** `SyncMarkerTest.keepsItsIdThroughRotationsOfTheControlKey`.
+**Tests.** `SyncMarkerTest.keepsItsIdThroughRotationsOfTheControlKey`, and `KeyRotationIT`, which compares a marker's id before and after the rotation.

@@ -30,7 +30,9 @@ import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -154,6 +156,9 @@ class KeyRotationIT {
 
   /** The first attempt reaches only 3 hosts. */
   private void rotateControlKey() throws Exception {
+    Path oldMarker = getSyncMarkerFile();
+    long markerId = ByteBuffer.wrap(Files.readAllBytes(oldMarker)).getLong();
+    killCommand(4, "key rotate --cell 0");
     for (int hostCount : List.of(3, Thresholds.SLOT_COUNT)) {
       copyToHosts(runCommand("key rotate --cell 0").lines().limit(hostCount).toList());
       waitForLine(0, hostCount == 3 ? "hosts=[host-3, host-4, host-5, host-6]" : "accepts only");
@@ -161,9 +166,18 @@ class KeyRotationIT {
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       waitForLine(host, "accepts only its newest control key");
     }
+    assertThat(ByteBuffer.wrap(Files.readAllBytes(getSyncMarkerFile())).getLong())
+        .isEqualTo(markerId);
+    assertThat(oldMarker).doesNotExist();
+  }
+
+  private Path getSyncMarkerFile() throws IOException {
+    Path keyFile = HostBundle.open(scratch.resolve("host-0")).getKeyFile();
+    return SyncMarker.getFile(WormholeKeys.read(keyFile).controlKeys().get(0), 0);
   }
 
   private void rotateWormholeKeys() throws Exception {
+    killCommand(2, "key rotate --host host-0");
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       List<String> files = runCommand("key rotate --host host-" + host).lines().toList();
       copyToHosts(files);
@@ -187,6 +201,7 @@ class KeyRotationIT {
             List.of(new GroupAccess(credential, readBundle(0).getGroup(0).descriptor())));
     GroupClient forgedClient = runtime.connect(forged, 0);
     try (Load load = new Load(firstClient)) {
+      killCommand(2, "key rotate --authority");
       runCommand("key rotate --authority");
       // As after an interruption before the last rename.
       Files.move(fleet.resolve("authority.key"), fleet.resolve("authority.key.next"));
@@ -204,6 +219,7 @@ class KeyRotationIT {
                   .runCommand("key", "rotate", "--authority", "--finish", "--dir", fleet)
                   .errors())
           .contains("[substation-9]");
+      killCommand(3, "key rotate --authority --finish --force");
       runCommand("key rotate --authority --finish --force");
       for (GroupClient client : List.of(forgedClient, runtime.connect(forged, 0))) {
         assertThatThrownBy(
@@ -236,6 +252,7 @@ class KeyRotationIT {
 
     fleet = scratch.resolve("fleet");
     inventory = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
+    killCommand(10, "init " + writeInventory(2));
     gridcast.getOutput("init", writeInventory(2), "--dir", fleet);
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       Path bundle = scratch.resolve("host-" + host);
@@ -279,8 +296,15 @@ class KeyRotationIT {
   }
 
   private String runCommand(String words) throws Exception {
-    return gridcast.getOutput(
-        Stream.concat(Stream.of(words.split(" ", -1)), Stream.of("--dir", fleet)).toArray());
+    return gridcast.getOutput(splitCommand(words));
+  }
+
+  private void killCommand(int renameNumber, String words) throws Exception {
+    CommandKiller.killAtRename(gridcast, renameNumber, splitCommand(words));
+  }
+
+  private Object[] splitCommand(String words) {
+    return Stream.concat(Stream.of(words.split(" ", -1)), Stream.of("--dir", fleet)).toArray();
   }
 
   private ClientBundle readBundle(int substation) throws IOException {

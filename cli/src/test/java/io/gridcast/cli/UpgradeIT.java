@@ -62,6 +62,8 @@ class UpgradeIT {
     // Only a checkpoint and batches from the other hosts' directories can replace these.
     FileTrees.deleteTree(scratch.resolve("grid/hosts/host-2/state/replicas/group-0"));
     assertThat(upgradeHost(0, 5).errors()).contains("intactLogCount=5");
+    // Each release is killed in another phase.
+    CommandKiller.killAtRename(gridcast, 2 + 3 * fixture.ordinal(), listUpgradeArguments(3, 7));
     Set<String> states = new HashSet<>();
     for (Outcome outcome : upgradeAllHosts()) {
       assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
@@ -221,11 +223,15 @@ class UpgradeIT {
   }
 
   private Run startUpgrade(int host, int copyCount) throws Exception {
+    return gridcast.startCommand(listUpgradeArguments(host, copyCount));
+  }
+
+  private static Object[] listUpgradeArguments(int host, int copyCount) {
     List<Object> arguments =
         new ArrayList<>(List.of("upgrade", "--dir", "grid/hosts/host-" + host));
     IntStream.range(0, copyCount)
         .forEach(other -> arguments.add("grid/hosts/host-" + other + "/state"));
-    return gridcast.startCommand(arguments.toArray());
+    return arguments.toArray();
   }
 
   private void assertRecordsAreIntact() throws IOException {
