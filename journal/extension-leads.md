@@ -20,6 +20,6 @@ Independent testers (models) read these in the code of 0.4.0.
 A console sends three forbidden commands all the time. After each step a permitted command must execute, and the outstations must have executed nothing else.
 
 The steps are a rollout by rebuilds, a kill of the active gateways, a move, a kill of all hosts, and a backup with its restore. The restored extension must then reset the feeder, and isolate a new fault.
-One run took 11 minutes on a loaded machine. The extension refused 6,469 commands and accepted none. One more had an unknown outcome at the kill, and was never executed.
+Two runs took 6 and 11 minutes on a loaded machine. The extension refused 4,991 and 6,469 commands, and accepted none. In each, one more had an unknown outcome at the kill, and was never executed.
 
 **Wrong first version.** The permitted command had `--feedback`, and was `unknown` after the takeover. That is right, since a connection needs 40 s to settle after a kill.
