@@ -18,7 +18,7 @@ refusal for a wrong answer. A checksum of the last event would miss a change of 
 answer therefore needs every fork's index. No fork can be merged as idle, since each cold start commits views, which are events of the group stream
 and positions of running clients. An exact answer needs a list without a limit, which a client queries: a new protocol operation and stored layout.
 
-That a cursor now names [the branch that committed its entry](restore-refuses-retained-cursor.md) does not help: whether that branch's next fork kept the entry is what the list has dropped.
+That a cursor now also names [the branch that committed its entry](restore-refuses-retained-cursor.md) does not help: whether that branch's next fork kept the entry is what the list has dropped.
 
 **Test.** `ForkTest.powerFailuresInvalidateNoCursorThatIsIdleThroughAllListedForks` is expected to fail.
 `powerFailuresInvalidateNoClientAndNoCursor` covers a running client through 512 cold starts, and a cursor that is idle through 255.

@@ -1,6 +1,6 @@
 # A restore invalidates a cursor whose last event the backup holds
 
-Found by an independent tester (a model), with the script `ops5/restore-refuses-retained-cursor`. Fixed for the group stream and the roles' streams, and **open** for an outbox.
+Found by an independent tester (a model), with the script `ops5/restore-refuses-retained-cursor`. Fixed.
 
 **How it shows.** An event is committed before a backup, and read after the next cold start. After a restore, its cursor is refused as withdrawn.
 
@@ -9,12 +9,15 @@ branch, so `BranchPosition.isWithdrawn` returns true.
 
 **Rejected.** Deriving the branch from the event's time. A replay keeps the index and the time while it may change the events.
 
-**Fix.** The branch that committed an entry is the newest whose fork lies below the entry's index, and a replay is such a fork. `Lineage` gives that branch to a cursor after each event, and to a listener's start if that
-directly follows its entry. The cursor then equals the one that a listener would have saved before the cold start, so it is accepted in no further history. No format has changed.
+**Tried and replaced.** Naming the committing branch instead. The 256 forks after which an idle cursor is refused then counted from that branch, so a cursor could be refused after 239.
+It also left out the outbox, whose `OutboxBinding` compares the branch on which a cursor was read.
 
-**Cost.** The 256 forks after which an idle cursor is refused now count from its event's branch. A cursor therefore goes back at most 16 forks, and never beyond a restore.
+**Fix.** A cursor names both. The branch that committed an entry is the newest whose fork lies below the entry's index, and a replay is such a fork. If that is an ancestor, `Lineage` stores its id as the entry's time, which
+otherwise repeats the event's. A cursor is accepted if either branch shows that its entry is retained. It thus lasts as long as before, and is accepted in no history that would refuse a cursor which was saved on the ancestor.
+Release 0.4.0 reads the same text, and decides as it did.
 
-**Open.** An outbox cursor keeps the branch on which it was read, because `OutboxBinding` compares that with its listener's to decide which numbers an acknowledgement has removed. A mistake there could remove
-another command, whereas a restore has expired the pending ones anyway. A cursor at a gap keeps its branch too, since the gap's entries are unknown.
+**Cost.** Up to 16 bytes for each such group in a fleet's cursor.
 
-**Tests.** `RetainedCursorTest`, of which two cases failed before, and whose case of an outbox is expected to fail. It replaces a test on a bare `ClientCore`, whose listeners get no lineage.
+**Not covered.** These keep only the branch on which they were read, and so are still refused: a cursor at a gap, whose entries are unknown; one that 0.4.0 saved; and one whose event has the very microsecond of its branch's start.
+
+**Tests.** `RetainedCursorTest`. Its cases of 255 forks, of an outbox and of `withPosition` failed with the first fix. It replaces a test on a bare `ClientCore`, whose listeners get no lineage.

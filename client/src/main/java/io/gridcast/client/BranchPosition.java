@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param branchMicros the {@link Fork#startMicros} of the entry's branch or of an ancestor, or 0
  * @param timestampMicros the entry's agreed time. It dates the entry to a descendant of that
- *     branch.
+ *     branch. In a cursor, the id of an ancestor that holds the entry may replace it.
  */
 public record BranchPosition(long branchMicros, long logIndex, long timestampMicros) {
   /** The start of the log, which no fork withdraws. */
@@ -55,5 +55,14 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
 
   BranchPosition withBranch(long value) {
     return new BranchPosition(value, logIndex, timestampMicros);
+  }
+
+  BranchPosition withTimestamp(long value) {
+    return new BranchPosition(branchMicros, logIndex, value);
+  }
+
+  /** Returns this entry for a position that no ancestor of its branch is known to hold. */
+  BranchPosition withoutAncestor() {
+    return logIndex == 0 ? this : withTimestamp(Math.max(timestampMicros, branchMicros));
   }
 }

@@ -174,12 +174,12 @@ final class EventDispatcher implements Subscription, EventListener {
   }
 
   private Lineage getLineage() {
-    return Lineage.create(driver.getCore().getLease().getGroupLog(), stream);
+    return Lineage.create(driver.getCore().getLease().getGroupLog());
   }
 
   /** Returns the history's number. */
   private int beginHistory(StreamCursor cursor) {
-    progress = new StreamProgress(cursor, BranchPosition.getBranchMicros(getLineage().forks()));
+    progress = new StreamProgress(cursor);
     if (isAcknowledging) {
       acknowledger = new OutboxAcknowledger(driver.getCore(), Objects.requireNonNull(binding));
       acknowledger.acknowledgeEarlier(cursor);

@@ -217,7 +217,7 @@ public final class StreamCursor {
         sequence,
         timestampMicros,
         Math.min(firstSequence, sequence),
-        bound != null ? bound.lastEntry : lastEntry);
+        bound != null ? bound.lastEntry : lastEntry.withoutAncestor());
   }
 
   /** Returns this position for a subscriber that has skipped the event before {@code value}. */
@@ -278,7 +278,12 @@ public final class StreamCursor {
    */
   @Nullable String findMismatch(StreamCursor end, GroupLog log) {
     String streamMismatch = findStreamMismatch(end);
-    boolean isInherited = log.isInherited(historyId, lastEntry);
+    List<Fork> forks = log.getForks();
+    BranchPosition entry =
+        hasAncestor() && lastEntry.isWithdrawn(forks)
+            ? lastEntry.withBranch(lastEntry.timestampMicros())
+            : lastEntry;
+    boolean isInherited = log.isInherited(historyId, entry);
     String restore = log.describeRestore(historyId, isInherited);
     if (streamMismatch != null) {
       return restore == null || deployment.equals(end.deployment)
@@ -290,8 +295,7 @@ public final class StreamCursor {
           + ": "
           + (restore == null ? "a format or a forced cold start has replaced its stream" : restore);
     }
-    List<Fork> forks = log.getForks();
-    if (lastEntry.isWithdrawn(forks) || !(isInherited || log.isOfCurrentHistory(lastEntry))) {
+    if (entry.isWithdrawn(forks) || !(isInherited || log.isOfCurrentHistory(entry))) {
       return "the cursor follows logIndex="
           + lastEntry.logIndex()
           + ", which a restore from backups or a replay has withdrawn"
@@ -336,6 +340,16 @@ public final class StreamCursor {
             lastEntry.branchMicros(),
             lastEntry.logIndex(),
             lastEntry.timestampMicros());
+  }
+
+  /**
+   * Returns whether the entry's time may be the id of an ancestor; see {@link Lineage}. An event's
+   * own time is none, even if a branch began then, since a later branch may have replayed it.
+   */
+  private boolean hasAncestor() {
+    return lastEntry.logIndex() > 0
+        && lastEntry.timestampMicros() < lastEntry.branchMicros()
+        && lastEntry.timestampMicros() != maxPreviousMicros;
   }
 
   private StreamCursor createCopy(

@@ -20,11 +20,7 @@ final class StreamProgress {
   /** The branch on which the last event was read. A subscription can outlive a fork. */
   private volatile Lineage lineage = Lineage.UNKNOWN;
 
-  /** A gap may cover events of this branch that follow every entry which the client has seen. */
-  private final long startBranchMicros;
-
-  StreamProgress(StreamCursor start, long startBranchMicros) {
-    this.startBranchMicros = startBranchMicros;
+  StreamProgress(StreamCursor start) {
     position = start.withProgress(null);
   }
 
@@ -79,7 +75,7 @@ final class StreamProgress {
                 nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
             .withLastEntry(
                 committedEntry
-                    .withBranch(Math.max(startBranchMicros, position.lastEntry().branchMicros()))
+                    .withBranch(position.lastEntry().branchMicros())
                     .resolveBranch(gapForks));
   }
 }

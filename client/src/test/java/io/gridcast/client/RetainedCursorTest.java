@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.List;
@@ -35,7 +34,6 @@ class RetainedCursorTest extends LoopbackFixture {
   }
 
   @Test
-  @ExpectedFailure("restore-refuses-retained-cursor")
   void restoreKeepsOutboxCursorOfRetainedEventThatWasReadAfterTheBackup() throws Exception {
     forkLog(backupIndex);
 
@@ -89,6 +87,28 @@ class RetainedCursorTest extends LoopbackFixture {
     forkLog(backupIndex);
 
     assertThat(readCursor(StreamId.ROLE, StreamStart.at(saved), 2).nextSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void cursorSurvivesRestoreAndAllForksThatAreListedSinceItsRead() throws Exception {
+    addForks(40);
+    StreamCursor saved = readCursor(StreamId.ROLE, StreamStart.OLDEST, 2);
+
+    addForks(Fork.MAX_COUNT - 1);
+
+    assertThat(readCursor(StreamId.ROLE, StreamStart.at(saved), 2).nextSequence()).isEqualTo(2);
+    assertThat(findMismatchAfterRestore(saved, backupIndex)).isNull();
+  }
+
+  @Test
+  void restoreRefusesCursorThatWasAdvancedPastItsRetainedEntry() throws Exception {
+    forkLog(backupIndex);
+    StreamCursor first = readCursor(StreamId.ROLE, StreamStart.OLDEST, 2);
+    commitEvent();
+
+    StreamCursor advanced = first.withPosition(3, callGroup(group::getCellMicros));
+
+    assertThat(findMismatchAfterRestore(advanced, backupIndex)).contains("withdrawn");
   }
 
   @Test
@@ -152,6 +172,18 @@ class RetainedCursorTest extends LoopbackFixture {
         () -> {
           group.logIndex++;
           group.emitEvents(1);
+        });
+  }
+
+  private void addForks(int forkCount) {
+    runInGroup(
+        () -> {
+          long firstMicros =
+              Math.max(group.getCellMicros(), BranchPosition.getBranchMicros(group.forks)) + 1;
+          for (int index = 0; index < forkCount; index++) {
+            group.forks.add(new Fork(backupIndex, firstMicros + index));
+          }
+          group.forks.subList(0, Math.max(0, group.forks.size() - Fork.MAX_COUNT)).clear();
         });
   }
 
