@@ -19,3 +19,5 @@ can void the earlier pair. It can validate a wrong one only if both consoles als
 **Cost.** Two roster entries for each rotation of such a console. It still has no read-only marker, so `--read-only` refuses it, and the changelog tells 0.4.0's users to renumber one.
 
 **Tests.** `RevokedConsoleTest.rotationOfAnotherConsoleRevivesNoCommand`, and `ClientListTest.rotationOfAnotherConsoleDoesNotKeepTheOldKeyValid` and `rotationOfAnotherConsoleRevokesNothing`. All failed before.
+
+**Tried.** The first hash was SHA-256. `GridAllowListTest` refused it, since it brought a security provider and a thread-local value into the grid application. A multiplicative hash replaced it: 100,000 rotations had 77 and 66 collisions in two patterns, where 69 are expected.

@@ -2,8 +2,6 @@ package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
-import io.gridcast.base.Digest;
-import io.gridcast.base.Encoder;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 
@@ -68,7 +66,13 @@ public final class ConsoleMarkers {
     if (console.index() < CONSOLE_INDEX_LIMIT) {
       return getReadOnlyId(console).index() + 1;
     }
-    byte[] key = new Encoder(12).putInt(console.index()).putLong(generation).toBytes();
-    return FIRST_HASHED_INDEX + 2 * Math.floorMod(Digest.compute(key).word0(), HASHED_PAIR_COUNT);
+    long hash = mixBits(mixBits(console.index()) + generation);
+    return FIRST_HASHED_INDEX + 2 * Math.floorMod(hash, HASHED_PAIR_COUNT);
+  }
+
+  /** Only the administrator selects the inputs, and an application may use no security provider. */
+  private static long mixBits(long value) {
+    long product = value * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> 32);
   }
 }
