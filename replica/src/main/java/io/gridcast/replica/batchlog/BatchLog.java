@@ -3,6 +3,7 @@ package io.gridcast.replica.batchlog;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,17 @@ public interface BatchLog {
   /** Returns whether the batch is stored. If so, it is durable after the next {@link #sync}. */
   boolean contains(Digest digest);
 
-  /** Returns the batch if it is stored and matches its digest. A damaged one is dropped. */
+  /**
+   * Returns the batch if it is stored and matches its digest. A damaged one is dropped. An
+   * unreadable one counts as missing until {@link #retryFailedRead} recovers it.
+   */
   byte @Nullable [] read(Digest digest);
+
+  /**
+   * Repeats the least recently failed read, and passes the digests that it has made available to
+   * {@code consumer}. Returns false if there is none, or it has failed again.
+   */
+  boolean retryFailedRead(Consumer<Digest> consumer);
 
   /**
    * Searches the next part of the directory that a rebuild replaced, and passes each missing batch

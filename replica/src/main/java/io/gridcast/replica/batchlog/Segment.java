@@ -6,7 +6,6 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.SequentialReader;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -122,13 +121,9 @@ final class Segment {
       return location.cachedBatch;
     }
     byte[] batch = new byte[location.length];
-    try {
-      boolean isComplete =
-          file.read(location.position + HEADER_BYTES, batch, 0, batch.length) == batch.length;
-      return isComplete && Digest.compute(batch).equals(digest) ? batch : null;
-    } catch (UncheckedIOException e) {
-      return null; // An unreadable batch is fetched again, like a damaged one.
-    }
+    boolean isComplete =
+        file.read(location.position + HEADER_BYTES, batch, 0, batch.length) == batch.length;
+    return isComplete && Digest.compute(batch).equals(digest) ? batch : null;
   }
 
   /** Puts the batch's record, without padding, into {@code target}. */

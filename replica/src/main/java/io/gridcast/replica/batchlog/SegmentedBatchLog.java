@@ -5,6 +5,7 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,9 @@ public final class SegmentedBatchLog implements BatchLog {
   /** Writes bypass the page cache, so the batches that a peer is likely to fetch stay in memory. */
   private final ArrayDeque<Segment.Location> cachedLocations = new ArrayDeque<>();
 
+  /** The error may be transient, and the block may be the last copy of a batch. */
+  private final ArrayDeque<FailedRead> failedReads = new ArrayDeque<>();
+
   private final int maxCachedBytes;
   private int cachedBytes;
   private final SegmentWriter writer;
@@ -53,6 +58,15 @@ public final class SegmentedBatchLog implements BatchLog {
   private long coveredWriteNumber;
 
   private boolean isDirectorySynced;
+
+  private sealed interface FailedRead {
+    Segment segment();
+  }
+
+  private record FailedScan(Segment segment) implements FailedRead {}
+
+  private record FailedBatchRead(Segment segment, Segment.Location location, Digest digest)
+      implements FailedRead {}
 
   /** Opens the log, and keeps every batch on {@code disk} that matches its digest. */
   public SegmentedBatchLog(Disk disk, @Nullable Disk predecessorDisk, int segmentBytes) {
@@ -107,11 +121,34 @@ public final class SegmentedBatchLog implements BatchLog {
   @Override
   public byte @Nullable [] read(Digest digest) {
     Segment.Location location = index.get(digest);
-    byte[] batch = location == null ? null : location.segment.readBatch(location, digest);
+    byte[] batch = location == null ? null : tryReadBatch(location, digest);
     if (batch == null) {
       index.remove(digest);
     }
     return batch;
+  }
+
+  @Override
+  public boolean retryFailedRead(Consumer<Digest> consumer) {
+    FailedRead failure = failedReads.poll();
+    if (failure == null) {
+      return false;
+    }
+    int remainingCount = failedReads.size();
+    Segment segment = failure.segment();
+    if (failure instanceof FailedBatchRead batchRead) {
+      Digest digest = batchRead.digest();
+      if (!contains(digest) && tryReadBatch(batchRead.location(), digest) != null) {
+        index.put(digest, batchRead.location());
+        segment.digests.add(digest); // A truncation may have removed it.
+        consumer.accept(digest);
+      }
+    } else {
+      int knownCount = segment.digests.size();
+      indexSegment(segment);
+      segment.digests.stream().skip(knownCount).forEach(consumer);
+    }
+    return failedReads.size() == remainingCount;
   }
 
   @Override
@@ -241,6 +278,7 @@ public final class SegmentedBatchLog implements BatchLog {
     }
     List<Segment> sparseSegments =
         fullSegments.stream()
+            .filter(segment -> !hasFailedRead(segment))
             .sorted(Comparator.comparing(segment -> neededBytes.getOrDefault(segment, 0L)))
             .limit(excessBytes / segmentBytes + 1)
             .toList();
@@ -255,7 +293,22 @@ public final class SegmentedBatchLog implements BatchLog {
       }
     }
     sync(); // The copies must be durable before the originals can be overwritten.
-    sparseSegments.forEach(this::releaseSegment);
+    sparseSegments.stream()
+        .filter(segment -> !hasFailedRead(segment))
+        .forEach(this::releaseSegment);
+  }
+
+  private byte @Nullable [] tryReadBatch(Segment.Location location, Digest digest) {
+    try {
+      return location.segment.readBatch(location, digest);
+    } catch (UncheckedIOException e) {
+      failedReads.add(new FailedBatchRead(location.segment, location, digest));
+      return null;
+    }
+  }
+
+  private boolean hasFailedRead(Segment segment) {
+    return failedReads.stream().anyMatch(failure -> failure.segment().equals(segment));
   }
 
   /** Returns null if the batch was damaged, or its current copy is in another segment. */
@@ -267,6 +320,7 @@ public final class SegmentedBatchLog implements BatchLog {
   private void releaseSegment(Segment segment) {
     fullSegments.remove(segment);
     unsyncedSegments.remove(segment);
+    failedReads.removeIf(failure -> failure.segment().equals(segment));
     for (Digest digest : segment.digests) {
       index.remove(digest, findLocation(segment, digest));
     }
@@ -315,14 +369,18 @@ public final class SegmentedBatchLog implements BatchLog {
           disk.renameFile(name, segmentName);
         }
         Segment segment = new Segment(disk, segmentName);
-        if (!segment.indexRecords(index)) {
-          // The error may pass, and the block may be the last copy of a batch.
-          segment.markFull(segmentBytes);
-        }
+        indexSegment(segment);
         segments.add(segment);
       }
     }
     return segments;
+  }
+
+  private void indexSegment(Segment segment) {
+    if (!segment.indexRecords(index)) {
+      segment.markFull(segmentBytes);
+      failedReads.add(new FailedScan(segment));
+    }
   }
 
   /** There must be no active or spare segment. */
@@ -330,7 +388,15 @@ public final class SegmentedBatchLog implements BatchLog {
     // Not the directory's listing, which lacks a deleted file until it has been restored.
     Set<String> names = new HashSet<>();
     fullSegments.forEach(segment -> names.add(segment.name));
-    return new Segment(disk, selectUnusedName(names));
+    Segment segment = new Segment(disk, selectUnusedName(names));
+    if (segment.file.getSize() == 0) {
+      return segment;
+    }
+    // The first listing lacked the file, because its inode was unreadable.
+    indexSegment(segment);
+    fullSegments.add(segment);
+    markUnsynced(segment);
+    return createSegment();
   }
 
   private static String selectUnusedName(Set<String> names) {

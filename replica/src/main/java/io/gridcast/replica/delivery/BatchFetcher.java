@@ -35,6 +35,9 @@ public final class BatchFetcher {
   /** After this long without a supplier, the replaced directory is read and the alarm is raised. */
   private static final long LAST_RESORT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A read of a bad sector blocks the ordering thread, so repeats of it are this far apart. */
+  private static final long READ_RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Hostile proposers can withhold this many batches from a member at once. */
   private static final int MAX_SEARCHES_WITHOUT_BACKLOG =
       Thresholds.MAX_HOSTILE * OrderingLimits.MAX_OPEN_BATCHES;
@@ -84,6 +87,11 @@ public final class BatchFetcher {
   // The passes over the replaced directory. Each serves all searches.
   private long scanCount;
   private boolean isScanning;
+
+  /** Whether this replica or a peer has lacked a batch since the last retry of a failed read. */
+  private boolean hasMissedBatch;
+
+  private long nextReadRetryNanos = Long.MIN_VALUE;
 
   // Moving averages over the fetched batches.
   private int meanBatchBytes;
@@ -152,6 +160,7 @@ public final class BatchFetcher {
     if (batch != null) {
       peers.send(slot, new PeerFrame.Fetched(digest, batch).encode());
     }
+    hasMissedBatch |= batch == null;
   }
 
   /**
@@ -161,6 +170,7 @@ public final class BatchFetcher {
    *     buffer, and copies would queue behind it.
    */
   public void sendFetches(long loadNanos, long nowNanos) {
+    retryFailedRead(nowNanos);
     if (searches.isEmpty()) {
       return;
     }
@@ -214,6 +224,18 @@ public final class BatchFetcher {
         && (context.isSuccessor() || (!isScanning && search.initialScanCount != scanCount));
   }
 
+  private void retryFailedRead(long nowNanos) {
+    if (!hasMissedBatch || nowNanos < nextReadRetryNanos) {
+      return;
+    }
+    if (batchLog.retryFailedRead(this::endSearch)) {
+      context.pollBy(nowNanos);
+    } else {
+      hasMissedBatch = false;
+      nextReadRetryNanos = context.getPorts().clock().getAsLong() + READ_RETRY_INTERVAL_NANOS;
+    }
+  }
+
   /** Copies of a few small batches cost little. All others wait for the measured latency. */
   private long getBacklogWaitNanos() {
     return searches.size() > MAX_EARLY_RETRY_COUNT
@@ -232,6 +254,7 @@ public final class BatchFetcher {
       isScanning = true;
       scanCount++;
     }
+    hasMissedBatch |= nowNanos - search.startNanos > LAST_RESORT_NANOS;
     boolean isFirstAttempt = search.attemptCount == 0;
     boolean hasBacklog = searches.size() > MAX_SEARCHES_WITHOUT_BACKLOG;
     boolean isLatencyCritical = context.isMember() && !hasBacklog;

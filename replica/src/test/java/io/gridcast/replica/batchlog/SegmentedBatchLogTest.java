@@ -91,6 +91,88 @@ class SegmentedBatchLogTest {
   }
 
   @Test
+  void recoversABatchAfterATransientReadErrorBesideAPermanentOne() {
+    MemoryDisk disk = new MemoryDisk();
+    List<byte[]> batches = appendBatches(new SegmentedBatchLog(disk, null, SEGMENT_BYTES), 30);
+    disk.failReads("batches-1", 50);
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    Digest digest = Digest.compute(batches.get(0));
+    disk.failReads("batches-0", 50);
+    assertThat(log.read(digest)).isNull();
+    assertThat(retryFailedReads(log)).doesNotContain(digest);
+    assertThat(log.contains(digest)).as("a vote needs a readable copy").isFalse();
+
+    disk.failReads("batches-0", -1);
+
+    assertThat(retryFailedReads(log)).contains(digest);
+    assertThat(log.read(digest)).isEqualTo(batches.get(0));
+  }
+
+  @Test
+  void recoversABatchThatWasUnreadableAtTheStart() {
+    MemoryDisk disk = new MemoryDisk();
+    byte[] batch = appendBatches(new SegmentedBatchLog(disk, null, SEGMENT_BYTES), 1).get(0);
+    disk.failReads("batches-0", 50);
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+
+    disk.failReads("batches-0", -1);
+
+    assertThat(retryFailedReads(log)).containsExactly(Digest.compute(batch));
+    assertThat(log.read(Digest.compute(batch))).isEqualTo(batch);
+  }
+
+  @Test
+  void recoversNoBatchFromAReleasedSegment() {
+    MemoryDisk disk = new MemoryDisk();
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    Digest digest = Digest.compute(appendBatches(log, 30).get(0));
+    disk.failReads("batches-0", 50);
+    assertThat(log.read(digest)).isNull();
+    disk.failReads("batches-0", -1);
+
+    log.truncate(unused -> false, Integer.MAX_VALUE);
+
+    assertThat(retryFailedReads(log)).isEmpty();
+    assertThat(log.contains(digest)).isFalse();
+  }
+
+  @Test
+  void compactionKeepsTheSegmentOfAnUnreadableBatch() {
+    MemoryDisk disk = new MemoryDisk();
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    Set<Digest> neededDigests = new HashSet<>();
+    byte[] smallestBatch = new byte[32];
+    neededDigests.add(Digest.compute(smallestBatch));
+    log.append(Digest.compute(smallestBatch), smallestBatch);
+    appendBatches(log, 30);
+    for (int round = 0; round < 200; round++) {
+      neededDigests.add(Digest.compute(appendBatches(log, 10).get(0)));
+    }
+    disk.failReads("batches-0", 50);
+    for (int round = 0; round < 100; round++) {
+      log.truncate(neededDigests::contains, Integer.MAX_VALUE);
+    }
+
+    disk.failReads("batches-0", -1);
+
+    assertThat(neededDigests).allMatch(new SegmentedBatchLog(disk, null, SEGMENT_BYTES)::contains);
+  }
+
+  @Test
+  void overwritesNoSegmentThatTheFirstListingLacked() {
+    MemoryDisk otherDisk = new MemoryDisk();
+    byte[] batch = appendBatches(new SegmentedBatchLog(otherDisk, null, SEGMENT_BYTES), 1).get(0);
+    otherDisk.renameFile("batches-0", "batches-1");
+    MemoryDisk disk = new MemoryDisk();
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    disk.linkFilesOf(otherDisk);
+
+    appendBatches(log, 30);
+
+    assertThat(log.read(Digest.compute(batch))).isEqualTo(batch);
+  }
+
+  @Test
   void keepsTheBatchesOfAnInterruptedRestoreThroughTheNextOne() throws IOException {
     List<byte[]> batches = appendBatches(openLog(), 1);
     Files.move(directory.resolve("batches-0"), directory.resolve("batches-0.tmp"));
@@ -248,6 +330,14 @@ class SegmentedBatchLogTest {
     disk.losePower(random);
 
     assertThat(neededDigests).allMatch(new SegmentedBatchLog(disk, null, SEGMENT_BYTES)::contains);
+  }
+
+  private static List<Digest> retryFailedReads(BatchLog log) {
+    List<Digest> digests = new ArrayList<>();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      log.retryFailedRead(digests::add);
+    }
+    return digests;
   }
 
   private List<byte[]> scanPredecessor(BatchLog log, Digest missingDigest) {

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ record ObservedBatchLog(BatchLog delegate, BiConsumer<Digest, byte[]> appendList
   @Override
   public byte @Nullable [] read(Digest digest) {
     return delegate.read(digest);
+  }
+
+  @Override
+  public boolean retryFailedRead(Consumer<Digest> consumer) {
+    return delegate.retryFailedRead(consumer);
   }
 
   @Override

@@ -26,7 +26,7 @@ public final class DiskDevice {
 
   /** An I/O error that a fault has caused. */
   public static final class InjectedIoException extends UncheckedIOException {
-    private InjectedIoException(String message) {
+    InjectedIoException(String message) {
       super(new IOException(message));
     }
   }

@@ -136,6 +136,13 @@ public final class SimulatedDirectory implements Disk {
     }
   }
 
+  /** Starts or ends read errors in the present files whose names start with {@code namePrefix}. */
+  public void setUnreadable(String namePrefix, boolean isUnreadable) {
+    files.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(namePrefix))
+        .forEach(entry -> entry.getValue().setUnreadable(isUnreadable));
+  }
+
   /** Overwrites one random block of each file. */
   public void damageBlocks(SeededRandom random) {
     files.values().forEach(file -> file.damageBlock(random));

@@ -21,6 +21,7 @@ final class SimulatedFile implements DiskFile {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private final Content durable = new Content();
   private Content cached;
+  private boolean isUnreadable;
 
   /**
    * A write, or a truncation to {@code position} if {@code data} is null.
@@ -86,12 +87,14 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public int read(long position, byte[] target, int offset, int length) {
+    checkReadable();
     return cached.readBytes(position, target, offset, length);
   }
 
   /** Like a direct read, it sees the dirty pages, but not those that a failed sync marked clean. */
   @Override
   public boolean readDirect(long position, ByteBuffer target) {
+    checkReadable();
     Content content = unsyncedChanges.isEmpty() ? durable : durable.createCopy();
     unsyncedChanges.forEach(content::applyChange);
     byte[] bytes = new byte[target.remaining()];
@@ -197,6 +200,16 @@ final class SimulatedFile implements DiskFile {
     }
     unsyncedChanges.clear();
     cached = durable.createCopy();
+  }
+
+  void setUnreadable(boolean isUnreadable) {
+    this.isUnreadable = isUnreadable;
+  }
+
+  private void checkReadable() {
+    if (isUnreadable) {
+      throw new DiskDevice.InjectedIoException("Input/output error");
+    }
   }
 
   /** Flips one bit, in the cache and on the disk. */

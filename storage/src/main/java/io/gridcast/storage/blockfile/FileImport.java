@@ -5,6 +5,7 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -25,6 +26,7 @@ public final class FileImport {
 
   private volatile @Nullable BlockFile target;
   private volatile boolean hasEnded;
+  private volatile boolean hasReadError;
 
   public FileImport(FileCatalog catalog, Digest digest) {
     this.catalog = catalog;
@@ -66,13 +68,12 @@ public final class FileImport {
    */
   public void recoverStoredPieces() {
     String name = catalog.getFinalName(digest);
-    BlockFile stored = verifyInPlace(name, UntrustedFile.tryOpen(catalog.getDisk(), name));
+    BlockFile stored = verifyInPlace(name, tryOpenOwnFile(name));
     if (tryUseInPlace(stored)) {
       return;
     }
-    for (String packName : catalog.getPacks().listRecoveredPacks(name)) {
-      if (tryUseInPlace(
-          verifyInPlace(name, UntrustedFile.tryOpenMember(catalog.getPacks(), packName, name)))) {
+    for (String packName : catalog.getPacks().listRecoveredPacks(name, this::recordReadError)) {
+      if (tryUseInPlace(verifyInPlace(name, tryOpenOwnMember(packName, name)))) {
         return;
       }
     }
@@ -80,11 +81,34 @@ public final class FileImport {
     UntrustedFile partial = UntrustedFile.tryOpen(catalog.getDisk(), partialName);
     if (partial != null) {
       partial.close();
-      target =
-          verifyInPlace(partialName, new UntrustedFile(catalog.getDisk().openFile(partialName)));
+      DiskFile writable = catalog.getDisk().openFile(partialName);
+      target = verifyInPlace(partialName, new UntrustedFile(writable, () -> {}));
     }
     if (stored != null) {
-      copyFromFile(() -> UntrustedFile.tryOpen(catalog.getDisk(), name), () -> {});
+      copyFromFile(() -> tryOpenOwnFile(name), () -> {});
+    }
+  }
+
+  /** Returns whether an I/O error may have hidden pieces in the own directory. */
+  public boolean hasReadError() {
+    return hasReadError;
+  }
+
+  /**
+   * Copies the pieces that have become readable in the own directory, which {@code imports} share.
+   * None of their files may be published meanwhile.
+   */
+  public static void rereadStoredPieces(List<FileImport> imports) {
+    imports.get(0).catalog.getPacks().retryUnreadablePacks();
+    imports.forEach(FileImport::copyStoredPieces);
+  }
+
+  private void copyStoredPieces() {
+    hasReadError = false;
+    String name = catalog.getFinalName(digest);
+    copyFromFile(() -> tryOpenOwnFile(name), () -> {});
+    for (String packName : catalog.getPacks().listRecoveredPacks(name, this::recordReadError)) {
+      copyFromFile(() -> tryOpenOwnMember(packName, name), () -> {});
     }
   }
 
@@ -97,7 +121,9 @@ public final class FileImport {
     if (needsPieces() && getPieceCount() <= 1) {
       PackDirectory packs = new PackDirectory(source, catalog.getOptions());
       for (String packName : UntrustedFile.listReadablePacks(packs)) {
-        copyFromFile(() -> UntrustedFile.tryOpenMember(packs, packName, name), onPieceCopied);
+        copyFromFile(
+            () -> UntrustedFile.tryOpen(() -> packs.tryOpenMember(packName, name), () -> {}),
+            onPieceCopied);
       }
     }
   }
@@ -157,6 +183,20 @@ public final class FileImport {
       throw new DamagedStateException("file=" + name + " is missing or does not match its digest");
     }
     catalog.addFile(finishImport());
+  }
+
+  private @Nullable UntrustedFile tryOpenOwnFile(String name) {
+    return UntrustedFile.tryOpen(
+        () -> catalog.getDisk().openImmutableFile(name), this::recordReadError);
+  }
+
+  private @Nullable UntrustedFile tryOpenOwnMember(String packName, String name) {
+    return UntrustedFile.tryOpen(
+        () -> catalog.getPacks().tryOpenMember(packName, name), this::recordReadError);
+  }
+
+  private void recordReadError() {
+    hasReadError = true;
   }
 
   private boolean addWholeFile(byte[] buffer, int offset, int length) {

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.LsmOptions;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,7 +32,10 @@ public final class PackDirectory {
   private final Map<String, OpenPack> openPacks = new HashMap<>();
 
   /** For each member that an earlier process has written, the packs that list it. */
-  private @Nullable Map<String, List<String>> recoveredPackNames;
+  private final Map<String, List<String>> recoveredPackNames = new HashMap<>();
+
+  private final List<String> unreadablePackNames = new ArrayList<>();
+  private boolean isRecovered;
 
   /** A member whose name starts with one of these keeps its pack, although it is not open. */
   private final Set<String> keptPrefixes = ConcurrentHashMap.newKeySet();
@@ -66,25 +70,29 @@ public final class PackDirectory {
     return disk.listFiles().stream().filter(name -> name.startsWith(NAME_PREFIX)).toList();
   }
 
-  /** Returns the packs that listed {@code memberName} at the first call. */
-  synchronized List<String> listRecoveredPacks(String memberName) {
-    if (recoveredPackNames == null) {
-      Map<String, List<String>> packNames = new HashMap<>();
-      for (String packName : listPacks()) {
-        OpenPack pack = tryOpenPack(packName);
-        if (pack != null) {
-          pack.file.close();
-          for (PackIndex.Entry entry : pack.index.entries()) {
-            packNames.computeIfAbsent(entry.name(), unused -> new ArrayList<>()).add(packName);
-          }
-        }
-      }
-      recoveredPackNames = packNames;
+  /**
+   * Returns the packs that listed {@code memberName} at the first call, or at a later retry. It
+   * runs {@code onReadError} if an unreadable one may list it too.
+   */
+  synchronized List<String> listRecoveredPacks(String memberName, Runnable onReadError) {
+    if (!isRecovered) {
+      listPacks().forEach(this::indexRecoveredPack);
+      isRecovered = true;
     }
-    return recoveredPackNames.getOrDefault(memberName, List.of());
+    if (!unreadablePackNames.isEmpty()) {
+      onReadError.run();
+    }
+    return List.copyOf(recoveredPackNames.getOrDefault(memberName, List.of()));
   }
 
-  /** Returns null unless the pack is readable and lists {@code memberName}. */
+  /** Reads again the indexes that {@link #listRecoveredPacks} could not read. */
+  synchronized void retryUnreadablePacks() {
+    List<String> packNames = List.copyOf(unreadablePackNames);
+    unreadablePackNames.clear();
+    packNames.forEach(this::indexRecoveredPack);
+  }
+
+  /** Returns null unless the pack lists {@code memberName}, and throws if it is unreadable. */
   synchronized @Nullable PackMember tryOpenMember(String packName, String memberName) {
     OpenPack pack = openPacks.computeIfAbsent(packName, this::tryOpenPack);
     if (pack == null) {
@@ -144,14 +152,33 @@ public final class PackDirectory {
     isDeletionDisabled = true;
   }
 
+  private void indexRecoveredPack(String packName) {
+    try {
+      for (PackIndex.Entry entry : readEntries(packName)) {
+        recoveredPackNames.computeIfAbsent(entry.name(), unused -> new ArrayList<>()).add(packName);
+      }
+    } catch (UncheckedIOException e) {
+      unreadablePackNames.add(packName);
+    }
+  }
+
   private boolean hasKeptMember(String packName) {
-    OpenPack pack = keptPrefixes.isEmpty() ? null : tryOpenPack(packName);
+    try {
+      return !keptPrefixes.isEmpty()
+          && readEntries(packName).stream()
+              .anyMatch(entry -> keptPrefixes.stream().anyMatch(entry.name()::startsWith));
+    } catch (UncheckedIOException e) {
+      return true; // The error may be transient, and the pack may be the last copy of a member.
+    }
+  }
+
+  private List<PackIndex.Entry> readEntries(String packName) {
+    OpenPack pack = tryOpenPack(packName);
     if (pack == null) {
-      return false;
+      return List.of();
     }
     pack.file.close();
-    return pack.index.entries().stream()
-        .anyMatch(entry -> keptPrefixes.stream().anyMatch(entry.name()::startsWith));
+    return pack.index.entries();
   }
 
   private String writePack(Map<String, byte[]> members, List<Runnable> closers) {
@@ -171,20 +198,22 @@ public final class PackDirectory {
     return packName;
   }
 
+  /** Returns null if the pack is absent or malformed, and throws if it is unreadable. */
   private @Nullable OpenPack tryOpenPack(String packName) {
-    UntrustedFile source =
-        packName.endsWith(FileCatalog.TEMPORARY_SUFFIX)
-            ? null
-            : UntrustedFile.tryOpen(disk, packName);
-    if (source == null) {
+    DiskFile file =
+        packName.endsWith(FileCatalog.TEMPORARY_SUFFIX) ? null : disk.openImmutableFile(packName);
+    if (file == null) {
       return null;
     }
-    PackIndex index = PackIndex.tryRead(source.file(), options);
-    if (index == null) {
-      source.close();
-      return null;
+    PackIndex index = null;
+    try {
+      index = PackIndex.tryRead(file, options);
+      return index == null ? null : new OpenPack(file, index);
+    } finally {
+      if (index == null) {
+        file.close();
+      }
     }
-    return new OpenPack(source.file(), index);
   }
 
   private synchronized void closeMember(String packName, OpenPack pack) {

@@ -5,7 +5,6 @@ import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.LsmOptions;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -35,12 +34,12 @@ record PackIndex(byte[] bytes, List<Entry> entries) {
     return decodeIndex(new Encoder(256).putBytes(body.toBytes()).toBytes(), options);
   }
 
-  /** Returns null if {@code file} is unreadable or no pack. */
+  /** Returns null if {@code file} is no pack, and throws if it is unreadable. */
   static @Nullable PackIndex tryRead(DiskFile file, LsmOptions options) {
     try {
       int bodyBytes = new Decoder(readStart(file, Integer.BYTES)).getBoundedInt("bytes", MAX_BYTES);
       return decodeIndex(readStart(file, Integer.BYTES + bodyBytes), options);
-    } catch (MalformedDataException | UncheckedIOException e) {
+    } catch (MalformedDataException e) {
       return null;
     }
   }

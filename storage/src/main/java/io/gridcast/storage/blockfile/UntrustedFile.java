@@ -9,22 +9,28 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A file that may be damaged, unreadable or hostile. What cannot be verified counts as absent. */
-record UntrustedFile(DiskFile file) implements AutoCloseable {
+/**
+ * A file that may be damaged, unreadable or hostile. What cannot be verified counts as absent.
+ *
+ * @param onReadError runs if that is for an I/O error, which may be transient
+ */
+record UntrustedFile(DiskFile file, Runnable onReadError) implements AutoCloseable {
   static @Nullable UntrustedFile tryOpen(Disk disk, String name) {
-    try {
-      DiskFile file = disk.openImmutableFile(name);
-      return file == null ? null : new UntrustedFile(file);
-    } catch (UncheckedIOException e) {
-      return null;
-    }
+    return tryOpen(() -> disk.openImmutableFile(name), () -> {});
   }
 
-  static @Nullable UntrustedFile tryOpenMember(PackDirectory packs, String packName, String name) {
-    DiskFile member = packs.tryOpenMember(packName, name);
-    return member == null ? null : new UntrustedFile(member);
+  static @Nullable UntrustedFile tryOpen(
+      Supplier<@Nullable DiskFile> opener, Runnable onReadError) {
+    try {
+      DiskFile file = opener.get();
+      return file == null ? null : new UntrustedFile(file, onReadError);
+    } catch (UncheckedIOException e) {
+      onReadError.run();
+      return null;
+    }
   }
 
   static List<String> listReadablePacks(PackDirectory packs) {
@@ -39,6 +45,7 @@ record UntrustedFile(DiskFile file) implements AutoCloseable {
     try {
       return BlockDigests.tryRead(options, file, digest);
     } catch (UncheckedIOException e) {
+      onReadError.run();
       return null;
     }
   }
@@ -68,6 +75,7 @@ record UntrustedFile(DiskFile file) implements AutoCloseable {
       file.readForRecovery(position, target);
       return true;
     } catch (UncheckedIOException e) {
+      onReadError.run();
       return false;
     }
   }

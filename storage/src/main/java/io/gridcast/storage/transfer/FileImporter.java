@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ final class FileImporter {
   /** All members stage a snapshot at once, so no quorum avoids the disks that it keeps busy. */
   private static final int MAX_STAGING_TASKS = 1;
 
+  private static final long REREAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final TransferContext context;
   private final PieceQueue queue = new PieceQueue();
   private final PeerFetcher peers;
@@ -38,6 +41,7 @@ final class FileImporter {
   private final PredecessorCopier copier;
   private boolean isFetching;
   private int stagedFileCount;
+  private long nextRereadNanos = Long.MIN_VALUE;
 
   FileImporter(TransferContext context) {
     this.context = context;
@@ -88,6 +92,7 @@ final class FileImporter {
         streamPendingFiles()
             .filter(PendingFile::isUnsupplied)
             .forEach(pending -> pending.target.onFileUnsupplied());
+        rereadUnsuppliedFiles(nowNanos);
       }
       return nowNanos + PeerFetcher.TICK_NANOS;
     }
@@ -101,6 +106,30 @@ final class FileImporter {
 
   void closeFiles() {
     streamPendingFiles().forEach(pending -> pending.file.closePartialFile());
+  }
+
+  /** A read error may be transient, and the own directory may hold the last copy of a file. */
+  private void rereadUnsuppliedFiles(long nowNanos) {
+    if (nowNanos < nextRereadNanos) {
+      return;
+    }
+    List<PendingFile> files = streamPendingFiles().filter(PendingFile::needsReread).toList();
+    if (files.isEmpty()) {
+      return;
+    }
+    nextRereadNanos = Long.MAX_VALUE;
+    files.forEach(pending -> pending.stage = Stage.VERIFYING);
+    verifiers.execute(
+        () -> {
+          FileImport.rereadStoredPieces(files.stream().map(pending -> pending.file).toList());
+          context
+              .mailbox()
+              .postAction(
+                  endNanos -> {
+                    nextRereadNanos = endNanos + REREAD_INTERVAL_NANOS;
+                    files.forEach(PendingFile::resumeFetching);
+                  });
+        });
   }
 
   private Stream<PendingFile> streamPendingFiles() {
@@ -158,6 +187,16 @@ final class FileImporter {
       return missingPieces.values().stream().anyMatch(MissingPiece::isUnsupplied);
     }
 
+    boolean needsReread() {
+      return stage == Stage.FETCHING && file.hasReadError() && isUnsupplied();
+    }
+
+    void resumeFetching() {
+      stage = Stage.FETCHING;
+      updatePieces();
+      discardIfUnneeded();
+    }
+
     void discardIfUnneeded() {
       if (stage == Stage.FETCHING && !target.getMissingFiles().contains(file.getDigest())) {
         stopFetching();
@@ -197,10 +236,8 @@ final class FileImporter {
     }
 
     private void startFetching() {
-      stage = Stage.FETCHING;
       isStoredLocally = file.isComplete();
-      updatePieces();
-      discardIfUnneeded();
+      resumeFetching();
       if (mayBeOnHost()) {
         copier.addFile(file, this::updatePieces);
       }

@@ -14,6 +14,8 @@ import io.gridcast.storage.transfer.TestCluster.Replica;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A checkpoint of 12 groups with 830 rows of 200 bytes each, which is one file. */
 class PackTest {
@@ -59,6 +61,22 @@ class PackTest {
     cluster.runFor(SECOND);
     peer.kill();
     assertHasRows(cluster.restoreReplica(0, disk, checkpoint));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000}) // In the index, and in a member.
+  void restoreContinuesAfterATransientReadError(int position) {
+    disk.failReads(packName, position);
+    cluster.startReplica(1, new MemoryDisk(), null, checkpoint); // It lacks every file.
+    Replica restarted = cluster.startReplica(0, disk, null, checkpoint);
+    cluster.runFor(10 * SECOND);
+    assertThat(restarted.shard.isRestored()).isFalse();
+
+    disk.failReads(packName, -1);
+    cluster.runFor(5 * SECOND);
+
+    assertThat(restarted.shard.isRestored()).isTrue();
+    assertHasRows(restarted);
   }
 
   @Test
