@@ -92,7 +92,7 @@ final class CommandRefusals {
   }
 
   private static boolean mayStillOperate(CommandState state, Message message) {
-    return state.claimed()
+    return Commands.mayBeClaimed(state, message)
         && (state.result() == null
             || (state.result().status() == CommandResult.Status.UNKNOWN
                 && message.timestampMicros() < state.issued().expiryMicros()));

@@ -141,12 +141,18 @@ final class Commands {
     return issued.expiryMicros() - issued.command().lifetimeMillis() * 1000L;
   }
 
+  /** A new epoch may have withdrawn a claim, as a restore, a truncation and a forced start do. */
+  static boolean mayBeClaimed(CommandState state, Message message) {
+    return state.claimed()
+        || (state.refusal().isEmpty()
+            && computeIssuedMicros(state.issued()) < message.epochMicros());
+  }
+
   static CommandClaim.Status decideClaim(CommandState state, Message message, StateReader reader) {
     if (state.result() != null || !state.refusal().isEmpty()) {
       return CommandClaim.Status.COMPLETED;
     }
-    // A new epoch may have withdrawn a claim, as a restore, a truncation and a forced start do.
-    if (state.claimed() || computeIssuedMicros(state.issued()) < message.epochMicros()) {
+    if (mayBeClaimed(state, message)) {
       return CommandClaim.Status.ALREADY_CLAIMED;
     }
     return hasExpired(state.issued(), message, reader)

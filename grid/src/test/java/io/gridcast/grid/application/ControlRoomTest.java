@@ -9,6 +9,7 @@ import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.AlarmShelving;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.Evidence;
@@ -165,6 +166,26 @@ class ControlRoomTest extends ConnectionFixture {
     }
     assertThatThrownBy(() -> new TagSet(INDEX, POINT, "crew", LONGEST_OPERATOR + "o"))
         .hasMessageContaining("operatorBytes=65");
+  }
+
+  @Test
+  void receiptNamesCommandsWhoseClaimsANewEpochMayHaveWithdrawn() {
+    GridEvent.CommandIssued waiting = sendCommand(POINT);
+    GridEvent.CommandIssued unknown = sendCommand(POINT);
+    GridEvent.CommandIssued succeeded = sendCommand(POINT);
+    group.applyUpdate(CONSOLE, new CommandCancellation(sendCommand(POINT), ""));
+    group.epochMicros = group.advanceTime(1);
+    group.applyUpdate(SUBSTATION, new CommandResult(unknown, CommandResult.Status.UNKNOWN, ""));
+    group.applyUpdate(SUBSTATION, new CommandResult(succeeded, CommandResult.Status.SUCCEEDED, ""));
+    sendCommand(POINT);
+
+    TagSet.Receipt receipt = setTag(POINT);
+
+    assertThat(receipt.claimedCommandNumbers())
+        .containsExactly(waiting.commandNumber(), unknown.commandNumber());
+    assertThat(receipt.refusedCount()).isEqualTo(1);
+    group.advanceTime(unknown.expiryMicros() - group.epochMicros);
+    assertThat(setTag(POINT).claimedCommandNumbers()).containsExactly(waiting.commandNumber());
   }
 
   @Test
