@@ -735,6 +735,9 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [The first restart after `key rotate --cell` counted as a reboot](bugs/restart-after-rotation-counts-as-reboot.md)
 - [A second rotation of the control key could cut a host off](bugs/second-control-rotation-cuts-host-off.md)
 - [Timers of a verified application fired out of order](bugs/timers-fire-out-of-order.md)
+- [Data stayed missing after a transient read error had ended](bugs/failed-read-is-never-repeated.md)
+- [A transient read error could delete a move's staged files](bugs/unreadable-pack-is-deleted.md)
+- [`tag set` omitted a command whose claim a truncation had withdrawn](bugs/tag-omits-command-of-earlier-epoch.md)
 - [A passing read error let a replica overwrite committed batches](bugs/transient-read-error-erases-batches.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
 - [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)

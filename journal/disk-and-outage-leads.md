@@ -18,6 +18,20 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 | A hostile predecessor restarts its successor, postpones a report, or leaves junk. | Read again, and not run. Each [remainder](bugs/predecessor-delays-successor.md) delays only the hostile slot's own rebuild, and ends with the predecessor at its exposure bound. |
 | Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
 
+## Transient read errors
+
+Each handler of an I/O error in the modules `storage`, `replica`, `wormhole` and `host` was listed, and those that read stored data were read.
+
+| where an error counts as absence | result |
+| --- | --- |
+| a pack, before its deletion | Reproduced and [fixed](bugs/unreadable-pack-is-deleted.md). |
+| the batch log's reads, scan, compaction and listing; state files and packs in a restore | Reproduced and [fixed](bugs/failed-read-is-never-repeated.md). |
+| a state file, while it is served or scrubbed | Ruled out: the error is not taken for absence, and ends the replica. |
+| the directory that a rebuild replaced | True by reading, and unchanged. Nothing is written there, but it is searched once for each missing batch or file, until the next start. It may be hostile, and a repeated search could then withhold `data_missing` for ever. |
+| a file whose inode is unreadable | True by reading. It counts as absent until the next start, except a segment whose name is needed. |
+| a block of the cell log | True by reading, and unchanged: the host counts as a lost disk, and writes the block again. Up to 3 hosts are within the bound. An error in the same last write on 4 hosts, at one restart, was not tried. |
+| `replicas/watermark` | True by reading, and unchanged. The file is deleted and written again. That hides a restored cell log only if the error hits the first start after the restore. |
+
 ## Seeds 16176 and 35379
 
 Both reported an epoch that began behind the true time, by 3.478 s and by 300.2 s. In both, all machines were suspended

@@ -409,3 +409,43 @@ in 2 of 2 runs, and six of the gateway, which precede [its redesign](gateway-pip
 **Still unexplained.** No first start had silent hosts. Whether the stopped shard shares a cause with the earlier cell that lacked 7 active members is unknown.
 
 A further 1,000 seeds passed. The lies were rare because a bug of the harness crashed the liars. Once that was fixed, one run without host faults passed beside 68,406 lies.
+
+## Runs of a9588cd6
+
+An independent tester (a model) extended the [history check](../experiments/finds/core/history/README.md), and ran it with 2 hostile hosts unless stated.
+Latency was not judged: the load average was over 130.
+
+| seed | workload and faults | calls | faults | lies | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 201 | XFS, mixed faults, moves, restore | 520,346 | 25 | 1.65 M | pass |
+| 202 | hostile clients, tampering, replayed orders, rollout, rotations, moves, 3 slow disks | 236,126 | 27 | 1.20 M | 3 violations, all of the rule on `client add` below. **One shard stayed at `rollout_halted`, which is not traced.** |
+| 203 | timers (14,304 firings), truncations | 37,248 | | 1.35 M | pass |
+| 204 | XFS, no hostile host, deleted state and power-off | 142,639 | 20 | | only `move-exits-at-early-restart` |
+| 205 | 31 switches to proposals, power failures | 455,863 | 18 | 0.84 M | pass |
+| 206 | extension, hostile clients, power-off at an adoption | 33,634 | 20 | 0.62 M | only `move-exits-at-early-restart` |
+| 207 | timers, rollback, forced start, restore | 16,659 | | 0.91 M | pass |
+| 208 | | | | | none: the machine ran out of memory |
+
+**Negative controls.** 3 hostile hosts gave 6,473 violations in 211,245 calls. `--hide-losses` gave 1,094.
+
+**Not covered.** An expiring command with `--application`, stolen keys against leases, and `replay`.
+
+### The second reading of the changed rules
+
+Another model compared each change with the promises and the first review.
+
+| change | verdict |
+| --- | --- |
+| A command may be refused as "revoked" while `client add` runs. | Accepted; no promise is broken. `add` revokes the old bundle at once (K2), before it issues the new one, and a revoked substation's commands are refused (G4). The refusal is true, and has no effect. `rotate` still permits none. A new mutation refuses a command just after `add`. |
+| A claim gets `expired` only past its expiry, and not after a reboot. | Stricter. `run-upgrade` keeps the earlier rule until its rollout, since 0.4.0 answers `expired`; that exemption was not run. |
+| `already_claimed` across a cold start | It is the manual's present rule. |
+| A hostile client's events are exempt from `integrity`. | **Too lax:** that covered every higher substation number, also without hostile clients. It now covers only those clients. |
+| A change of history needs a recent withdrawal in its group. | Stricter, except between a withdrawal's start and its first loss. Both the old and the new condition now apply. |
+| `false_expiry`, `false_refusal`, membership, losses for each group, and the new attacks and faults | They only add requirements. `false_refusal` and membership have no mutation. |
+
+The reader relaxed one rule, which no second reader has checked: across a cold start a tag's receipt [may name unclaimed commands](bugs/tag-omits-command-of-earlier-epoch.md).
+Clients cannot see an epoch, so the checker does not require it; a unit test does.
+
+The merged check then ran on the fixes of transient read errors and of that receipt. Seed 209, with hostile clients, moves, a revocation and 5 power failures, passed with 25,149 calls, 14 faults and 0.32 M lies.
+Its self-test first detected 62 of 63 mutations: `corrupt_payload` had chosen a hostile client's event, and now skips those.
+It then detected all 63. `run-branches` passed seed 210, without a hostile host, with 9,152 calls and a truncation of a move's source.

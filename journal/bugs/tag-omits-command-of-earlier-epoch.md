@@ -1,6 +1,6 @@
 # `tag set` omitted a command whose claim a truncation had withdrawn
 
-**Found by.** An independent tester (a model), from reading. A unit test reproduced it.
+**Found by.** An independent tester (a model), from reading. A unit test reproduced it. With the fix, a real cell named such commands after power failures.
 
 **How it showed.** After a new epoch, `cancel` said that an earlier command "may have been carried out". `tag set` on its point named no command, and exited with 0.
 

@@ -28,6 +28,7 @@ CLIENT_NODE = HOST_COUNT
 CONSOLE_COUNT = 6
 START_MARKER = "--- start"
 DISK_BYTES = 3 << 30
+# XFS_IOC_GOINGDOWN has the same number and flags.
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 os.environ["PATH"] += ":/usr/sbin:/sbin"
@@ -54,6 +55,8 @@ class CellSettings:
     attacks: str = "LIE"
     seed: int = 1
     application: str = "grid"
+    has_hostile_clients: bool = False
+    file_system: str = os.environ.get("FILE_SYSTEM", "ext4")
 
 
 def capture_command(*arguments: object, timeout_s: float = 300, text: str = "") -> subprocess.CompletedProcess[str]:
@@ -195,7 +198,7 @@ class Cell:
         shutil.copytree(self.checkout / "target/launcher/current/lib", self.directory / "product/lib")
         shutil.copy(self.checkout / "gridcast", self.launcher)
         run_command("gcc", "-O2", "-shared", "-fPIC", "-o", self.directory / "clock_step.so", TOOL_DIRECTORY / "clock_step.c")
-        if self.settings.hostile_hosts:
+        if self.settings.hostile_hosts or self.settings.has_hostile_clients:
             class_directory, java_bin = self.directory / "hostile-classes", find_java_home() / "bin"
             sources = (TOOL_DIRECTORY / "hostile").glob("*.java")
             run_command(java_bin / "javac", "-proc:none", "-cp", self._get_hostile_class_path(), "-d", class_directory, *sources)
@@ -227,7 +230,7 @@ class Cell:
         lines = [
             f"groups = {settings.group_count}",
             f"shards = {settings.shard_count}",
-            f"substations = {settings.group_count * settings.substations_per_group}",
+            f"substations = {settings.group_count * (settings.substations_per_group + settings.has_hostile_clients)}",
             f"consoles = {CONSOLE_COUNT}",
             f"groups_per_console = {settings.group_count}",
             "[recovery]",
@@ -303,12 +306,17 @@ class Cell:
         self._get_disk_file(host).unlink(missing_ok=True)
         with self._get_disk_file(host).open("wb") as disk_file:
             disk_file.truncate(DISK_BYTES)
+        if self.settings.file_system == "xfs":
+            run_command("mkfs.xfs", "-q", self._get_disk_file(host))
+            self._mount_disk(host)
+            return
         run_command("mkfs.ext4", "-q", "-b", "4096", "-N", "8192", "-J", "size=16", self._get_disk_file(host))
         self._mount_disk(host)
         (self.get_host_directory(host) / "lost+found").rmdir()
 
     def _mount_disk(self, host: int) -> None:
-        run_command("mount", "-o", "loop,discard", self._get_disk_file(host), self.get_host_directory(host))
+        options = "loop,discard" + ",nouuid" * (self.settings.file_system == "xfs")
+        run_command("mount", "-o", options, self._get_disk_file(host), self.get_host_directory(host))
 
     def _unmount_disk(self, host: int) -> None:
         for _ in range(30):

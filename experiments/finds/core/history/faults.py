@@ -52,6 +52,8 @@ HOST_FAULTS = (
     "slow_down_disks",
     "fail_disks",
     "delete_files",
+    "delete_all_files_and_power_off",
+    "slow_down_three_disks",
     "corrupt_files",
     "kill_hosts_between_key_copies",
     "kill_cell_during_move",
@@ -585,6 +587,28 @@ class FaultInjector:
             path.unlink(missing_ok=True)
         self._sleep_between(3, 6)
         return f"{hosts=}"
+
+    def delete_all_files_and_power_off(self) -> str:
+        """Deletes files or directories under all running hosts. The power fails once D8's limit, plus a margin, has passed."""
+        patterns = {"replicas/shard-*/*": 6, "wormhole/*": 6, "replicas/shard-*": 30, "replicas": 30, "wormhole": 6, "": 30}
+        pattern = self._random.choice(list(patterns))
+        for host in ALL_HOSTS:
+            self._cell.save_logs(host)
+        for host in ALL_HOSTS:
+            state_directory = self._cell.get_mount_point(host) / "state"
+            capture_command("rm", "-rf", "--one-file-system", *(state_directory.glob(pattern) if pattern else [state_directory]))
+        time.sleep(patterns[pattern])
+        self.inject_fault("power_off_cell")
+        return f"{pattern=}"
+
+    def slow_down_three_disks(self) -> str:
+        """Makes the syncs of 3 correct hosts take up to 3 s, for 30 s."""
+        hosts, deadline = self._random.sample(self._cell.correct_hosts, 3), time.monotonic() + 30
+        maximum_s = self._random.choice([0.5, 1, 3])
+        while time.monotonic() < deadline:
+            with self._freeze_file_systems(hosts):
+                self._sleep_between(0.25, maximum_s)
+        return f"{hosts=} {maximum_s=}"
 
     def corrupt_files(self) -> str:
         """Overwrites random blocks of 2 hosts' running replicas, and then kills every replica."""

@@ -115,6 +115,8 @@ public final class BranchRecorder {
 
   private static final class Sender {
     record Basis(long id, MessagePosition position) {}
+    /** A recent result of any sender of each group. */
+    static final Map<Integer, Basis> LAST_BASES = new ConcurrentHashMap<>();
     final long senderId = LAST_ID.incrementAndGet();
     final GroupClient client;
     final int group;
@@ -130,6 +132,8 @@ public final class BranchRecorder {
     void sendMessage() {
       long id = LAST_ID.incrementAndGet(), invokeMicros = System.nanoTime() / 1000;
       Basis basis = !bases.isEmpty() && RANDOM.nextInt(3) == 0 ? bases.get(Math.max(0, bases.size() - 1 - RANDOM.nextInt(RANDOM.nextBoolean() ? 2 : 200))) : null;
+      Basis groupBasis = LAST_BASES.get(group);
+      basis = groupBasis != null && RANDOM.nextInt(6) == 0 ? groupBasis : basis;
       SendOptions options = RANDOM.nextInt(4) == 0
           ? SendOptions.DEFAULT.withExpiry(java.time.Duration.ofSeconds(90)).withTimeout(java.time.Duration.ofSeconds(100)) : SendOptions.DEFAULT;
       options = basis == null ? options : options.withBasis(basis.position);
@@ -144,6 +148,9 @@ public final class BranchRecorder {
           MessagePosition position = result.position();
           writeLine("result", group, id, "ok", position.logIndex(), position.timestampMicros(), position.historyNumber());
           bases.add(new Basis(id, position));
+          if (RANDOM.nextInt(40) == 0) {
+            LAST_BASES.put(group, new Basis(id, position));
+          }
         } else {
           Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
           boolean isUnsent = cause instanceof RequestTimeoutException timeout && !timeout.wasSent();

@@ -9,6 +9,9 @@ from pathlib import Path
 
 NOT_APPLIED_OUTCOMES = {"RejectedException", "ExpiredException", "HistoryChangedException", "Unsent", "OverloadedException", "RevokedException"}
 UNKNOWN_OUTCOMES = {"RequestTimeoutException", "OutcomeUnknownException"}
+WITHDRAWALS = ("truncate_shards", "force_start", "roll_back_hosts", "restore_groups", "truncate_source_shard")
+# A slow listener sleeps for up to 20 s in a call.
+LISTENER_DELAY_US = 25_000_000
 MAX_TIMER_DELAY_US = 2_000_000
 
 
@@ -18,7 +21,9 @@ def read_records(directory):
 
 
 def check_group(group, rows, faults, notes):
-    losses = [(fault["start_s"] * 1e6, fault["end_s"] * 1e6) for fault in faults if fault["name"] == "withdrawn_period"]
+    periods = [fault for fault in faults if fault["name"] == "withdrawn_period"]
+    periods = [item for item in periods if not item["parameters"] or group in item["parameters"].removeprefix("groups=").split(",")]
+    losses = [(fault["start_s"] * 1e6, fault["end_s"] * 1e6) for fault in periods]
     # After two fallbacks the runbook gives up all that follows the checkpoint, from the agreed time that the command prints.
     fallbacks = [
         (datetime.fromisoformat(match).timestamp() * 1e6 - 1, fault["end_s"] * 1e6)
@@ -26,6 +31,9 @@ def check_group(group, rows, faults, notes):
         for match in re.findall(r"checkpointIndex=\d+\\n[^\\]*gives up [^\\]* since (\S+Z)", fault["parameters"])
         if fault["parameters"].count("ointIndex=") >= 2
     ]
+    withdrawals = [(fault["start_s"] * 1e6, fault["end_s"] * 1e6) for fault in faults if fault["name"] in WITHDRAWALS]
+    withdrawals = [(start_us, end_us) for start_us, end_us in withdrawals if any(start_us < loss[1] <= end_us for loss in losses)]
+    fallbacks = [(since_us, end_us) for since_us, end_us in fallbacks if any(end_us == item[1] for item in withdrawals)]
     rows = [row for row in rows if row[2:3] == [group]]
     calls = {row[3]: row for row in rows if row[1] == "invoke"}
     results = {row[3]: row for row in rows if row[1] == "result"}
@@ -51,7 +59,9 @@ def check_group(group, rows, faults, notes):
             elif kind != "resume":
                 notes[f"{kind} {stream} {row[7][:75] if kind == 'failure' else ''}"] += 1
                 if kind in ("history_change", "failure"):
-                    is_explained = any(start_us < time_us for start_us, _ in losses) and (kind != "failure" or "InvalidCursor" in row[7])
+                    is_withdrawn = any(start_us < time_us and last_change_us - LISTENER_DELAY_US < end_us for start_us, end_us in withdrawals)
+                    is_withdrawn = is_withdrawn and any(start_us < time_us for start_us, _ in losses)
+                    is_explained = is_withdrawn and (kind != "failure" or "InvalidCursor" in row[7])
                     if not is_explained:
                         yield "false_history_change", str(row)
                     if kind == "failure" and previous and stream != "OUTBOX":
@@ -59,6 +69,7 @@ def check_group(group, rows, faults, notes):
                 if kind == "gap" and stream != "OUTBOX":
                     yield "gap", str(row)
                 previous, expected_sequence, segment = None, sequence, []
+                last_change_us = last_change_us if kind == "gap" else time_us
         if name.startswith("final") and len(segment) >= len(final_branches.get(stream, ())):
             final_branches[stream] = segment
         if stream != "OUTBOX":
@@ -105,6 +116,10 @@ def check_group(group, rows, faults, notes):
             yield "failed_messages", f"{result} {events}"
         if events and call[5] != "0" and not is_ancestor(call[5], events[0]):
             yield "basis", f"{call} {events} has the withdrawn basis {results[call[5]]}"
+        if outcome == "HistoryChangedException":
+            since_us = int(calls.get(call[5], call)[0])
+            if not any(start_us < int(result[0]) and since_us < end_us for start_us, end_us in withdrawals):
+                yield "false_refusal", f"{call} {result} has no withdrawal since {calls.get(call[5])}"
         if outcome != "ok":
             continue
         if events and tuple(result[5:7]) not in [event[1:3] for event in events]:

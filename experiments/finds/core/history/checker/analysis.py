@@ -97,7 +97,7 @@ class GroupAnalysis:
         self.model = GridModel(self.may_span_epochs, history.is_verified)
         self._log_indexes = [event.log_index for event in self.messages]
         for event in self.messages:
-            if event.kind != "stop_result":
+            if event.kind not in ("stop_result", "hostile"):
                 self.events_by_identity.setdefault(get_event_identity(event), []).append(event)
             self.model.apply_event(event, self.calls_by_id.get(event.call_id))
         for call in self.updates:
@@ -146,6 +146,11 @@ class GroupAnalysis:
         """Returns whether a cold start, which can begin an epoch, may lie between the two calls."""
         return any(start_us < later.complete_us and earlier.invoke_us < end_us for start_us, end_us in self.cold_starts)
 
+    def spans_reboot(self, earlier: Call, later: Call) -> bool:
+        """Returns whether all hosts rebooted between the acknowledgement of earlier and the invocation of later."""
+        reboots = (fault for fault in self.faults if fault.name.startswith("power_off_cell"))
+        return earlier.outcome == "ok" and any(earlier.complete_us < item.start_us and item.end_us < later.invoke_us for item in reboots)
+
     def get_log_range(self, log_index: int) -> PositionRange:
         """Returns the positions between the last event of an earlier log entry and the first of a later one."""
         first = bisect.bisect_left(self._log_indexes, log_index)
@@ -188,6 +193,10 @@ class GroupAnalysis:
             return bool(is_claimed) or self.may_span_epochs(self.model.commands[call.substation, call.key].call, call)
         if "has claimed it" in call.error:
             return bool(is_claimed)
+        # Release 0.4.0 answers `expired` for each unclaimed command of an earlier epoch.
+        if call.operation == "claim" and not any(item.name == "released_rules" and call.invoke_us < item.end_us for item in self.faults):
+            command = self.model.commands[call.substation, call.key]
+            return not is_claimed and call.agreed_us >= command.expiry_us and not self.spans_reboot(command.call, call)
         return not is_claimed and self._has_expired(self.model.commands[call.substation, call.key], call)
 
     def _explains_tag_rejection(self, call: Call, tags: Reply) -> bool:

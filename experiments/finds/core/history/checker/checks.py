@@ -21,6 +21,7 @@ MIN_RETAINED_STREAM_BYTES = 5 << 20
 OUTBOX_CAPACITY = 256
 # A recorder that is short of CPU runs callbacks seconds late, which is not the product's failure.
 TIMEOUT_TOLERANCE_US = 20_000_000
+MAX_EARLY_EXPIRY_US = 3_000_000
 MOVE_TIMEOUT_US = 120_000_000
 
 
@@ -468,6 +469,22 @@ def check_expired_delivery(analysis: GroupAnalysis) -> Iterator[str]:
                     yield f"{event} was delivered as live {excess_us / 1000:.0f} ms after its expiry"
 
 
+def check_false_expiry(analysis: GroupAnalysis) -> Iterator[str]:
+    """A command reaches onExpired only near or after its expiry, or across a cold start.
+
+    The client's upper bound on the agreed time is as wide as a round trip, so deliveries within 30 s of a fault are exempt.
+    """
+    windows = [(item.start_us, item.end_us + 30_000_000) for item in analysis.faults if item.name not in PASSIVE_FAULTS]
+    for subscription in analysis.subscriptions:
+        for event in subscription.events if subscription.stream == "OUTBOX" else ():
+            call = analysis.calls_by_id.get(event.call_id)
+            if event.kind == "command" and event.is_expired and call:
+                remaining_us = call.invoke_us + call.lifetime_ms * 1000 - event.receive_us
+                is_exempt = any(start_us < event.receive_us and call.invoke_us < end_us for start_us, end_us in windows + analysis.cold_starts)
+                if remaining_us > MAX_EARLY_EXPIRY_US and not is_exempt:
+                    yield f"{event} was delivered as expired {remaining_us // 1000} ms before the expiry of {call}"
+
+
 def check_reboot_expiry(analysis: GroupAnalysis) -> Iterator[str]:
     """After all hosts have rebooted, no claim of an earlier command is granted."""
     reboots = [fault for fault in analysis.faults if fault.name.startswith("power_off_cell")]
@@ -516,10 +533,13 @@ def check_call_termination(analysis: GroupAnalysis) -> Iterator[str]:
 
 
 def may_be_revoked(analysis: GroupAnalysis, call: Call) -> bool:
-    """Returns whether call overlaps the time from a `client revoke` of its substation to the end of the next successful `client add`."""
+    """Returns whether call overlaps the time from a revocation of its substation to the end of the next successful `client add`.
+
+    `client add` itself revokes the earlier bundle before it announces the new one, so G4 permits a refusal while it runs.
+    """
     commands = analysis.list_client_commands(f"substation-{call.substation}")
-    for revocation in (item for item in commands if " revoke " in item.parameters and item.start_us < call.complete_us):
-        additions = (item for item in commands if item.parameters.endswith(" add 0") and item.start_us > revocation.start_us)
+    for revocation in (item for item in commands if item.start_us < call.complete_us):
+        additions = (item for item in commands if item.parameters.endswith(" add 0") and item.start_us >= revocation.start_us)
         if call.invoke_us < min((item.end_us for item in additions), default=math.inf):
             return True
     return False
@@ -674,6 +694,7 @@ CHECKS: dict[str, Check] = {
         check_revocation,
         check_early_expiry,
         check_grant_delivery,
+        check_false_expiry,
         check_reboot_expiry,
         check_session_order,
         check_real_time_order,

@@ -106,7 +106,7 @@ def apply_multicast_twice(analysis: GroupAnalysis) -> None:
 
 @register_mutation("integrity")
 def corrupt_payload(analysis: GroupAnalysis) -> None:
-    for copy in list_copies(analysis, choose_middle(analysis.messages)):
+    for copy in list_copies(analysis, choose_middle(event for event in analysis.messages if event.kind != "hostile")):
         copy.digest ^= 1
 
 
@@ -441,6 +441,14 @@ def reject_command_to_rotated_substation(analysis: GroupAnalysis) -> None:
     add_rotations(analysis, f"substation-{call.substation}")
 
 
+@register_mutation("rejections")
+def reject_command_after_client_add(analysis: GroupAnalysis) -> None:
+    commands = (call for call in list_calls(analysis, "command") if not analysis.list_client_commands(f"substation-{call.substation}"))
+    call = choose_middle(commands)
+    call.outcome, call.error = "rejected", "the substation is revoked"
+    analysis.faults.append(Fault("client_command", f"substation-{call.substation} add 0", call.invoke_us - 2, call.invoke_us - 1))
+
+
 @register_mutation("call_termination")
 def block_load_generator(analysis: GroupAnalysis) -> None:
     """One call blocks for 300 s, and delays all later ones."""
@@ -467,6 +475,16 @@ def alter_grant_expiry(analysis: GroupAnalysis) -> None:
 def fail_move_early(analysis: GroupAnalysis) -> None:
     parameters = f"group={analysis.group} source_shard=0 shard=0 exit_code=2 is_signalled=False first_attempt_us=1"
     analysis.faults.append(Fault("move_command", parameters, 0, 1))
+
+
+@register_mutation("false_expiry")
+def expire_live_command(analysis: GroupAnalysis) -> None:
+    analysis.faults.clear()
+    for subscription in (item for item in analysis.subscriptions if item.stream == "OUTBOX"):
+        for event in (event for event in subscription.events if event.kind == "command"):
+            event.is_expired = True
+            if call := analysis.calls_by_id.get(event.call_id):
+                call.lifetime_ms = 600_000
 
 
 def is_outage_reported(history: History, group: GroupHistory) -> bool:

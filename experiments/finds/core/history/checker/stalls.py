@@ -10,7 +10,7 @@ BUCKET_US = 250_000
 # These faults do not disturb the links or processes for their whole window.
 PASSIVE_FAULTS = frozenset({"recovery", "roll_out_image", "client_command", "revoke_client", "order_rebuild", "step_clocks"})
 PASSIVE_FAULTS |= {"move_group", "move_command", "back_up_groups", "backup_command", "add_group", "command_failure", "rotation_command"}
-PASSIVE_FAULTS |= {"rotate_client_key", "rotate_wormhole_key", "rotate_control_key", "add_authority_key"}
+PASSIVE_FAULTS |= {"rotate_client_key", "rotate_wormhole_key", "rotate_control_key", "add_authority_key", "released_rules"}
 # A client replaces a silent link after 26 s.
 MAX_STALL_US = 30_000_000
 
