@@ -1,13 +1,22 @@
 # After a truncation or a rollback, `cancel N` can stop another command
 
-**Open.** An independent tester (a model) found it on a real cell, with the script `numbers-repeat-after-truncation`.
+An independent tester (a model) found it on a real cell, with the script `numbers-repeat-after-truncation`. Fixed for a truncation, and **open** for a forced start and for restored disks.
 
 **How it shows.** An operator has seen command 1. A truncation withdraws it, and the next command gets that number. `cancel 1` stops the new one, if that is still waiting. Claims and results carry an expiry and a checksum, and are safe.
 
-**Cause.** A command's number takes its base only from a restore.
+**Cause.** A command's number took its base only from a restore.
 
-**Tried.** With [the base of tags and occurrences](numbers-repeat-after-truncation.md), `Numbering.createCommandNumber` is unneeded, and a real cell repeated no number after restored disks.
-But the numbers then jump at every upgrade and power failure. `UpgradeIT`, the audit's `AnswerChecker` and `CommandLoad`, and the history check all require that they count on.
-`HistoryChangeIT` and the audit's command scenario need a repeated number to test the claims. The change was undone, since those fault tests need replacements that are as strict.
+**Fix.** No entry names a truncation, but it is recognizable: its epoch is the time of its own record, in which it also commits views. A cold start reads the clock again for its first record, after it has hashed and queued a file.
+Under the revised rules a group stores the times of its last 16 truncations, and `getRestoreMicros` includes the last one before the call's epoch. The wormhole and its log are unchanged.
 
-**Test.** `RestoredNumbersTest.truncationRepeatsNoCommandNumber` is expected to fail.
+**Cost.** One row, and numbers of 16 digits after a truncation. A cold start whose two readings fell into one microsecond would make the numbers jump too. The simulator's do.
+
+**Tried and undone.** With [the base of tags and occurrences](numbers-repeat-after-truncation.md), a real cell repeated no number after restored disks.
+But the numbers then jump at every upgrade and power failure, whereas `Command.Receipt` says that they count the accepted commands. `UpgradeIT`, the audit and the history check all rely on that.
+
+**Open.** For restored disks no design has both properties, since [the hosts' state equals that after a power failure](restore-reports-executed-as-expired.md). The next number is then the same in both executions, and
+`cancel N` must work in one of them. Refusing a bare number after every epoch would delay an urgent cancellation after each power failure.
+A forced start is known to the wormholes, but its entries equal those of any cold start, so it needs a new field in a view. The cases that [the other numbers' fix](numbers-repeat-after-truncation.md) does not cover remain too.
+
+**Tests.** `RollbackTimeTest.restoreTimeRisesAtATruncationAndAtNoColdStart`, which failed before. `MissingBatchScenarioTest.truncationBeginsAnEpoch` checks the view's time.
+`RestoredNumbersTest.forcedStartOrRestoredDisksRepeatNoCommandNumber` is expected to fail.

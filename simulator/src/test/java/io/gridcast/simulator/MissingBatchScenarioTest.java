@@ -230,6 +230,12 @@ class MissingBatchScenarioTest {
     int keptIndex = scenario.shard.getTruncationIndexes().get(0).intValue();
     long keptMicros = scenario.shard.getLog().getEntries().get(keptIndex - 1).timestampMicros();
     assertThat(getEpochMicros()).isGreaterThan(keptMicros);
+    // The replicas recognize a truncation by a view with its epoch's own time.
+    assertThat(scenario.shard.getLog().getEntries())
+        .filteredOn(entry -> entry.index() > keptIndex && entry instanceof LogEntry.ViewCommitted)
+        .first()
+        .extracting(LogEntry::timestampMicros)
+        .isEqualTo(getEpochMicros());
     scenario.runTraffic(30, 10 * Nanos.SECOND);
     assertThat(scenario.shard.getLog().getCertificates().iterator().next().epochMicros())
         .isEqualTo(getEpochMicros());

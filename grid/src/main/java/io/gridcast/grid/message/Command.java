@@ -59,7 +59,8 @@ public record Command(
   /**
    * Confirms that a command is in the substation's outbox.
    *
-   * @param commandNumber counts the accepted commands to the substation, from 1
+   * @param commandNumber counts the accepted commands to the substation, from 1. It jumps after a
+   *     restore or a truncation.
    * @param checksum the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0. It is not
    *     encoded: the sender adds it.
    */

@@ -91,7 +91,7 @@ class RestoredNumbersTest {
 
   @Test
   @ExpectedFailure("truncation-reuses-command-numbers")
-  void truncationRepeatsNoCommandNumber() {
+  void forcedStartOrRestoredDisksRepeatNoCommandNumber() {
     group.rollbackMicros = group.advanceTime(1_234_567);
 
     assertThat(sendCommand(group)).isGreaterThan(sendCommand(new InMemoryGroup()));

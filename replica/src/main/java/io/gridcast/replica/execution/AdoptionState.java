@@ -15,6 +15,7 @@ import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferResult;
 import io.gridcast.storage.RowStore;
+import io.gridcast.wormhole.api.LogEntry;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -114,9 +115,16 @@ public final class AdoptionState {
   }
 
   /** See {@link io.gridcast.api.StateReader#getRollbackMicros}. */
-  void recordEndOfEpoch(long epochMicros) {
-    if (epochMicros != 0 && store.get(StateKeys.FIRST_EPOCH) == null) {
+  void recordEndOfEpoch(long epochMicros, LogEntry.ViewCommitted change) {
+    if (epochMicros == 0) {
+      return;
+    }
+    if (store.get(StateKeys.FIRST_EPOCH) == null) {
       store.put(StateKeys.FIRST_EPOCH, new Encoder(Long.BYTES).putLong(epochMicros).toBytes());
+    }
+    if (Truncations.isTruncation(change)) {
+      Truncations earlier = Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS));
+      store.put(StateKeys.TRUNCATIONS, earlier.encodeWith(change.epochMicros()));
     }
   }
 

@@ -133,7 +133,10 @@ final class BufferedTransaction implements Transaction {
     checkLimits();
     try {
       byte[] row = store.get(StateKeys.ORIGIN);
-      return row == null ? 0 : Decoder.decode(row, GroupOrigin::readFrom).getRestoreMicros();
+      return Math.max(
+          row == null ? 0 : Decoder.decode(row, GroupOrigin::readFrom).getRestoreMicros(),
+          Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS))
+              .getLastMicros(origin.epochMicros()));
     } catch (RuntimeException e) {
       throw recordStoreFailure(e);
     }

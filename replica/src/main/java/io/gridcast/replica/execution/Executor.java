@@ -381,7 +381,7 @@ public final class Executor {
     if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
       if (hasRevisedRules && ownership.isServing()) {
-        adoption.recordEndOfEpoch(epochMicros);
+        adoption.recordEndOfEpoch(epochMicros, change);
       }
     }
     epochMicros = change.epochMicros();

@@ -60,7 +60,9 @@ public final class RowServer {
   }
 
   private byte @Nullable [] readValue(byte[] key) {
-    if (Arrays.equals(key, StateKeys.ORIGIN) || Arrays.equals(key, StateKeys.FIRST_EPOCH)) {
+    if (Arrays.equals(key, StateKeys.ORIGIN)
+        || Arrays.equals(key, StateKeys.FIRST_EPOCH)
+        || Arrays.equals(key, StateKeys.TRUNCATIONS)) {
       return store.get(key);
     }
     Decoder decoder = new Decoder(key);

@@ -65,6 +65,9 @@ public final class SnapshotValidator {
     if (firstEpoch != null) {
       checkCounter("firstEpochMicros", Decoder.decode(firstEpoch, Decoder::getLong));
     }
+    for (long timeMicros : Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS)).timesMicros()) {
+      checkCounter("truncationMicros", timeMicros);
+    }
     checkClients();
     checkUsages();
     checkTimers();

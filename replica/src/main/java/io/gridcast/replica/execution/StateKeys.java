@@ -37,6 +37,9 @@ final class StateKeys {
   /** The group's first epoch that ended under the revised rules. Absent until then. */
   static final byte[] FIRST_EPOCH = {14, 3};
 
+  /** See {@link Truncations}. Absent until the first under the revised rules. */
+  static final byte[] TRUNCATIONS = {14, 4};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

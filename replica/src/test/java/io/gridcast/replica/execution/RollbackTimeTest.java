@@ -51,10 +51,53 @@ class RollbackTimeTest {
     assertThat(readRollbackMicros()).isZero();
   }
 
+  @Test
+  void restoreTimeRisesAtATruncationAndAtNoColdStart() {
+    truncateLog(); // A group's first epoch may have a view in its first microsecond.
+    beginEpoch();
+    assertThat(readRestoreMicros(fixture.nowMicros)).isZero();
+
+    long firstMicros = truncateLog();
+    long epochMicros = beginEpoch();
+    long secondMicros = truncateLog();
+    commitView(secondMicros);
+
+    assertThat(readRestoreMicros(secondMicros)).isEqualTo(secondMicros);
+    assertThat(readRestoreMicros(epochMicros)).isEqualTo(firstMicros);
+    assertThat(readRestoreMicros(firstMicros - 1)).isZero();
+  }
+
+  @Test
+  void ignoresATruncationThatTheOldRulesHaveApplied() {
+    beginEpoch();
+    fixture.executor.setRevisedRules(false);
+
+    assertThat(readRestoreMicros(truncateLog())).isZero();
+  }
+
+  /** The epoch of a cold start precedes its first record. */
   private long beginEpoch() {
+    fixture.nowMicros += 5_000_000;
+    long epochMicros = fixture.nowMicros - 100;
+    commitView(epochMicros);
+    return epochMicros;
+  }
+
+  private long truncateLog() {
     fixture.nowMicros += 5_000_000;
     commitView(fixture.nowMicros);
     return fixture.nowMicros;
+  }
+
+  /** Returns what a worker's call of the epoch {@code epochMicros} reads. */
+  private long readRestoreMicros(long epochMicros) {
+    Origin origin = new Origin(9, fixture.nowMicros, epochMicros, ClientId.ofConsole(0));
+    AtomicLong restoreMicros = new AtomicLong(-1);
+    fixture.updateHandler =
+        (message, transaction) -> restoreMicros.set(transaction.getRestoreMicros());
+    new OverlayState(fixture.executor.getRowServer()::answerRead, new WorkMeter())
+        .runCall(fixture, Call.createUnqueued(Call.Kind.UPDATE, origin, new byte[0]));
+    return restoreMicros.get();
   }
 
   private void commitView(long epochMicros) {
