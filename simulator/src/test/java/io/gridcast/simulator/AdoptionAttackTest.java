@@ -78,7 +78,7 @@ class AdoptionAttackTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @ValueSource(longs = {1, 2, 3})
   void ordersThatAreReplayedInTheOtherShardHaveNoEffect(long seed) {
     Scenario scenario = startTwoShards(seed, AttackKind.REPLAY_ORDERS);
     for (int target : List.of(1, 0, 1)) {

@@ -122,11 +122,17 @@ public final class OpenTransfers {
     publishGrants();
   }
 
-  /** Returns the last order of the newest transfer that offers a snapshot. */
+  /**
+   * Returns the last order of the newest transfer that offers a snapshot for a restore or the
+   * awaited move. A hostile member can replay the offer of an earlier move.
+   */
   @Nullable TransferOrder findOffer() {
     for (int index = transfers.size() - 1; index >= 0; index--) {
-      if (transfers.get(index).order.snapshot() != null) {
-        return transfers.get(index).order;
+      TransferOrder order = transfers.get(index).order;
+      if (order.snapshot() != null
+          && (order.moveId() == 0
+              || order.moveId() == executor.getOwnership().getAdoptableMoveId())) {
+        return order;
       }
     }
     return null;
