@@ -56,7 +56,7 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
 | One shard activates a version during the pause. | Reproduced, and [open](bugs/activation-prolongs-move-pause.md). |
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
-| A host with an old placement founds other groups after a format. | Reproduced, and [open](bugs/stale-placement-founds-other-groups.md). |
+| A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md). |
 | Clients and hosts keep a placement that never commits. | [Fixed](bugs/concurrent-placement-is-never-merged.md). |
 | A backup fails if one of its groups moves. | [Fixed](bugs/backup-fails-during-move.md). |
 | A group that moves back loses a staged file with an old pack. | [Fixed](bugs/restart-after-adoption-stops-shard.md). |

@@ -1,20 +1,34 @@
-# A host with an old placement founds other groups after a format
+# A host with an old placement founded other groups after a format
 
-**Open.** Found by an independent reviewer (a model), from reading. The simulator reproduces it with 1, 3, 4 and 6 such hosts. It was not run on real hosts.
+Found by an independent reviewer (a model) from reading, and then by an independent tester (a model) on real hosts: `experiments/finds/operator/old-bundles-diverge-after-format`.
 
-**Symptom.** A host missed a move or an added group, and then the whole cell was formatted. Its replicas compute another first checkpoint than the others.
-From reading, the minority exits as diverged and is rebuilt. If the old files are the majority, a moved group is paused until a restore or `group move`. The cell has no data at that time.
+**Symptom.** Some hosts had missed a move or an added group, and then the whole cell was formatted. `status` showed `diverged` at the first entry of an empty cell.
+If the old files were the majority, the moved group was paused, and `restore` timed out.
 
-**Cause.** `GroupQueue.resumeFrom` takes a new shard's groups from the host's placement, and not from the log.
+**Cause.** Each replica took its new shard's groups from its host's placement, and not from the log.
 
-**Considered.**
+**Fix.** Under the revised rules, the groups before the first entry are equal for all versions of the placement.
 
-| option | why not |
+| cell | its shards begin with |
+| --- | --- |
+| one shard | the groups without an assignment. No group can move, and an added one begins with its `PLACEMENT` record, as it did the first time. |
+| several shards | no group. The first `PLACEMENT` record, now also one of version 1, founds those that it routes to the shard. |
+| upgraded, or with an application version of 0.4.0 | the groups of the host's placement, as before. So those logs replay unchanged. |
+
+A shard awaits its founders if its checkpoint has neither a placement nor a group, so no format has changed. Replicas offer their placement as a link opens, and vote for the first record once all 6 peers have,
+or after 2 s. So the newest placement wins, even if one host has it. `restore` and `backup` now ask a group that never moved for the cells' markers, since a moved one may be paused.
+
+**Cost.** A new shard of several has one more record and checkpoint. Its groups begin with that, up to 2 s later if a host is absent, and their first view is the one of that time.
+
+**Limit.** The shards decide separately. If every host with the newest placement is over 2 s late, a shard begins with an older one, and the newer one then pauses the moved groups until a restore.
+If it arrives between two shards' decisions, both serve the empty group until the first has committed it too. So the manual still says to stop the clients for a format.
+
+**What failed.** The first version voted at once. With 6 old hosts in the simulator, one shard began with the old placement and the other with the new one.
+
+| considered | why not |
 | --- | --- |
 | Found the groups of the first placement. | A later placement does not tell them, and each moved group would begin paused. |
 | Let a group begin empty in the target of a complete move. | A shard cannot tell a format from disks that were restored to before the move. There the source has the only rows. |
-| Found no group before the first `PLACEMENT` record. | It is the fix. It changes what the first entries of every new shard compute, also for images of 0.4.0, and needs a record for version 1. Not attempted. |
 
-**Avoid it.** The [restore's steps](../../docs/tasks/backup.md#restore) now copy one placement to all hosts before `format`.
-
-**Test.** `MoveRecoveryScenarioTest.replicasAgreeAfterFormatIfOneHostHasMissedAMove` is expected to fail.
+**Tests.** `MoveRecoveryScenarioTest.replicasAgreeAfterFormatIfHostsHaveMissedAMove`, with 0 to 6 old hosts, and `replicasAgreeAfterFormatIfHostsHaveMissedAnAddition`. `RosterMarkersTest.selectsAGroupThatIsNotMoving`.
+`DeliveryTest` scripts a log without a placement record, so only its test of redirection keeps the second shard.

@@ -42,7 +42,7 @@ public record Placement(
   /** Precedes every issued version. */
   public static final long NO_VERSION = 0;
 
-  /** That of a new cell. It needs no log entry. */
+  /** That of a new cell. It needs a log entry only if the cell has several shards. */
   public static final long FIRST_VERSION = 1;
 
   /** In a hello: an administrator has chosen the shard, and needs no placement. */

@@ -346,6 +346,11 @@ public final class ReplicaCore implements ReplicaHandler {
     }
 
     @Override
+    public void onPlacementRequired() {
+      placements.requireCommit();
+    }
+
+    @Override
     public void onPlacementCommitted(Placement placement) {
       placements.handleCommit(placement);
     }
@@ -354,8 +359,13 @@ public final class ReplicaCore implements ReplicaHandler {
   /** Routes the peers' frames. */
   private final class PeerRouter implements Peers.Listener {
     @Override
-    public boolean onPlacement(Placement placement) {
-      return placements.offerPlacement(placement);
+    public void onLinkOpened(int peerId) {
+      placements.sendOffer(peerId);
+    }
+
+    @Override
+    public boolean onPlacement(int slot, Placement placement) {
+      return placements.handlePeerOffer(slot, placement);
     }
 
     @Override

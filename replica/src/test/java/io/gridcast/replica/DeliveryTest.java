@@ -69,6 +69,8 @@ class DeliveryTest {
   private final MemoryDisk predecessorDisk = new MemoryDisk();
   private final BatchLog batchLog =
       new SegmentedBatchLog(new MemoryDisk(), predecessorDisk, 1 << 20);
+  private final List<Placement.Shard> shards =
+      new ArrayList<>(List.of(new Placement.Shard(0, List.of(0), List.of(0))));
   private final List<Integer> readValues = new ArrayList<>();
   private final List<WormholeCall> calls = new ArrayList<>();
   private final Set<Link> openLinks = new HashSet<>();
@@ -139,9 +141,7 @@ class DeliveryTest {
                     Collections.nCopies(
                         Thresholds.SLOT_COUNT,
                         InetSocketAddress.createUnresolved("test.invalid", 1)),
-                    List.of(
-                        new Placement.Shard(0, List.of(0), List.of(0)),
-                        new Placement.Shard(1, List.of(1), List.of(2)))),
+                    shards),
                 0,
                 0,
                 key,
@@ -392,6 +392,8 @@ class DeliveryTest {
 
   @Test
   void answersClientOfAnotherShardWithThePlacementAlone() {
+    shards.add(new Placement.Shard(1, List.of(1), List.of(2)));
+    startJoiner();
     Link redirected =
         openLink(new Credential(1, ClientId.ofSubstation(1), 1, VerificationKey.NONE, SIGNATURE));
     openLink(new Credential(2, ClientId.ofSubstation(1), 1, VerificationKey.NONE, SIGNATURE));

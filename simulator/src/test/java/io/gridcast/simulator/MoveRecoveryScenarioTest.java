@@ -34,6 +34,7 @@ import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move ends with one owner and every confirmed write, whatever interrupts or undoes it. */
@@ -203,9 +204,9 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
         .doesNotThrowAnyException();
   }
 
-  @Test
-  @ExpectedFailure("stale-placement-founds-other-groups")
-  void replicasAgreeAfterFormatIfOneHostHasMissedAMove() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 4, 6})
+  void replicasAgreeAfterFormatIfHostsHaveMissedAMove(int staleHostCount) {
     scenario =
         new Scenario(
             CellSettings.DEFAULT.withLayout(new CellSettings.Layout(2, 1, false)),
@@ -216,7 +217,30 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
               Placement moved =
                   shared.signAssignment(
                       new GroupAssignment(0, 2, 0, 1, GroupAssignment.Phase.COMPLETE));
-              Faults.ALL_HOSTS.stream().skip(1).forEach(host -> shared.offerToHost(host, moved));
+              Faults.ALL_HOSTS.stream()
+                  .skip(staleHostCount)
+                  .forEach(host -> shared.offerToHost(host, moved));
+            });
+    scenario.sendMessages(50);
+    scenario.assertTimely();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 4", "2, 3", "2, 4"})
+  void replicasAgreeAfterFormatIfHostsHaveMissedAnAddition(int shardCount, int staleHostCount) {
+    scenario =
+        new Scenario(
+            CellSettings.DEFAULT.withLayout(new CellSettings.Layout(shardCount, 1, false)),
+            1,
+            environment -> {
+              environment.useSharedPlacement();
+              SharedPlacement shared = environment.findSharedPlacement().orElseThrow();
+              Placement added =
+                  shared.signAssignment(
+                      new GroupAssignment(shardCount, 2, 0, 0, GroupAssignment.Phase.COMPLETE));
+              Faults.ALL_HOSTS.stream()
+                  .skip(staleHostCount)
+                  .forEach(host -> shared.offerToHost(host, added));
             });
     scenario.sendMessages(50);
     scenario.assertTimely();

@@ -128,14 +128,20 @@ public final class GroupAdopter {
   /**
    * Applies an {@code ADOPT} or a {@code PLACEMENT} record. Returns false if it waits for the
    * store.
+   *
+   * @param isFounding whether the group and its shard begin with this record
    */
   public boolean applyRecord(
-      LogEntry entry, RecordHeader header, Executor.Listener listener, long nowNanos) {
+      LogEntry entry,
+      RecordHeader header,
+      boolean isFounding,
+      Executor.Listener listener,
+      long nowNanos) {
     boolean wasServing = executor.getOwnership().isServing();
     boolean isApplied =
         header.kind() == RecordHeader.Kind.ADOPT
             ? applyAdoption(entry, header, nowNanos)
-            : applyPlacement(entry, header);
+            : applyPlacement(entry, header, isFounding);
     boolean isRestore = header.kind() == RecordHeader.Kind.ADOPT && header.subject() == 0;
     if (!wasServing && !isRestore && executor.getOwnership().isServing()) {
       executor.applyFirstView(entry, listener);
@@ -171,12 +177,11 @@ public final class GroupAdopter {
     return true;
   }
 
-  private boolean applyPlacement(LogEntry entry, RecordHeader header) {
+  private boolean applyPlacement(LogEntry entry, RecordHeader header, boolean isFounding) {
     OwnershipState ownership = executor.getOwnership();
     GroupAssignment assignment =
-        Objects.requireNonNull(
-            Decoder.decode(header.tail(), Placement::readFrom).findAssignment(context.getGroup()));
-    if (ownership.isDeletedBy(assignment)) {
+        Decoder.decode(header.tail(), Placement::readFrom).findAssignment(context.getGroup());
+    if (assignment != null && ownership.isDeletedBy(assignment)) {
       phase = Phase.FETCHING;
       unstagedBytes = 0;
       store.stageManifest(Digest.ZERO);
@@ -188,8 +193,12 @@ public final class GroupAdopter {
       phase = Phase.STAGING;
     }
     boolean wasAbsent = ownership.isAbsent();
-
-    executor.applyAssignment(entry, assignment, context.getShard().getSettings().shard());
+    if (isFounding) {
+      ownership.foundGroup();
+    }
+    if (assignment != null) {
+      executor.applyAssignment(entry, assignment, context.getShard().getSettings().shard());
+    }
     // A restart from an earlier checkpoint would delete the staged files as unknown ones.
     reservationIndex = wasAbsent ? entry.index() : reservationIndex;
     return true;

@@ -8,14 +8,15 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,12 @@ final class EntryDispatcher {
   private final BatchRetention retention = new BatchRetention();
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private final ShardListener listener;
+  private final Applications applications;
   private Digest applicationVersion = Digest.ZERO;
   private int cachedBytes;
+
+  /** Whether the shard has no group yet, and begins with those of its first placement record. */
+  private boolean awaitsFounders;
 
   /** The commit of a checkpoint, at which batches are released once all groups have passed it. */
   private @Nullable LogEntry releaseEntry;
@@ -65,6 +70,7 @@ final class EntryDispatcher {
       Applications applications,
       ShardListener listener) {
     this.listener = listener;
+    this.applications = applications;
     this.context = context;
     this.fetcher = fetcher;
     this.ordering = ordering;
@@ -126,9 +132,40 @@ final class EntryDispatcher {
 
   void resumeFrom(long index, byte[] metadata) {
     shardState.resumeFrom(index, metadata);
-    scheduler.updateAllQueues(group -> group.resumeFrom(shardState));
-    context.getPorts().shardStore().listGroups().forEach(this::addGroupIfAbsent);
-    Optional.ofNullable(shardState.findPlacement()).ifPresent(listener::onPlacementCommitted);
+    List<Integer> founders = shardState.isInitial() ? listFounders(metadata) : List.of();
+    scheduler.updateAllQueues(
+        group -> group.resumeFrom(shardState, founders.contains(group.getGroup())));
+    List<Integer> storedGroups = context.getPorts().shardStore().listGroups();
+    storedGroups.forEach(this::addGroupIfAbsent);
+    Placement placement = shardState.findPlacement();
+    if (placement != null) {
+      listener.onPlacementCommitted(placement);
+    } else if (storedGroups.stream().allMatch(group -> getQueue(group).isAbsent())) {
+      awaitsFounders = true;
+      listener.onPlacementRequired();
+    }
+  }
+
+  /**
+   * Returns the groups that exist before the first entry. After a format the hosts' placements may
+   * differ, so the result must be equal for all versions. With several shards no list is.
+   */
+  private List<Integer> listFounders(byte[] metadata) {
+    ReplicaSettings settings = context.getSettings();
+    // An upgrade has written the metadata, and given each host the first version.
+    if (metadata.length > 0 || !applications.getRules(applicationVersion).isRevised()) {
+      return settings.listGroups();
+    }
+    Placement placement = settings.placement();
+    return placement.shards().size() > 1
+        ? List.of()
+        : settings.listGroups().stream()
+            .filter(group -> placement.findAssignment(group) == null)
+            .toList();
+  }
+
+  private GroupQueue getQueue(int group) {
+    return Objects.requireNonNull(scheduler.activateGroup(group));
   }
 
   /** Sets the application of the restored checkpoint. */
@@ -142,8 +179,8 @@ final class EntryDispatcher {
     if (scheduler.activateGroup(group) == null) {
       context.getPorts().shardStore().addGroup(group);
       listener.onGroupAdded(group);
-      GroupQueue added = Objects.requireNonNull(scheduler.activateGroup(group));
-      added.resumeFrom(shardState);
+      GroupQueue added = getQueue(group);
+      added.resumeFrom(shardState, false);
       added.activateVersion(applicationVersion);
     }
   }
@@ -266,6 +303,14 @@ final class EntryDispatcher {
       // At least 2 correct members have verified it.
       Placement placement = Decoder.decode(header.tail(), Placement::readFrom);
       if (shardState.tryCommitPlacement(placement)) {
+        if (awaitsFounders) {
+          awaitsFounders = false;
+          for (int group : placement.getShard(header.group()).groups()) {
+            addGroupIfAbsent(group);
+            getQueue(group).setFoundingIndex(entry.index());
+            queueEntry(group, entry, content, arrivalNanos);
+          }
+        }
         for (GroupAssignment assignment : placement.assignments()) {
           if (assignment.targetShard() == context.getSettings().shard()) {
             addGroupIfAbsent(assignment.group());

@@ -71,6 +71,9 @@ public final class GroupQueue {
   private final ArrayDeque<Long> dueCheckpointIndexes = new ArrayDeque<>();
   private long sealedIndex;
 
+  /** The index of the placement record with which the group and its shard begin, or 0. */
+  private long foundingIndex;
+
   private long newestIndex;
   private long newestMicros;
   private long cachedBytes;
@@ -127,14 +130,18 @@ public final class GroupQueue {
     context.requestPoll();
   }
 
-  void resumeFrom(ShardState shard) {
+  boolean isAbsent() {
+    return executor.getOwnership().isAbsent();
+  }
+
+  void setFoundingIndex(long index) {
+    foundingIndex = index;
+  }
+
+  void resumeFrom(ShardState shard, boolean isFounder) {
     sealedIndex = shard.getCheckpointIndex();
     executor.resumeFrom(
-        sealedIndex,
-        shard.getEpochMicros(),
-        shard.getView(),
-        shard.getLimits(),
-        shard.isInitial() && context.getShard().getSettings().listGroups().contains(getGroup()));
+        sealedIndex, shard.getEpochMicros(), shard.getView(), shard.getLimits(), isFounder);
     Placement placement = shard.findPlacement();
     executor
         .getOwnership()
@@ -298,7 +305,7 @@ public final class GroupQueue {
 
   private boolean applyRecord(LogEntry.BatchCommitted entry, RecordHeader header, long nowNanos) {
     if (header.kind() == RecordHeader.Kind.ADOPT || header.kind() == RecordHeader.Kind.PLACEMENT) {
-      return adopter.applyRecord(entry, header, listener, nowNanos);
+      return adopter.applyRecord(entry, header, entry.index() == foundingIndex, listener, nowNanos);
     }
 
     if (header.kind() == RecordHeader.Kind.TIMER) {

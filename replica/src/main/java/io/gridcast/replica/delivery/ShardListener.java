@@ -10,5 +10,8 @@ public interface ShardListener {
   /** The store has a new group, whose queue must be added to the {@link ApplyScheduler}. */
   void onGroupAdded(int group);
 
+  /** The restored shard has no group until a placement commits, even if that is the first one. */
+  void onPlacementRequired();
+
   void onPlacementCommitted(Placement placement);
 }

@@ -78,6 +78,11 @@ public final class OwnershipState {
     }
   }
 
+  /** Makes an absent group a founder. Its first view then writes its rows. */
+  public void foundGroup() {
+    setValue(Ownership.INITIAL);
+  }
+
   /** Takes the group's assignment in the placement of the restored checkpoint. */
   public void restoreAssignment(@Nullable GroupAssignment assignment, int shard) {
     ownShard = shard;

@@ -52,8 +52,10 @@ public final class Peers implements LinkListener {
 
     void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos);
 
+    void onLinkOpened(int peerId);
+
     /** Returns false if {@code placement} is forged. */
-    boolean onPlacement(Placement placement);
+    boolean onPlacement(int slot, Placement placement);
   }
 
   private final ReplicaContext context;
@@ -357,7 +359,7 @@ public final class Peers implements LinkListener {
     } else if (frame instanceof PeerFrame.Fetched fetched && !peer.isSuccessor) {
       listener.onFetched(peer.slot, fetched, nowNanos);
     } else if (frame instanceof PeerFrame.PlacementOffer offer
-        && !listener.onPlacement(offer.placement())) {
+        && !listener.onPlacement(peer.slot, offer.placement())) {
       markFaulty(peer.getId(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
     } else {
       chargeUnproductiveFrame(peer.getId(), bytes.length, nowNanos);
@@ -398,6 +400,7 @@ public final class Peers implements LinkListener {
     peer.isOpen = true;
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
     detector.sendPing(peer, nowNanos);
+    listener.onLinkOpened(peer.getId());
   }
 
   private static void send(Peer peer, byte[] frame) {

@@ -10,10 +10,13 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.ordering.RecordVoter;
 import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,9 @@ public final class PlacementTracker {
   /** A replica's heap is sized at its start for full states, which leaves room for more groups. */
   private static final int MIN_SPARE_GROUPS = 4;
 
+  /** A new shard's member waits this long for all peers' placements, of which any may be newer. */
+  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final ReplicaContext context;
   private final RecordVoter voter;
   private final Peers peers;
@@ -32,6 +38,8 @@ public final class PlacementTracker {
   private Placement placement;
   private long committedVersion = Placement.FIRST_VERSION;
   private @Nullable Digest voteDigest;
+  private int offeringSlotMask;
+  private long offerDeadlineNanos = Long.MAX_VALUE;
 
   public PlacementTracker(ReplicaContext context, RecordVoter voter, Peers peers) {
     this.context = context;
@@ -69,17 +77,37 @@ public final class PlacementTracker {
     return isValid;
   }
 
+  /** Like {@link #offerPlacement}, for the offer of {@code slot}. */
+  public boolean handlePeerOffer(int slot, Placement candidate) {
+    offeringSlotMask |= 1 << slot;
+    return offerPlacement(candidate);
+  }
+
   /** Takes the placement of the restored checkpoint, or of a later entry. */
   public void handleCommit(Placement committed) {
     committedVersion = committed.version();
     replacePlacement(placement.supersedes(committed) ? placement : committed);
   }
 
+  /** Votes even for the first version, which otherwise needs no record. */
+  public void requireCommit() {
+    committedVersion = Placement.NO_VERSION;
+    IntStream.range(0, Thresholds.SLOT_COUNT).forEach(this::sendOffer);
+  }
+
+  /** Sent as a link opens, so that a new shard begins with the newest placement of its members. */
+  public void sendOffer(int peerId) {
+    if (placement.version() > committedVersion) {
+      peers.send(peerId, new PeerFrame.PlacementOffer(placement).encode());
+    }
+  }
+
   /** A member calls it in each poll. With too small a heap, it leaves the vote to its successor. */
   public void updateVote(long nowNanos) {
     if (placement.version() > committedVersion
         && voteDigest == null
-        && countStoredGroups() <= maxGroupCount) {
+        && countStoredGroups() <= maxGroupCount
+        && !awaitsOffers(nowNanos)) {
       voteDigest =
           voter.addRecord(
               MemberRecord.create(
@@ -96,6 +124,15 @@ public final class PlacementTracker {
     if (placement.version() > committedVersion) {
       peers.multicast(new PeerFrame.PlacementOffer(placement).encode(), nowNanos);
     }
+  }
+
+  private boolean awaitsOffers(long nowNanos) {
+    if (committedVersion != Placement.NO_VERSION
+        || Integer.bitCount(offeringSlotMask) == Thresholds.SLOT_COUNT - 1) {
+      return false;
+    }
+    offerDeadlineNanos = Math.min(offerDeadlineNanos, nowNanos + OFFER_TIMEOUT_NANOS);
+    return !context.isDue(offerDeadlineNanos, nowNanos);
   }
 
   private void replacePlacement(Placement next) {

@@ -55,6 +55,10 @@ public final class SharedPlacement {
     signAssignment(
         new GroupAssignment(
             id, newest.version() + 1, shard, shard, GroupAssignment.Phase.COMPLETE));
+    return createGroup(id, shard);
+  }
+
+  private SimulatedGroup createGroup(int id, int shard) {
     GroupDescriptor descriptor =
         new GroupDescriptor(
             id,
@@ -79,6 +83,12 @@ public final class SharedPlacement {
   void addShard(SimulatedShard shard) {
     shards.put(shard.getId(), shard);
     shard.getGroups().forEach(group -> groups.put(group.getId(), group));
+    for (int group : newest.getShard(shard.getId()).groups()) {
+      GroupAssignment assignment = newest.findAssignment(group);
+      if (assignment != null && !assignment.isMove()) { // It was added before a format.
+        createGroup(group, shard.getId());
+      }
+    }
   }
 
   SimulatedShard getShard(int id) {
