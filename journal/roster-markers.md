@@ -14,10 +14,10 @@ marker is a register that only rises. It is signed, replicated, kept through a f
 
 | marker | generation | flag |
 | --- | --- | --- |
-| one for each cell with groups, but cell 0 | 1 | |
+| one for each cell with groups, but cell 0 | 1, or more after [a restore without the cell](bugs/restore-keeps-lost-cell.md) | has groups |
 | one for each group | the highest that a rotation has issued | |
 | one for each added console | that of the key which the last `client add` issued | read-only |
-| two for each rotated console | the range of generations that prove a new key | |
+| two for each rotated console | the range of generations that prove a new key. A revocation raises its start. | |
 
 The ids have room for 500,000,000 consoles. Those with higher numbers get [hashed ids](bugs/high-consoles-share-markers.md) for each rotation, and cannot be made read-only.
 

@@ -32,8 +32,8 @@ public final class ConsoleMarkers {
   }
 
   /**
-   * Its generation is one above the highest that the groups had before the console's consecutive
-   * rotations up to {@code generation}.
+   * Its generation is one above the console's in this group before its consecutive rotations up to
+   * {@code generation}, or one above its last revocation.
    */
   public static ClientId getRotationStartId(ClientId console, long generation) {
     return new ClientId(Role.ADMINISTRATOR, computeStartIndex(console, generation));

@@ -53,6 +53,11 @@ public final class Restore {
     return snapshots.size();
   }
 
+  /** Returns at least how many cells the selected groups were in. Each has a history of its own. */
+  public int countSourceCells() {
+    return (int) snapshots.values().stream().map(GroupSnapshot::historyId).distinct().count();
+  }
+
   public BackupIndex getIndex() {
     return index;
   }
@@ -147,7 +152,12 @@ public final class Restore {
                   snapshot.group(),
                   snapshot.summary().formatApplication(),
                   target.formatApplication());
-      if (!changesApplication && !versions.canRestore(snapshot, target)) {
+      if (RestoreVersions.isDowngrade(snapshot, target)) {
+        throw new IOException(
+            "nothing was changed, because of "
+                + change
+                + ", which cannot read its rows; first roll out an image of this release");
+      } else if (!changesApplication && !versions.canRestore(snapshot, target)) {
         throw new IOException(
             "nothing was changed, because of "
                 + change

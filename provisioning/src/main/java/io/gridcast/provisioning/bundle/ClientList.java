@@ -9,6 +9,7 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -153,14 +154,14 @@ public final class ClientList {
     Map<Integer, List<RosterEntry>> markers = new TreeMap<>();
     RosterEntry issued = new RosterEntry(RosterMarkers.ISSUED_GENERATION, generation, true);
     for (ClientId client : clients) {
-      for (int group : listRotatedGroups(client)) {
+      for (int group : listMarkedGroups(client)) {
         List<RosterEntry> groupMarkers =
             markers.computeIfAbsent(group, key -> new ArrayList<>(List.of(issued)));
         if (client.role() == Role.CONSOLE) {
           groupMarkers.add(
               new RosterEntry(
                   ConsoleMarkers.getRotationStartId(client, generation),
-                  computeRotationStart(client),
+                  computeRotationStart(client, group),
                   true));
           groupMarkers.add(
               new RosterEntry(
@@ -174,10 +175,20 @@ public final class ClientList {
     return generation;
   }
 
+  /**
+   * Returns the groups that get the markers of a rotation of {@code client}. They include a
+   * console's withdrawn groups, whose generations would otherwise seem to prove a new key.
+   */
+  Collection<Integer> listMarkedGroups(ClientId client) {
+    Collection<Integer> rotatedGroups = listRotatedGroups(client);
+    return client.role() == Role.CONSOLE ? getEntries(client).keySet() : rotatedGroups;
+  }
+
   /** Consecutive rotations share their start, so that a command outlives all of them. */
-  private long computeRotationStart(ClientId console) {
-    long generation = getRosterGeneration(console);
-    long startGeneration = findRotationStart(console, generation);
+  private long computeRotationStart(ClientId console, int group) {
+    long generation = getGroupGeneration(console, group);
+    long startGeneration =
+        ConsoleMarkers.findRotationStart(console, generation, id -> getGroupGeneration(id, group));
     return startGeneration > 0 ? startGeneration : generation + 1;
   }
 
@@ -223,6 +234,33 @@ public final class ClientList {
         entries.values().stream().flatMap(byGroup -> byGroup.values().stream()).toList());
   }
 
+  /**
+   * Returns the greatest marker of {@code cell} if that says {@code isOccupied}, or a greater one.
+   */
+  RosterEntry createCellMarker(int cell, boolean isOccupied) {
+    ClientId id = RosterMarkers.createCellMarker(cell).client();
+    RosterEntry greatest = findMarker(id);
+    return greatest != null && greatest.isProvisioned() == isOccupied
+        ? greatest
+        : new RosterEntry(id, getRosterGeneration(id) + 1, isOccupied);
+  }
+
+  /**
+   * Returns markers for the occupied cells that have no groups here. A restore from fewer than all
+   * occupied cells gets none, since the directory may just be an old copy.
+   */
+  List<RosterEntry> listCellRetirements(int sourceCellCount) {
+    Inventory inventory = deployment.getInventory();
+    Set<Integer> cells = listOccupiedCells();
+    return cells.size() > sourceCellCount
+        ? List.of()
+        : cells.stream()
+            .filter(
+                cell -> cell >= inventory.getCellCount() || inventory.getCellGroups(cell).isEmpty())
+            .map(cell -> createCellMarker(cell, false))
+            .toList();
+  }
+
   private @Nullable RosterEntry findMarker(ClientId id) {
     return getEntries(id).values().stream()
         .filter(entry -> entry.generation() > 0)
@@ -233,6 +271,11 @@ public final class ClientList {
   /** Returns the highest generation in any group, of a client or a marker. */
   private long getRosterGeneration(ClientId client) {
     return getEntries(client).values().stream().mapToLong(RosterEntry::generation).max().orElse(0);
+  }
+
+  private long getGroupGeneration(ClientId client, int group) {
+    RosterEntry entry = getEntries(client).get(group);
+    return entry == null ? 0 : entry.generation();
   }
 
   private long getBundleGeneration(ClientId client) throws IOException {

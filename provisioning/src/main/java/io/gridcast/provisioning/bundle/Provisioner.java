@@ -124,8 +124,25 @@ public final class Provisioner {
 
   /** Tells all groups that {@code cell} gets groups, so that a copy without it is refused. */
   public void announceCell(int cell) throws IOException {
+    announceMarkers(List.of(new ClientList(deployment).createCellMarker(cell, true)));
+  }
+
+  /**
+   * Withdraws the markers of cells that the deployment lacks, if {@code restoredGroups} have
+   * brought them from a backup of {@code sourceCellCount} cells, and so replace those cells.
+   */
+  public void retireLostCells(List<Integer> restoredGroups, int sourceCellCount)
+      throws IOException {
+    fetchRosters(restoredGroups);
+    List<RosterEntry> markers = new ClientList(deployment).listCellRetirements(sourceCellCount);
+    if (!markers.isEmpty()) {
+      announceMarkers(markers);
+    }
+  }
+
+  private void announceMarkers(List<RosterEntry> markers) throws IOException {
     for (int group : listGroups()) {
-      deployment.addRosterEntries(group, List.of(RosterMarkers.createCellMarker(cell)));
+      deployment.addRosterEntries(group, markers);
     }
     sendRosters(listGroups(), List.of());
   }
@@ -218,7 +235,7 @@ public final class Provisioner {
     ClientList list = new ClientList(deployment);
     long generation = list.recordRotation(clients);
     Set<Integer> groups = new TreeSet<>();
-    clients.forEach(client -> groups.addAll(list.listRotatedGroups(client)));
+    clients.forEach(client -> groups.addAll(list.listMarkedGroups(client)));
     announceRosters(groups);
     for (ClientId client : clients) {
       list.rotateBundle(client, generation);
@@ -330,7 +347,7 @@ public final class Provisioner {
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(client), false);
     // A group without an entry would still accept a credential that was issued offline.
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
-    sendRosters(groups, List.of(revocation));
+    sendRosters(groups, RosterMarkers.listRevocationEntries(revocation));
     recordRevocation(revocation, groups);
   }
 
@@ -341,7 +358,7 @@ public final class Provisioner {
         revocation.generation(),
         registry.listRevokedGroups(revocation.client()));
     for (int group : groups) {
-      deployment.addRosterEntries(group, List.of(revocation));
+      deployment.addRosterEntries(group, RosterMarkers.listRevocationEntries(revocation));
     }
   }
 

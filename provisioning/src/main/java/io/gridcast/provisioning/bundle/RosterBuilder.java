@@ -23,9 +23,9 @@ final class RosterBuilder {
     Inventory inventory = deployment.getInventory();
     ClientRegistry registry = deployment.getClientRegistry();
     for (ClientId client : registry.listRevokedClients()) {
-      addEntry(
-          new RosterEntry(client, registry.getMinimumGeneration(client), false),
-          inventory.listPossibleGroups(client));
+      RosterMarkers.listRevocationEntries(
+              new RosterEntry(client, registry.getMinimumGeneration(client), false))
+          .forEach(entry -> addEntry(entry, inventory.listPossibleGroups(client)));
     }
     ClientList clients = new ClientList(deployment);
     for (ClientId client : clients.listClients()) {

@@ -7,10 +7,13 @@ import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * Roster entries that record what every copy of the administrator's directory must know. Like
@@ -38,12 +41,15 @@ public final class RosterMarkers {
   /** Returns the cells that have groups according to {@code entries}. Cell 0 needs no marker. */
   public static Set<Integer> listOccupiedCells(Collection<RosterEntry> entries) {
     Set<Integer> cells = new TreeSet<>(Set.of(0));
-    for (RosterEntry entry : entries) {
+    Map<ClientId, RosterEntry> greatestEntries = new HashMap<>();
+    entries.forEach(entry -> entry.mergeInto(greatestEntries));
+    for (RosterEntry entry : greatestEntries.values()) {
       int index = entry.client().index();
       if (entry.client().role() == Role.ADMINISTRATOR
           && index >= FIRST_CELL_INDEX
           && index < ConsoleMarkers.FIRST_INDEX
-          && entry.generation() > 0) {
+          && entry.generation() > 0
+          && entry.isProvisioned()) {
         cells.add(index - FIRST_CELL_INDEX);
       }
     }
@@ -52,24 +58,38 @@ public final class RosterMarkers {
 
   /**
    * Returns the group to ask for the cells' markers. Every roster has them, but a moving group may
-   * be paused, so it is selected only if all {@code groups} are moving.
+   * be paused. So may one that has moved, after a truncation, or a format with an old placement.
    */
   public static int selectServingGroup(List<Integer> groups, Collection<Placement> placements) {
-    Set<Integer> movingGroups =
-        placements.stream()
-            .flatMap(placement -> placement.assignments().stream())
-            .filter(assignment -> assignment.phase() != GroupAssignment.Phase.COMPLETE)
-            .map(GroupAssignment::group)
-            .collect(Collectors.toSet());
-    return groups.stream()
-        .filter(group -> !movingGroups.contains(group))
-        .findFirst()
-        .orElse(groups.get(0));
+    Map<Integer, Integer> pauseRisks = new HashMap<>();
+    placements.stream()
+        .flatMap(placement -> placement.assignments().stream())
+        .filter(GroupAssignment::isMove)
+        .forEach(
+            move ->
+                pauseRisks.put(
+                    move.group(), move.phase() == GroupAssignment.Phase.COMPLETE ? 1 : 2));
+    return Collections.min(
+        groups, Comparator.comparing(group -> pauseRisks.getOrDefault(group, 0)));
   }
 
   /** Returns whether {@code client} is a console with a read-only marker of its own. */
   public static boolean canBeReadOnly(ClientId client) {
     return client.role() == Role.CONSOLE && client.index() < CONSOLE_INDEX_LIMIT;
+  }
+
+  /**
+   * Returns {@code revocation}, after the marker that excludes it from a console's rotations. A
+   * concurrent rotation may have chosen its start before it, and its end after it.
+   */
+  static List<RosterEntry> listRevocationEntries(RosterEntry revocation) {
+    ClientId client = revocation.client();
+    if (client.role() != Role.CONSOLE || client.index() >= CONSOLE_INDEX_LIMIT) {
+      return List.of(revocation);
+    }
+    long generation = revocation.generation();
+    ClientId startId = ConsoleMarkers.getRotationStartId(client, generation);
+    return List.of(new RosterEntry(startId, generation + 1, true), revocation);
   }
 
   static ClientId getReadOnlyId(ClientId console) {

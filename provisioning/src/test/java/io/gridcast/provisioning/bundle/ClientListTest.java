@@ -180,6 +180,59 @@ class ClientListTest {
         .isEqualTo(generation + 2);
   }
 
+  @Test
+  void rotationStartsAtEachGroupsOwnGeneration() throws IOException {
+    Deployment.create(directory, INVENTORY.withClients(2, 1, 1), null);
+    deployment = Deployment.create(directory, INVENTORY, null);
+    Map<Integer, Long> oldGenerations = new ClientList(deployment).getGenerations(CONSOLE);
+    assertThat(oldGenerations.get(1)).isGreaterThan(oldGenerations.get(0));
+
+    long generation = rotateConsole();
+
+    for (int group : List.of(0, 1)) {
+      assertThat(findRotationStart(group, generation)).isEqualTo(oldGenerations.get(group) + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentRotationDoesNotSpanARevocation(boolean isByInit) throws IOException {
+    Deployment copy = copyDeployment();
+    deployment.addRosterEntries(
+        0, List.of(new RosterEntry(RosterMarkers.ISSUED_GENERATION, FUTURE_GENERATION, true)));
+    long generation = rotateConsole();
+    if (isByInit) {
+      Deployment.create(copy.getDirectory(), INVENTORY.withClients(2, 0, 2), null);
+    } else {
+      Provisioner.open(copy).supersedeUnknownBundles(CONSOLE);
+    }
+    long revokedGeneration = new ClientList(copy).getGeneration(CONSOLE);
+
+    deployment.addRosterEntries(0, List.copyOf(copy.getRosterStore(0).readEntries().values()));
+
+    assertThat(findRotationStart(0, revokedGeneration)).isZero();
+    assertThat(findRotationStart(0, generation)).isEqualTo(revokedGeneration + 1);
+  }
+
+  /** Returns what the grid application of {@code group} reads for {@link #CONSOLE}. */
+  private long findRotationStart(int group, long generation) throws IOException {
+    Map<ClientId, RosterEntry> roster = deployment.getRosterStore(group).readEntries();
+    return ConsoleMarkers.findRotationStart(
+        CONSOLE, generation, id -> roster.containsKey(id) ? roster.get(id).generation() : 0);
+  }
+
+  @Test
+  void restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell() throws IOException {
+    deployment.addRosterEntries(0, List.of(RosterMarkers.createCellMarker(1)));
+    assertThat(new ClientList(deployment).listCellRetirements(1)).isEmpty();
+
+    deployment.addRosterEntries(1, new ClientList(deployment).listCellRetirements(2));
+    assertThat(new ClientList(deployment).listOccupiedCells()).containsExactly(0);
+
+    deployment.addRosterEntries(2, List.of(new ClientList(deployment).createCellMarker(1, true)));
+    assertThat(new ClientList(deployment).listOccupiedCells()).containsExactly(0, 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {500_000_000, 2_000_000_000})
   void rotationOfAnotherConsoleDoesNotKeepTheOldKeyValid(int index) throws IOException {

@@ -23,5 +23,9 @@ class RosterMarkersTest {
 
     assertThat(RosterMarkers.selectServingGroup(List.of(0, 1), List.of(running))).isZero();
     assertThat(RosterMarkers.selectServingGroup(List.of(0, 1), List.of(moving))).isEqualTo(1);
+    Placement moved =
+        running.withAssignment(
+            new GroupAssignment(0, running.version() + 1, 0, 1, GroupAssignment.Phase.COMPLETE));
+    assertThat(RosterMarkers.selectServingGroup(List.of(0, 1), List.of(moved))).isEqualTo(1);
   }
 }
