@@ -216,6 +216,31 @@ class StreamInterfacesTest extends FleetFixture {
     assertThat(takeSummaries(3)).containsExactly(LIVE + " 51", LIVE + " 52", LIVE + " 53");
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GROUP_CLIENT")
+  void resumedStreamEndsTheOutageOfItsCursorOnceTheGroupAnswers(Interface type) throws Exception {
+    runInGroup(() -> group.isCommitting = false);
+    BlockingQueue<FleetCursor> cursors = new LinkedBlockingQueue<>();
+    Subscription first =
+        createFleet(bundle)
+            .subscribe(
+                new FleetSelection(StreamId.ROLE, Set.of(), PointFilter.ALL, false, true),
+                FleetCursor.START,
+                (event, cursor) -> cursors.add(cursor));
+    String outageCursor = takeElement(cursors).toString();
+    first.close();
+    resumeConsumer();
+
+    startFollower(type, true, outageCursor);
+    assertThat(reachabilityChanges.poll(1, TimeUnit.SECONDS)).isNotEqualTo("reachable");
+    runInGroup(() -> group.isCommitting = true);
+
+    String change = takeElement(reachabilityChanges);
+    // A slow machine reports the outage again first.
+    assertThat(change.equals("unreachable") ? takeElement(reachabilityChanges) : change)
+        .isEqualTo("reachable");
+  }
+
   @Test
   void firstIdOfAStreamPrecedesItsStartAndResumesWithAGap() throws Exception {
     String firstLine;

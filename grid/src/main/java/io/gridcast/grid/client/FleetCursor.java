@@ -18,7 +18,7 @@ public final class FleetCursor {
   static final long NO_SNAPSHOT = 0;
 
   /** Has no position, so each group starts as the {@link FleetSelection} says. */
-  public static final FleetCursor START = new FleetCursor(NO_SNAPSHOT, List.of());
+  public static final FleetCursor START = new FleetCursor(NO_SNAPSHOT, List.of(), List.of());
 
   private static final Comparator<GroupPosition> BY_GROUP =
       Comparator.comparingInt(position -> position.stream().group());
@@ -29,7 +29,11 @@ public final class FleetCursor {
   /** In ascending order of their groups. */
   private final List<GroupPosition> positions;
 
-  FleetCursor(long snapshotId, List<GroupPosition> positions) {
+  /** The groups whose last report was {@link FleetEvent.Unreachable}. */
+  private final List<Integer> unreachableGroups;
+
+  FleetCursor(long snapshotId, List<GroupPosition> positions, List<Integer> unreachableGroups) {
+    this.unreachableGroups = unreachableGroups;
     this.snapshotId = snapshotId;
     this.positions = positions;
   }
@@ -53,7 +57,7 @@ public final class FleetCursor {
 
   @Override
   public String toString() {
-    return FleetCursorFormat.formatCursor(snapshotId, positions);
+    return FleetCursorFormat.formatCursor(snapshotId, positions, unreachableGroups);
   }
 
   /** Any other cursor is from a subscription, even if no group had started by then. */
@@ -77,7 +81,20 @@ public final class FleetCursor {
     } else {
       copy.add(-index - 1, position);
     }
-    return new FleetCursor(snapshotId, copy);
+    return new FleetCursor(snapshotId, copy, unreachableGroups);
+  }
+
+  boolean isUnreachable(int group) {
+    return unreachableGroups.contains(group);
+  }
+
+  FleetCursor withReachability(int group, boolean isReachable) {
+    List<Integer> groups = new ArrayList<>(unreachableGroups);
+    groups.removeIf(other -> other == group);
+    if (!isReachable) {
+      groups.add(group);
+    }
+    return new FleetCursor(snapshotId, positions, groups);
   }
 
   /** A snapshot for another filter may lack points, so each group then takes a new one. */
@@ -89,7 +106,8 @@ public final class FleetCursor {
             id,
             positions.stream()
                 .map(position -> new GroupPosition(position.stream(), unlisted, false))
-                .toList());
+                .toList(),
+            unreachableGroups);
   }
 
   /**

@@ -32,7 +32,8 @@ final class FleetCursorFormat {
 
   private FleetCursorFormat() {}
 
-  static String formatCursor(long snapshotId, List<GroupPosition> positions) {
+  static String formatCursor(
+      long snapshotId, List<GroupPosition> positions, List<Integer> unreachableGroups) {
     Encoder encoder =
         new Encoder(32 + 16 * positions.size()).putLong(snapshotId).putInt(positions.size());
     long[] previous = new long[NUMBER_COUNT];
@@ -64,6 +65,7 @@ final class FleetCursorFormat {
         encoder.put(position.unlisted());
       }
     }
+    unreachableGroups.forEach(encoder::putInt);
     encoder.putInt(computeChecksum(encoder.toBytes()));
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(encoder.toBytes());
   }
@@ -79,7 +81,10 @@ final class FleetCursorFormat {
         throw new MalformedDataException("its checksum does not match");
       }
       return Decoder.decode(
-          content, fields -> new FleetCursor(fields.getLong(), readPositions(fields)));
+          content,
+          fields ->
+              new FleetCursor(
+                  fields.getLong(), readPositions(fields), readUnreachableGroups(fields)));
     } catch (MalformedDataException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "the cursor is truncated or damaged: " + e.getMessage(), e);
@@ -126,6 +131,15 @@ final class FleetCursorFormat {
               StreamCursor.parse(text), unlisted, (flags & FIRST_SNAPSHOT_FLAG) != 0));
     }
     return positions;
+  }
+
+  /** They have no count, so a cursor without any is that of release 0.4.0. */
+  private static List<Integer> readUnreachableGroups(Decoder decoder) {
+    List<Integer> groups = new ArrayList<>();
+    while (decoder.getRemaining() > 0 && groups.size() < MAX_GROUP_COUNT) {
+      groups.add(decoder.getBoundedInt("group", Integer.MAX_VALUE));
+    }
+    return groups;
   }
 
   private static long[] listNumbers(StreamCursor stream) {

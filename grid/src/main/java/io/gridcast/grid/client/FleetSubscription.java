@@ -309,9 +309,7 @@ final class FleetSubscription implements Subscription {
               && followedGroups.remove(group)) {
             removedClients.add(member.client());
             member.client().close();
-            if (unreachableGroups.remove(group)) { // A display would show the outage for good.
-              listener.onEvent(new FleetEvent.Reachable(group), cursor);
-            }
+            reportReachable(group); // A display would show the outage for good.
           }
         });
   }
@@ -324,10 +322,22 @@ final class FleetSubscription implements Subscription {
           }
           String reason = member.reachability().pollReason(member.probe(), member.pings());
           if (reason != null && unreachableGroups.add(group)) {
+            cursor = cursor.withReachability(group, false);
             listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
-          } else if (reason == null && unreachableGroups.remove(group)) {
-            listener.onEvent(new FleetEvent.Reachable(group), cursor);
+          } else if (reason == null
+              // A resumed subscription has no reason at first, even if the outage lasts.
+              && (unreachableGroups.contains(group) || member.probe().isAnswering())) {
+            reportReachable(group);
           }
         });
+  }
+
+  /** Ends the outage that this subscription, or the one that gave its cursor, has reported. */
+  private void reportReachable(int group) {
+    unreachableGroups.remove(group);
+    if (cursor.isUnreachable(group)) {
+      cursor = cursor.withReachability(group, true);
+      listener.onEvent(new FleetEvent.Reachable(group), cursor);
+    }
   }
 }

@@ -90,6 +90,11 @@ final class GroupProbe {
     return lastRead.copy();
   }
 
+  /** Returns whether the group has answered, and no read has been sent since. */
+  synchronized boolean isAnswering() {
+    return nextReadNanos != Long.MIN_VALUE && unansweredSinceNanos == Long.MAX_VALUE;
+  }
+
   /** Returns for how long the reads have had no answer. */
   synchronized long getSilenceNanos() {
     return unansweredSinceNanos == Long.MAX_VALUE ? 0 : clock.getAsLong() - unansweredSinceNanos;
