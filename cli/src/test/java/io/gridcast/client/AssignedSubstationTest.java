@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +221,27 @@ class AssignedSubstationTest extends FleetFixture {
     InputStream body =
         request.getResponseCode() == 200 ? request.getInputStream() : request.getErrorStream();
     assertThat(new String(body.readAllBytes(), UTF_8)).contains("\"missing_groups\":[1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tags", "alarms"})
+  void httpFindsASubstationThatHasJustBeenAssigned(String path) throws Exception {
+    serviceBundle = fleetBundle;
+    serviceGroups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+    assignSubstation(SUBSTATION, 1);
+    AtomicInteger callCount = new AtomicInteger();
+    runInGroup(
+        () ->
+            group.application =
+                operation ->
+                    callCount.getAndIncrement() == 0
+                        ? new Outcome(false, "it is not provisioned here".getBytes(UTF_8))
+                        : new Outcome(true, new Page<SubstationPoint>(List.of(), null).encode()));
+
+    HttpURLConnection request = createRequest("substations/" + SUBSTATION + "/" + path);
+
+    assertThat(request.getResponseCode()).isEqualTo(200);
+    assertThat(serviceGroups.getGroup(SUBSTATION)).isEqualTo(1);
   }
 
   private Subscription followAlarms(SubstationGroups groups, FleetCursor start) {

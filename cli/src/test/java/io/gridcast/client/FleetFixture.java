@@ -49,6 +49,9 @@ abstract class FleetFixture extends LoopbackFixture {
   /** What the service knows of the placement, or null for nothing. */
   SubstationGroups serviceGroups;
 
+  /** The bundle of a service that has {@link #serviceGroups}. */
+  ClientBundle serviceBundle;
+
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private HttpService service;
 
@@ -62,6 +65,7 @@ abstract class FleetFixture extends LoopbackFixture {
             new GroupDescriptor(
                 1, descriptor.addresses(), descriptor.wormholeKeys(), descriptor.authorityKey()));
     fleetBundle = createBundle(first, second);
+    serviceBundle = bundle;
     Placement.Shard shard = new Placement.Shard(group.shardId, List.of(0, 1), List.of(0));
     Placement placement =
         Placement.issue(group.wormhole, 2, descriptor.addresses(), List.of(shard));
@@ -138,7 +142,8 @@ abstract class FleetFixture extends LoopbackFixture {
       FleetClient fleet =
           serviceGroups == null
               ? createFleet(bundle)
-              : addResource(new FleetClient(runtime, bundle, SendOptions.DEFAULT, serviceGroups));
+              : addResource(
+                  new FleetClient(runtime, serviceBundle, SendOptions.DEFAULT, serviceGroups));
       service = addResource(new HttpService(fleet, address, BearerToken.readOrCreate(tokenFile)));
     }
     URI uri = URI.create("http://127.0.0.1:" + service.getPort() + "/v1/" + path);

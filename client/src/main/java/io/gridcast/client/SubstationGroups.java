@@ -12,13 +12,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** The group of each substation, including those that were given one when they were added. */
 public final class SubstationGroups {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
+  /** Bounds the fetches that requests for an unknown substation cause. */
+  private static final long REFETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A cell's other shards are asked once its first has not answered for this long. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
@@ -39,6 +44,9 @@ public final class SubstationGroups {
   private final AtomicLong refreshAtNanos = new AtomicLong(Long.MIN_VALUE);
 
   private volatile boolean hasFetched;
+
+  /** When the last {@link #refetchAssignments} began to ask. Guarded by this. */
+  private long refetchNanos = Long.MIN_VALUE;
 
   /** Knows only what {@code bundle} implies, until {@link #fetchAssignments}. Thread-safe. */
   public SubstationGroups(ClientBundle bundle) {
@@ -92,6 +100,19 @@ public final class SubstationGroups {
     refreshAtNanos.set(BootClock.getNanos() + interval.toNanos());
     hasFetched = true;
     return this;
+  }
+
+  /** Blocks until a fetch that began after this call has ended. Concurrent calls share one. */
+  public void refetchAssignments() {
+    long callNanos = BootClock.getNanos();
+    synchronized (this) {
+      if (refetchNanos < callNanos) {
+        LockSupport.parkNanos(
+            Math.max(refetchNanos + REFETCH_INTERVAL_NANOS, callNanos) - BootClock.getNanos());
+        refetchNanos = BootClock.getNanos();
+        fetchAssignments(RETRY_INTERVAL);
+      }
+    }
   }
 
   /** Returns whether {@link #fetchAssignments} has asked the cells, with or without an answer. */

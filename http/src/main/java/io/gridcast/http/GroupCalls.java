@@ -1,11 +1,13 @@
 package io.gridcast.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.client.RejectedException;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.json.JsonText;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -27,7 +29,19 @@ final class GroupCalls {
   }
 
   <T> T callSubstation(int substation, Function<GridClient, CompletableFuture<T>> call) {
-    return callGroup(fleet.getSubstationClient(substation), call);
+    GridClient grid = fleet.getSubstationClient(substation);
+    try {
+      return callGroup(grid, call);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RejectedException rejection
+          && GridClient.isUnknownSubstation(rejection)) {
+        GridClient assigned = fleet.relocateSubstation(substation);
+        if (!assigned.equals(grid)) {
+          return callGroup(assigned, call); // The refused message has had no effect.
+        }
+      }
+      throw e;
+    }
   }
 
   <T> T callGroup(GridClient grid, Function<GridClient, CompletableFuture<T>> call) {

@@ -7,7 +7,6 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.base.Encodable;
 import io.gridcast.grid.client.FleetClient;
-import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointRange;
@@ -125,13 +124,12 @@ final class ListRoutes {
     if (exchange.hasPathParameter("substation") || client.role() == Role.SUBSTATION) {
       int substation =
           exchange.hasPathParameter("substation") ? exchange.getSubstation() : client.index();
-      GridClient grid = fleet.getSubstationClient(substation);
       List<T> entries =
-          calls.callGroup(
-              grid, unused -> grid.readList(query.apply(PointRange.ofSubstation(substation))));
+          calls.callSubstation(
+              substation, grid -> grid.readList(query.apply(PointRange.ofSubstation(substation))));
       writeLists(
           exchange,
-          Map.of(grid.getGroupClient().getGroup(), entries),
+          Map.of(fleet.getSubstationClient(substation).getGroupClient().getGroup(), entries),
           Map.of(),
           List.of(),
           formatter);

@@ -88,6 +88,17 @@ public final class FleetClient implements AutoCloseable {
     return getGridClient(getSubstationGroup(substation));
   }
 
+  /**
+   * Like {@link #getSubstationClient}, after that group has refused {@code substation} as unknown.
+   * It blocks while it asks the cells, since the substation may just have been given another group.
+   */
+  public GridClient relocateSubstation(int substation) {
+    if (getClientId().role() != Role.SUBSTATION && !substationGroups.isAssigned(substation)) {
+      substationGroups.refetchAssignments();
+    }
+    return getSubstationClient(substation);
+  }
+
   /** Returns a future that fails unless {@code group} answers this client within 2 s. */
   public CompletableFuture<Void> probeGroup(int group) {
     CompletableFuture<Void> answer =
