@@ -214,7 +214,10 @@ class GrowthIT {
     assertRefused("lacks cell=1", "client", "rotate", "--dir", copy, "--all");
     assertRefused("lacks cell=1", "client", "revoke", "--dir", copy, "--console", 2);
     assertRefused("lacks cell=1", "key", "rotate", "--dir", copy, "--authority");
-    assertRefused("lacks cell=1", "client", "list", "--dir", copy);
+    assertThat(gridcast.runCommand("client", "list", "--dir", copy))
+        .satisfies(
+            outcome -> assertThat(outcome.exitCode()).isOne(),
+            outcome -> assertThat(outcome.errors()).contains("may be outdated", "lacks cell=1"));
     assertRefused("lacks cell=1", "init", scratch.resolve("inventory.toml"), "--dir", copy);
     Path backup = scratch.resolve("partial-backup");
     assertRefused("lacks cell=1", "backup", "--dir", copy, "--out", backup);
