@@ -721,7 +721,13 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [Restored disks that undo two moves leave the group paused for good](bugs/rollback-of-two-moves-pauses-group.md)
 - [A power failure undid `client rotate`](bugs/rotated-bundle-is-not-durable.md)
 - [Sealing gave root a file that the predecessor could still write](bugs/sealing-moves-writer-out-of-quota.md)
-- [A host with an old placement founds other groups after a format](bugs/stale-placement-founds-other-groups.md)
+- [A host with an old placement founded other groups after a format](bugs/stale-placement-founds-other-groups.md)
+- [A replayed offer of an earlier move stalled the next one](bugs/replayed-offer-stalls-move.md)
+- [A concurrent `client rotate` made a revoked key's commands valid again](bugs/rotation-spans-revocation.md)
+- [After a restore into fewer cells, the administrator's commands refused](bugs/restore-keeps-lost-cell.md)
+- [`restore` advised loading new rows into the grid application of 0.4.0](bugs/restore-advises-downgrade.md)
+- [A resumed stream never ended an earlier `unreachable`](bugs/resumed-stream-omits-reachable.md)
+- [`serve` refused a newly assigned substation for up to 10 s](bugs/serve-refuses-assigned-substation.md)
 - [`withBasis` misjudged a result of another client](bugs/second-client-refuses-current-basis.md)
 - [The rule for a killed gateway did not cover a snapshot's points](bugs/snapshot-lacks-evidence.md)
 - [A snapshot during a gateway's stall left points `not_topical` for good](bugs/snapshot-stays-not-topical.md)
