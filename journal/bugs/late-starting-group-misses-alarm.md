@@ -6,7 +6,7 @@ Found by an independent tester (a model). Fixed.
 
 **Cause.** "Now" was the stream's end at the group's first answer, which follows the messages that had waited.
 
-**Fix.** `StartLocator` subtracts the time since the subscription from the agreed time of that answer, and searches back for the last earlier event: 1 event, then 32 times as many in each round. The follower starts after it.
+**Fix.** `StartLocator` subtracts the time since the subscription from the agreed time of that answer, and searches back for the last earlier event: 1 event, then [2 to 8 times as many](filtered-start-reads-unfiltered-backlog.md) in each round. The follower starts after it.
 If the stream has dropped events there, or the search fails, it reports a `gap`.
 
 **Rejected.** A `gap` for each group that starts over 1 s late: a new process on a busy machine would report one for every group, and deliver none of the events.

@@ -63,7 +63,7 @@ final class GroupFollower implements EventListener {
   @SuppressWarnings("FutureReturnValueIgnored") // Either outcome subscribes.
   void startFollowing() {
     if (position == null && first == Start.NOW && !selection.hasSnapshot()) {
-      new StartLocator(client, selection.stream(), owner.getSubscribedAtNanos())
+      new StartLocator(client, selection.stream(), getFilter(), owner.getSubscribedAtNanos())
           .locateStart()
           .whenComplete(
               (start, failure) -> {

@@ -7,10 +7,12 @@ import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where a stream ended when a subscription began. {@link StreamStart#NOW} is its end at the
@@ -18,11 +20,14 @@ import java.util.concurrent.TimeUnit;
  *
  * @param subscribedAtNanos the time of the subscription, by {@link BootClock}
  */
-record StartLocator(GroupClient client, StreamId stream, long subscribedAtNanos) {
+record StartLocator(
+    GroupClient client, StreamId stream, StreamFilter filter, long subscribedAtNanos) {
   /** The end's time is that of its read, so the reply's latency would admit earlier events. */
   private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int DISTANCE_FACTOR = 32;
+  // Bound the growth of the distance from one scan to the next.
+  private static final int MIN_DISTANCE_FACTOR = 2;
+  private static final int MAX_DISTANCE_FACTOR = 8;
 
   /** The client must not follow {@code stream} until the returned future is complete. */
   CompletableFuture<StreamCursor> locateStart() {
@@ -36,6 +41,11 @@ record StartLocator(GroupClient client, StreamId stream, long subscribedAtNanos)
 
           @Override
           public void onEvent(Event event) {}
+
+          @Override
+          public StreamFilter getFilter() {
+            return filter;
+          }
         };
     return followUntil(StreamStart.NOW, listener, end).thenCompose(this::searchFromEnd);
   }
@@ -53,13 +63,32 @@ record StartLocator(GroupClient client, StreamId stream, long subscribedAtNanos)
   private CompletableFuture<StreamCursor> searchBack(
       StreamCursor end, long startMicros, long distance) {
     long firstSequence = Math.max(1, end.nextSequence() - distance);
-    Scan scan = new Scan(stream, firstSequence, end.nextSequence(), startMicros);
+    // The members report an excluded last event late, and in an idle group it ends the search.
+    StreamFilter scanFilter = distance == 1 ? StreamFilter.ALL : filter;
+    Scan scan = new Scan(stream, scanFilter, firstSequence, end.nextSequence(), startMicros);
     return followUntil(StreamStart.at(end.withNextSequence(firstSequence)), scan, scan.result)
         .thenCompose(
             sequence ->
                 sequence == firstSequence && firstSequence > 1 && !scan.hasGap
-                    ? searchBack(end, startMicros, distance * DISTANCE_FACTOR)
+                    ? searchBack(
+                        end,
+                        startMicros,
+                        estimateDistance(end, startMicros, distance, scan.laterEvent))
                     : CompletableFuture.completedFuture(end.withNextSequence(sequence)));
+  }
+
+  /** Returns the next scan's distance, from the rate of the events since {@code laterEvent}. */
+  private static long estimateDistance(
+      StreamCursor end, long startMicros, long distance, @Nullable Event laterEvent) {
+    long maxDistance = MAX_DISTANCE_FACTOR * distance;
+    if (laterEvent == null || laterEvent.sequence() >= end.nextSequence()) {
+      return maxDistance;
+    }
+    double eventsPerMicro =
+        (double) (end.nextSequence() - laterEvent.sequence())
+            / Math.max(1, end.maxPreviousMicros() - laterEvent.timestampMicros());
+    long estimate = (long) (1.25 * eventsPerMicro * (end.maxPreviousMicros() - startMicros));
+    return Math.max(MIN_DISTANCE_FACTOR * distance, Math.min(maxDistance, estimate));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The result gets the failure.
@@ -77,17 +106,27 @@ record StartLocator(GroupClient client, StreamId stream, long subscribedAtNanos)
     return result.whenComplete((value, failure) -> subscription.close());
   }
 
-  /** Finds the sequence number after the last event that precedes {@code startMicros}. */
+  /** Finds the sequence number after the last received event that precedes {@code startMicros}. */
   private static final class Scan implements EventListener {
     final CompletableFuture<Long> result = new CompletableFuture<>();
     volatile boolean hasGap;
 
+    /** The first that does not precede {@code startMicros}. */
+    volatile @Nullable Event laterEvent;
+
     private final StreamId stream;
+    private final StreamFilter filter;
     private final long endSequence;
     private final long startMicros;
     private long startSequence;
 
-    Scan(StreamId stream, long firstSequence, long endSequence, long startMicros) {
+    Scan(
+        StreamId stream,
+        StreamFilter filter,
+        long firstSequence,
+        long endSequence,
+        long startMicros) {
+      this.filter = filter;
       this.stream = stream;
       this.startSequence = firstSequence;
       this.endSequence = endSequence;
@@ -99,6 +138,8 @@ record StartLocator(GroupClient client, StreamId stream, long subscribedAtNanos)
       boolean isEarlier = event.timestampMicros() < startMicros;
       if (isEarlier) {
         startSequence = event.sequence() + 1;
+      } else if (laterEvent == null) {
+        laterEvent = event;
       }
       if (!isEarlier || startSequence >= endSequence) {
         result.complete(startSequence);
@@ -113,6 +154,23 @@ record StartLocator(GroupClient client, StreamId stream, long subscribedAtNanos)
     @Override
     public void onView(Event event, View view) {
       onEvent(event);
+    }
+
+    @Override
+    public StreamFilter getFilter() {
+      return filter;
+    }
+
+    @Override
+    public void onExcluded(Event event) {
+      onEvent(event);
+    }
+
+    @Override
+    public void onSkip(long nextSequence) {
+      if (nextSequence >= endSequence) {
+        result.complete(startSequence);
+      }
     }
 
     /**
