@@ -736,6 +736,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`status` says `healthy` for a group that a move has left paused](bugs/status-hides-paused-group.md)
 - [`command --wait` reported a stopped command as `unknown`, at its expiry](bugs/stopped-command-waits-for-unknown.md)
 - [`tag set 2001,2002` succeeded and protected neither breaker](bugs/tag-on-list-protects-nothing.md)
+- [`tag set 2001-2003` succeeded and protected no point](bugs/tag-range-protects-no-point.md)
 - [Consoles from 500,000,000 shared the markers of other consoles](bugs/high-consoles-share-markers.md)
 - [Another administrator's move cancelled `key rotate --host`](bugs/move-cancels-key-rotation.md)
 - [A restore with an older `fleet` locked the administrator out](bugs/restore-locks-out-administrator.md)
