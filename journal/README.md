@@ -680,6 +680,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`alarm list` did not say that its bundle lacked groups](bugs/list-omits-groups-in-silence.md)
 - [The HTTP lists omitted an added group in silence](bugs/http-lists-omit-added-group.md)
 - [A stream that was opened during a stall omitted the group's next alarm](bugs/late-starting-group-misses-alarm.md)
+- [The repetition of an accepted keyed command got 409](bugs/keyed-repeat-refused-by-guessed-group.md)
 - [A new fleet subscription delivered nothing while it read old events without its filter](bugs/filtered-start-reads-unfiltered-backlog.md)
 - [A move during an extension's rollout removes the extension](bugs/move-during-extension-rollout.md)
 - [`group move` exits if the cell restarts during its redirection](bugs/move-exits-at-cell-restart.md)

@@ -244,6 +244,30 @@ class AssignedSubstationTest extends FleetFixture {
     assertThat(serviceGroups.getGroup(SUBSTATION)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void httpRefusesAKeyedCommandOnlyAfterTheCellHasAnswered(boolean isAnswering) throws Exception {
+    serviceBundle = fleetBundle;
+    serviceGroups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+    answeringSlotCount = isAnswering ? 7 : 0;
+
+    int status = postKeyedCommand();
+    while (isAnswering && status == 503) { // A busy machine can delay the cell's answer.
+      status = postKeyedCommand();
+    }
+
+    assertThat(status).isEqualTo(isAnswering ? 409 : 503);
+  }
+
+  private int postKeyedCommand() throws IOException {
+    HttpURLConnection request = createRequest("substations/" + SUBSTATION + "/commands");
+    request.setRequestProperty("Idempotency-Key", "order-17");
+    request.setRequestProperty("Content-Type", "application/json");
+    request.setDoOutput(true);
+    request.getOutputStream().write("{\"point\": 1, \"value\": \"on\"}".getBytes(UTF_8));
+    return request.getResponseCode();
+  }
+
   private Subscription followAlarms(SubstationGroups groups, FleetCursor start) {
     PointFilter filter = new PointFilter(List.of(SUBSTATION), List.of());
     return addResource(new FleetClient(runtime, fleetBundle, SendOptions.DEFAULT, groups))

@@ -48,6 +48,9 @@ public final class SubstationGroups {
   /** When the last {@link #refetchAssignments} began to ask. Guarded by this. */
   private long refetchNanos = Long.MIN_VALUE;
 
+  /** Guarded by this. */
+  private boolean isRefetchComplete;
+
   /** Knows only what {@code bundle} implies, until {@link #fetchAssignments}. Thread-safe. */
   public SubstationGroups(ClientBundle bundle) {
     this.bundle = bundle;
@@ -61,8 +64,14 @@ public final class SubstationGroups {
    * not answer contributes nothing; see {@link #isGroupKnown}.
    */
   public SubstationGroups fetchAssignments(Duration timeout) {
+    queryCells(timeout);
+    return this;
+  }
+
+  /** Returns whether each cell has answered. */
+  private boolean queryCells(Duration timeout) {
     if (bundle.getClient().role() == Role.SUBSTATION) {
-      return this;
+      return true;
     }
     List<GroupAccess> targets = new ArrayList<>();
     List<GroupAccess> others = new ArrayList<>();
@@ -99,19 +108,27 @@ public final class SubstationGroups {
     Duration interval = unansweredGroups.isEmpty() ? REFRESH_INTERVAL : RETRY_INTERVAL;
     refreshAtNanos.set(BootClock.getNanos() + interval.toNanos());
     hasFetched = true;
-    return this;
+    return cells.stream()
+        .allMatch(
+            cell ->
+                listExchanges(cell, targets, exchanges).stream()
+                    .anyMatch(exchange -> exchange.findNewest() != null));
   }
 
-  /** Blocks until a fetch that began after this call has ended. Concurrent calls share one. */
-  public void refetchAssignments() {
+  /**
+   * Blocks until a fetch that began after this call has ended, and returns whether each cell has
+   * answered it. Concurrent calls share one.
+   */
+  public boolean refetchAssignments() {
     long callNanos = BootClock.getNanos();
     synchronized (this) {
       if (refetchNanos < callNanos) {
         LockSupport.parkNanos(
             Math.max(refetchNanos + REFETCH_INTERVAL_NANOS, callNanos) - BootClock.getNanos());
         refetchNanos = BootClock.getNanos();
-        fetchAssignments(RETRY_INTERVAL);
+        isRefetchComplete = queryCells(RETRY_INTERVAL);
       }
+      return isRefetchComplete;
     }
   }
 
@@ -133,7 +150,8 @@ public final class SubstationGroups {
 
   /**
    * Returns the group that holds {@code substation}, whether or not the client may use it. Unless
-   * {@link #isGroupKnown}, it is a guess. That is safe for a message, which another group refuses.
+   * {@link #isGroupKnown}, it is a guess. Another group refuses a message, but does not know its
+   * earlier attempts.
    */
   public int getGroup(int substation) {
     int defaultGroup = bundle.getSubstationGroup(substation);

@@ -20,6 +20,9 @@ final class GroupCalls {
   /** A cell that is down has many groups, so those without a connection share this many. */
   private static final int MAX_UNCONNECTED_CALLS = 64;
 
+  /** For the guessed group of a substation, and then its own. */
+  private static final int MAX_ATTEMPT_COUNT = 2;
+
   private final FleetClient fleet;
   private final Map<Integer, Semaphore> groupPermits = new ConcurrentHashMap<>();
   private final Semaphore unconnectedPermits = new Semaphore(MAX_UNCONNECTED_CALLS);
@@ -30,17 +33,27 @@ final class GroupCalls {
 
   <T> T callSubstation(int substation, Function<GridClient, CompletableFuture<T>> call) {
     GridClient grid = fleet.getSubstationClient(substation);
-    try {
-      return callGroup(grid, call);
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof RejectedException rejection
-          && GridClient.isUnknownSubstation(rejection)) {
-        GridClient assigned = fleet.relocateSubstation(substation);
-        if (!assigned.equals(grid)) {
-          return callGroup(assigned, call); // The refused message has had no effect.
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return callGroup(grid, call);
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof RejectedException rejection
+            && GridClient.isUnknownSubstation(rejection))) {
+          throw e;
         }
+        boolean isConfirmed = fleet.relocateSubstation(substation);
+        GridClient assigned = fleet.getSubstationClient(substation);
+        if (assigned.equals(grid) && isConfirmed) {
+          throw e;
+        }
+        // A 409 would be final, although the right group may have accepted this request's key.
+        if (assigned.equals(grid) || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw new Refusal(
+              HttpStatus.SERVICE_UNAVAILABLE_503,
+              rejection.getReason() + ", and a cell has not said whether it holds the substation");
+        }
+        grid = assigned; // The refused message has had no effect.
       }
-      throw e;
     }
   }
 

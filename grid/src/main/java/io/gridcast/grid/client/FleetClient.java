@@ -89,14 +89,14 @@ public final class FleetClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #getSubstationClient}, after that group has refused {@code substation} as unknown.
-   * It blocks while it asks the cells, since the substation may just have been given another group.
+   * Updates {@link #getSubstationClient} after a group has refused {@code substation} as unknown.
+   * It blocks while it asks the cells, and returns false if the group remains a guess.
    */
-  public GridClient relocateSubstation(int substation) {
-    if (getClientId().role() != Role.SUBSTATION && !substationGroups.isAssigned(substation)) {
-      substationGroups.refetchAssignments();
-    }
-    return getSubstationClient(substation);
+  public boolean relocateSubstation(int substation) {
+    return getClientId().role() == Role.SUBSTATION
+        || substationGroups.isAssigned(substation)
+        || substationGroups.refetchAssignments()
+        || substationGroups.isAssigned(substation);
   }
 
   /** Returns a future that fails unless {@code group} answers this client within 2 s. */
