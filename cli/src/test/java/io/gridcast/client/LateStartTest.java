@@ -27,6 +27,7 @@ class LateStartTest extends FleetFixture {
   private static final PointId VOLTAGE = PointId.parse("voltage");
   private static final int EARLIER_COUNT = 2000;
   private static final int LATER_COUNT = 100;
+  private static final long GAP_SEQUENCE = -1;
 
   private final BlockingQueue<Long> deliveredSequences = new LinkedBlockingQueue<>();
   private final Set<Long> sentSequences = ConcurrentHashMap.newKeySet();
@@ -48,6 +49,25 @@ class LateStartTest extends FleetFixture {
     assertThat(sentSequences).allMatch(sequence -> sequence > EARLIER_COUNT - 8 * LATER_COUNT);
   }
 
+  @Test
+  void reportsNoGapBeforeEarlierEventsThatAreAllExcluded() throws Exception {
+    runInGroup(() -> group.firstSequence = EARLIER_COUNT - 10);
+
+    startLate(new PointFilter(List.of(), List.of(BREAKER)));
+
+    assertThat(takeElement(deliveredSequences)).isEqualTo(EARLIER_COUNT + 30);
+  }
+
+  @Test
+  void reportsAGapThatMayHaveLaterEvents() throws Exception {
+    runInGroup(() -> group.firstSequence = EARLIER_COUNT + 10);
+
+    startLate(new PointFilter(List.of(), List.of(BREAKER)));
+
+    assertThat(takeElement(deliveredSequences)).isEqualTo(GAP_SEQUENCE);
+    assertThat(takeElement(deliveredSequences)).isEqualTo(EARLIER_COUNT + 30);
+  }
+
   private void startLate(PointFilter filter) throws InterruptedException {
     runInGroup(
         () -> {
@@ -64,6 +84,8 @@ class LateStartTest extends FleetFixture {
             (event, cursor) -> {
               if (event instanceof FleetEvent.Change change) {
                 deliveredSequences.add(change.event().sequence());
+              } else if (event instanceof FleetEvent.Gap) {
+                deliveredSequences.add(GAP_SEQUENCE);
               }
             });
     while (callGroup(() -> !hasAllLinksAndARequest())) {

@@ -68,13 +68,32 @@ record StartLocator(
     Scan scan = new Scan(stream, scanFilter, firstSequence, end.nextSequence(), startMicros);
     return followUntil(StreamStart.at(end.withNextSequence(firstSequence)), scan, scan.result)
         .thenCompose(
+            sequence -> {
+              long retainedSequence = scan.gapEndSequence;
+              if (sequence == firstSequence && retainedSequence != 0) {
+                return passEarlierGap(end, startMicros, firstSequence, retainedSequence);
+              }
+              return sequence == firstSequence && firstSequence > 1
+                  ? searchBack(
+                      end,
+                      startMicros,
+                      estimateDistance(end, startMicros, distance, scan.laterEvent))
+                  : CompletableFuture.completedFuture(end.withNextSequence(sequence));
+            });
+  }
+
+  /** Reads the event after a gap, which the filter may have hidden, to date the gap. */
+  private CompletableFuture<StreamCursor> passEarlierGap(
+      StreamCursor end, long startMicros, long firstSequence, long retainedSequence) {
+    if (retainedSequence >= end.nextSequence()) {
+      return CompletableFuture.completedFuture(end.withNextSequence(firstSequence));
+    }
+    Scan scan =
+        new Scan(stream, StreamFilter.ALL, retainedSequence, retainedSequence + 1, startMicros);
+    return followUntil(StreamStart.at(end.withNextSequence(retainedSequence)), scan, scan.result)
+        .thenApply(
             sequence ->
-                sequence == firstSequence && firstSequence > 1 && !scan.hasGap
-                    ? searchBack(
-                        end,
-                        startMicros,
-                        estimateDistance(end, startMicros, distance, scan.laterEvent))
-                    : CompletableFuture.completedFuture(end.withNextSequence(sequence)));
+                end.withNextSequence(sequence > retainedSequence ? sequence : firstSequence));
   }
 
   /** Returns the next scan's distance, from the rate of the events since {@code laterEvent}. */
@@ -109,7 +128,9 @@ record StartLocator(
   /** Finds the sequence number after the last received event that precedes {@code startMicros}. */
   private static final class Scan implements EventListener {
     final CompletableFuture<Long> result = new CompletableFuture<>();
-    volatile boolean hasGap;
+
+    /** The end of the last gap, or 0. */
+    volatile long gapEndSequence;
 
     /** The first that does not precede {@code startMicros}. */
     volatile @Nullable Event laterEvent;
@@ -178,7 +199,9 @@ record StartLocator(
      */
     @Override
     public void onGap(long firstMissing, long nextSequence) {
-      hasGap |= !result.isDone();
+      if (!result.isDone()) {
+        gapEndSequence = nextSequence;
+      }
       if (stream == StreamId.OUTBOX) {
         startSequence = Math.min(nextSequence, endSequence);
       }
