@@ -46,6 +46,10 @@ record BackupSignature(Credential credential, byte[] signature) implements Encod
     return credential.client().role() == Role.ADMINISTRATOR
         && credential.generation() >= own.credential().generation()
         && keys.acceptsIssuer(credential)
+        // The issuer chooses the generation, and the bundle may precede the issuer's retirement.
+        && keys.successions().stream()
+            .skip(credential.authorityNumber())
+            .allMatch(successor -> credential.generation() < successor.firstGeneration())
         && keys.hasIssued(credential, own.descriptor().authorityKey(), verifier)
         && verifier.verify(credential.key(), getSignedBytes(digest), signature);
   }

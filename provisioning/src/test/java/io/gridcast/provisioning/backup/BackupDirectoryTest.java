@@ -117,6 +117,15 @@ class BackupDirectoryTest {
   }
 
   @Test
+  void refusesALaterGenerationFromAReplacedAuthorityKey() throws IOException {
+    // `--finish` writes the administrator's bundle before it retires the earlier key.
+    CellKeys keys = CellKeys.INITIAL.addAuthorityKey(authority, Identity.generate().getKey(), 5);
+    writeBackup(issueBundle(authority, Provisioner.ADMINISTRATOR, 5), 0);
+
+    assertRefused(issueBundle(authority, Provisioner.ADMINISTRATOR, 5, keys));
+  }
+
+  @Test
   void backupOfOneGroupDoesNotSignAnotherGroupsForgery() throws IOException {
     writeBackup(issueBundle(Identity.generate(), Provisioner.ADMINISTRATOR, 0), 0);
 
