@@ -4,16 +4,19 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.PlacementCalls;
 import io.gridcast.client.PlacementExchange;
-import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one cell's placement equal in the administrator's directory and in the running cell. */
 public final class CellPlacements {
+  private static final String REPLACED_KEY_FILE = "replaced-wormhole-key";
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
@@ -91,11 +95,12 @@ public final class CellPlacements {
   private Placement storeNewest(List<PlacementExchange> exchanges) throws IOException {
     Placement fetched = selectNewest(exchanges);
     if (!getPlacement().supersedes(fetched) && !getPlacement().equals(fetched)) {
-      CellKeys ownKeys = getPlacement().keys();
-      if (ownKeys.continuesFrom(fetched.keys())
-          && !ownKeys.wormholeKeys().equals(fetched.keys().wormholeKeys())) {
+      List<VerificationKey> keys = new ArrayList<>(listWormholeKeys(fetched));
+      int slot = findReplacedSlot(keys);
+      if (slot >= 0) {
+        keys.set(slot, listWormholeKeys(getPlacement()).get(slot));
         cellBundle = cellBundle.withPlacement(fetched);
-        writePlacement(fetched.withKeys(ownKeys));
+        writePlacement(fetched.withKeys(fetched.keys().replaceWormholeKeys(keys)));
         throw new IOException(
             ("cell=%s has changed its placement before it got the key of the last `gridcast key rotate"
                     + " --host`; copy wormhole.key and placement to that host again, and repeat the command")
@@ -105,6 +110,29 @@ public final class CellPlacements {
       copyToHostBundles();
     }
     return fetched;
+  }
+
+  List<VerificationKey> listWormholeKeys(Placement placement) {
+    return placement.keys().selectWormholeKeys(cellBundle.wormholeKeys());
+  }
+
+  /** The version of a placement's keys does not show which directory has replaced which key. */
+  void recordReplacedKey(VerificationKey key) throws IOException {
+    InheritedOwnership.writeFile(getReplacedKeyFile(), key.toString());
+  }
+
+  /** Returns the slot in {@code runningKeys} of the key that this directory has replaced, or -1. */
+  private int findReplacedSlot(List<VerificationKey> runningKeys) throws IOException {
+    if (!Files.exists(getReplacedKeyFile())) {
+      return -1;
+    }
+    String key = Files.readString(getReplacedKeyFile(), StandardCharsets.ISO_8859_1);
+    int slot = runningKeys.stream().map(VerificationKey::toString).toList().indexOf(key);
+    return slot < 0 || listWormholeKeys(getPlacement()).contains(runningKeys.get(slot)) ? -1 : slot;
+  }
+
+  private Path getReplacedKeyFile() {
+    return Deployment.getCellDirectory(deployment.getDirectory(), cell).resolve(REPLACED_KEY_FILE);
   }
 
   /**
@@ -165,6 +193,9 @@ public final class CellPlacements {
    */
   public void publishPlacement(Placement content) throws IOException {
     PlacementDifference difference = new PlacementDifference(getPlacement(), content);
+    if (!content.assignments().equals(getPlacement().assignments())) {
+      checkGroupsAreUnused(difference);
+    }
     storePlacement(signPlacement(content));
     offerChange(
         getPlacement(),
@@ -172,6 +203,20 @@ public final class CellPlacements {
         cellBundle.getShardIds(),
         PUBLISH_TIMEOUT,
         () -> false);
+  }
+
+  /**
+   * An addition supersedes every assignment of its group with a lower id, so the cell reports no
+   * conflict with one that was made since this command's fetch. One that is made after this check
+   * has a higher id.
+   */
+  private void checkGroupsAreUnused(PlacementDifference difference) throws IOException {
+    for (int index = 0; index < deployment.getInventory().getCellCount(); index++) {
+      CellPlacements other = new CellPlacements(deployment, index);
+      difference.applyAssignments(
+          other.selectNewest(
+              other.exchangePlacements(other.cellBundle.getShardIds(), null, FETCH_TIMEOUT)));
+    }
   }
 
   /**
@@ -315,7 +360,7 @@ public final class CellPlacements {
     cellBundle = cellBundle.withPlacement(placement);
   }
 
-  private void copyToHostBundles() throws IOException {
+  void copyToHostBundles() throws IOException {
     for (HostSpec host : deployment.getInventory().getCellHosts(cell)) {
       Path bundle = Deployment.getHostDirectory(deployment.getDirectory(), host.name());
       if (HostBundle.isBundle(bundle)) {

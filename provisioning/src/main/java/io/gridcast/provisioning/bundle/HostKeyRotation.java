@@ -21,13 +21,26 @@ import java.util.Map;
 public final class HostKeyRotation {
   private HostKeyRotation() {}
 
-  /** Gives the host a new key for its views, and returns the files that it needs. */
+  /**
+   * Gives the host a new key for its views, unless it has an unpublished one, and returns the files
+   * that it needs.
+   */
   public static List<Path> rotateWormholeKey(Deployment deployment, String hostName)
       throws IOException {
     HostBundle host = deployment.getHostBundle(hostName);
     WormholeKeys previous = WormholeKeys.read(host.getKeyFile());
     CellPlacements placements = new CellPlacements(deployment, host.host().cell());
-    placements.fetchPlacement();
+    Placement running = placements.fetchPlacement();
+    List<Path> files = List.of(host.getKeyFile(), host.getPlacementFile());
+    // Keys that are two versions ahead of the cell's would supersede another directory's rotation.
+    List<VerificationKey> runningKeys = placements.listWormholeKeys(running);
+    VerificationKey storedKey =
+        placements.listWormholeKeys(placements.getPlacement()).get(host.getSlot());
+    if (!runningKeys.contains(storedKey) && storedKey.equals(previous.publicKey())) {
+      placements.copyToHostBundles(); // The unpublished rotation may have been interrupted.
+      return files;
+    }
+    placements.checkKeysArePublished(running);
     Placement placement = placements.getPlacement();
     // A directory that cannot sign must keep its key file.
     Deployment.readAuthority(
@@ -36,12 +49,12 @@ public final class HostKeyRotation {
 
     WormholeKeys keys =
         ConfigWriter.generateKeys(previous.controlKeys().get(0), previous.controlKeyVersion());
-    List<VerificationKey> publicKeys =
-        new ArrayList<>(placement.keys().selectWormholeKeys(host.wormholeKeys()));
-    publicKeys.set(host.getSlot(), keys.publicKey());
+    List<VerificationKey> publicKeys = new ArrayList<>(placements.listWormholeKeys(placement));
+    VerificationKey replacedKey = publicKeys.set(host.getSlot(), keys.publicKey());
     InheritedOwnership.writeFile(host.getKeyFile(), ConfigWriter.formatKeys(keys));
+    placements.recordReplacedKey(replacedKey);
     placements.writePlacement(placement.withKeys(placement.keys().replaceWormholeKeys(publicKeys)));
-    return List.of(host.getKeyFile(), host.getPlacementFile());
+    return files;
   }
 
   /** Gives the cell a new control key, and returns the file that each host needs. */

@@ -15,18 +15,7 @@ record PlacementDifference(Placement base, Placement content) {
    * @throws ConfigurationException if both commands have changed the same item
    */
   Placement applyTo(Placement other) {
-    Placement merged = other;
-    for (GroupAssignment added : content.assignments()) {
-      if (base.assignments().contains(added)) {
-        continue;
-      }
-      GroupAssignment held = other.findAssignment(added.group());
-      if (held == null) {
-        merged = merged.withAssignment(added);
-      } else if (held.id() != added.id()) {
-        throw createConflict("group=" + added.group());
-      }
-    }
+    Placement merged = applyAssignments(other);
     for (SubstationAssignment added : content.substations()) {
       if (base.substations().contains(added) || other.substations().contains(added)) {
         continue;
@@ -42,6 +31,23 @@ record PlacementDifference(Placement base, Placement content) {
       throw createConflict("the cell's keys");
     }
     return merged.withKeys(content.keys());
+  }
+
+  /** Like {@link #applyTo}, for the groups alone. */
+  Placement applyAssignments(Placement other) {
+    Placement merged = other;
+    for (GroupAssignment added : content.assignments()) {
+      if (base.assignments().contains(added)) {
+        continue;
+      }
+      GroupAssignment held = other.findAssignment(added.group());
+      if (held == null) {
+        merged = merged.withAssignment(added);
+      } else if (held.id() != added.id()) {
+        throw createConflict("group=" + added.group());
+      }
+    }
+    return merged;
   }
 
   private static boolean hasKeys(Placement placement, CellKeys keys) {

@@ -76,6 +76,9 @@ public final class GroupAdder {
       placements.publishPlacement(placement);
       Provisioner.open(Deployment.open(deployment.getDirectory())).announceRosters(added.keySet());
     } catch (IOException e) {
+      if (placements.getPlacement().findAssignment(inventory.groupCount()) == null) {
+        throw e;
+      }
       throw new IOException(
           "groups=" + added.keySet() + " are added, but do not answer yet: " + e.getMessage(), e);
     }

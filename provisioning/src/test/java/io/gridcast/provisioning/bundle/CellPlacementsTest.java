@@ -17,9 +17,11 @@ import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.growth.GroupMover;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -34,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishes a change to one shard, whose replicas commit every offer that continues their own. */
 @Timeout(50)
@@ -156,6 +160,77 @@ class CellPlacementsTest {
     assertThat(copied.supersedes(placements.fetchPlacement())).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsTheWormholeKeysOfTwoDirectories(int rotationCount, @TempDir Path parent)
+      throws IOException {
+    Path copy = parent.resolve("copy");
+    FileTrees.copyTree(directory, copy);
+    for (int count = 0; count < rotationCount; count++) {
+      rotateKey(directory, "host-3");
+    }
+    HostBundle other = rotateKey(copy, "host-4");
+    replicas.placement = other.getPlacement();
+
+    assertThatThrownBy(() -> new CellPlacements(Deployment.open(directory), 0).fetchPlacement())
+        .hasMessageContaining("to that host again");
+
+    HostBundle own = Deployment.open(directory).getHostBundle("host-3");
+    assertThat(own.getPlacement().supersedes(replicas.placement)).isTrue();
+    assertThat(own.getCurrentWormholeKeys()).contains(readKey(own), readKey(other));
+  }
+
+  @Test
+  void repeatedRotationDoesNotSupersedeThatOfAnotherDirectory(@TempDir Path parent)
+      throws IOException {
+    Path copy = parent.resolve("copy");
+    FileTrees.copyTree(directory, copy);
+    HostBundle other = rotateKey(copy, "host-4");
+
+    rotateKey(directory, "host-3");
+    HostBundle own = rotateKey(directory, "host-3");
+
+    assertThat(own.getPlacement().supersedes(other.getPlacement())).isFalse();
+    assertThat(own.getCurrentWormholeKeys()).contains(readKey(own));
+  }
+
+  @Test
+  void rotatesNoOtherHostUntilTheKeyIsPublished() throws IOException {
+    HostBundle first = rotateKey(directory, "host-3");
+    VerificationKey firstKey = readKey(first);
+
+    assertThatThrownBy(() -> rotateKey(directory, "host-4")).hasMessageContaining("first copy");
+
+    replicas.placement = first.getPlacement();
+    assertThat(rotateKey(directory, "host-3").getCurrentWormholeKeys()).doesNotContain(firstKey);
+  }
+
+  @Test
+  void takesALaterKeyOfTheSameHostFromAnotherDirectory(@TempDir Path parent) throws IOException {
+    Path copy = parent.resolve("copy");
+    FileTrees.copyTree(directory, copy);
+    replicas.placement = rotateKey(directory, "host-3").getPlacement();
+    replicas.placement = rotateKey(copy, "host-3").getPlacement();
+
+    placements = new CellPlacements(Deployment.open(directory), 0);
+    placements.fetchPlacement();
+
+    assertThat(placements.getPlacement()).isEqualTo(replicas.placement);
+  }
+
+  @Test
+  void delayedAdditionReplacesNoGroup() {
+    Placement base = placements.getPlacement();
+    commitOtherChange(base.withAssignment(OWN_ADDITION));
+    Placement delayed = base.withAssignment(OWN_ADDITION.withId(placements.getNextVersion()));
+
+    assertThatThrownBy(() -> placements.publishPlacement(delayed))
+        .hasMessageContaining("another command has changed group=1");
+
+    assertThat(replicas.placement.assignments()).containsExactly(OWN_ADDITION);
+    assertThat(placements.getPlacement()).isEqualTo(base);
+  }
+
   @Test
   void appliesChangeAgainAfterAConflict() throws IOException {
     publishOwnAddition(() -> commitOtherChange(replicas.placement.withAssignment(OTHER_ADDITION)));
@@ -211,6 +286,15 @@ class CellPlacementsTest {
 
   private void commitOtherChange(Placement content) {
     replicas.placement = content.signVersion(authority, content.version() + 1);
+  }
+
+  private static HostBundle rotateKey(Path fleet, String hostName) throws IOException {
+    HostKeyRotation.rotateWormholeKey(Deployment.open(fleet), hostName);
+    return Deployment.open(fleet).getHostBundle(hostName);
+  }
+
+  private static VerificationKey readKey(HostBundle host) throws IOException {
+    return WormholeKeys.read(host.getKeyFile()).publicKey();
   }
 
   private static GroupAssignment createAddition(int group) {
