@@ -198,6 +198,7 @@ public final class Executor {
       shardView = change.view();
     }
     if (ownership.isAbsent()) {
+      epochMicros = groupOrigin.getGroupEpochMicros(shardEpochMicros); // As in resumeFrom.
       return true;
     }
     LogEntry started = startEntry(shardEntry);
@@ -286,6 +287,7 @@ public final class Executor {
 
   /** Like {@link #applyEntry}. A group that has just arrived or begun gets the shard's view. */
   public boolean applyFirstView(LogEntry shardEntry, Listener listener) {
+    mayEndReplay = true; // A replica that restored a checkpoint after the last view has this value.
     return applyEntry(
         new LogEntry.ViewCommitted(
             shardEntry.index(), shardEntry.timestampMicros(), shardEpochMicros, shardView, 0),
