@@ -630,6 +630,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A substation with a full reserve could not store a refusal](bugs/full-reserve-drops-refusal.md)
 - [The indexes of long keys exceeded their part of the heap](bugs/long-keys-exceed-index-heap.md)
 - [Exits on a disk without inodes counted as crashes](bugs/missing-inodes-count-as-crashes.md)
+- [A disk without inodes stopped its replicas, and raised no alarm](bugs/missing-inodes-raise-no-alarm.md)
+- [A new group's rows depended on the checkpoint from which its replica started](bugs/founding-depends-on-restored-checkpoint.md)
 - [After a truncation or a rollback, an old number named a new tag or alarm](bugs/numbers-repeat-after-truncation.md)
 - [Replicas whose directory was deleted and created again exited with the last copy](bugs/replaced-directory-ends-replicas.md)
 - [A group that moved away and back could stop compacting](bugs/returning-group-stops-compacting.md)

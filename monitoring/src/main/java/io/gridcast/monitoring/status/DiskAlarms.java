@@ -19,6 +19,7 @@ import java.util.Optional;
 /** Adds the alarms about a host's disks that need not be raised by trusted code. */
 public final class DiskAlarms {
   private static final long MIN_FREE_BYTES = 2L << 30;
+  private static final long MIN_FREE_INODES = 10_000;
 
   /** A host rebuilds this many replicas at once, each beside its predecessor's directory. */
   private static final int CONCURRENT_REBUILD_COUNT = 4;
@@ -57,18 +58,39 @@ public final class DiskAlarms {
 
   /** Needs no wormhole, since a full disk ends that process. */
   static List<Alarm> listSpaceAlarms(HostBundle bundle, long maxStateBytes) {
-    for (Path directory :
-        List.of(bundle.getReplicasDirectory(), bundle.getWormholeDataDirectory())) {
+    List<Path> directories =
+        List.of(bundle.getReplicasDirectory(), bundle.getWormholeDataDirectory());
+    return findByteShortage(directories, maxStateBytes)
+        .or(() -> findInodeShortage(directories))
+        .map(message -> new Alarm(CellStatus.AlarmType.DISK_LOW, -1, bundle.getSlot(), message))
+        .stream()
+        .toList();
+  }
+
+  private static Optional<String> findByteShortage(List<Path> directories, long maxStateBytes) {
+    for (Path directory : directories) {
       long freeBytes = directory.toFile().getUsableSpace();
       long minFreeBytes = computeMinFreeBytes(directory.toFile().getTotalSpace(), maxStateBytes);
       if (freeBytes < minFreeBytes) {
-        String message =
+        return Optional.of(
             "directory=%s has freeMib=%s, below minFreeMib=%s"
-                .formatted(directory, freeBytes >> 20, minFreeBytes >> 20);
-        return List.of(new Alarm(CellStatus.AlarmType.DISK_LOW, -1, bundle.getSlot(), message));
+                .formatted(directory, freeBytes >> 20, minFreeBytes >> 20));
       }
     }
-    return List.of();
+    return Optional.empty();
+  }
+
+  /** A file system without a limit reports 0 inodes in total, and so has a threshold of 0. */
+  private static Optional<String> findInodeShortage(List<Path> directories) {
+    for (InodeCounts counts : InodeCounts.readCounts(directories)) {
+      long minFreeInodes = Math.min(counts.totalCount() / THRESHOLD_DIVISOR, MIN_FREE_INODES);
+      if (counts.freeCount() < minFreeInodes) {
+        return Optional.of(
+            "directory=%s has freeInodes=%s, below minFreeInodes=%s"
+                .formatted(counts.directory(), counts.freeCount(), minFreeInodes));
+      }
+    }
+    return Optional.empty();
   }
 
   /**

@@ -32,20 +32,9 @@ class DiskAlarmsTest {
 
   @Test
   void reportsFullDiskWhileWormholeIsDown(@TempDir Path directory) throws Exception {
-    assumeTrue(
-        runProgram("mount", "-t", "tmpfs", "-o", "size=1m", "none", directory.toString()) == 0,
-        "mounting a file system needs root");
+    mountFileSystem(directory, "size=1m");
     try {
-      Inventory inventory = Inventory.createLocal(1, 7400);
-      HostBundle bundle =
-          new HostBundle(
-              directory,
-              inventory,
-              inventory.hosts().get(0),
-              Digest.ZERO,
-              VerificationKey.NONE,
-              List.of());
-      Files.createDirectories(bundle.getWormholeDataDirectory());
+      HostBundle bundle = createBundle(directory);
       assertThat(StatusCollector.collectStatus(List.of(bundle)).getAlarms()).isEmpty();
 
       Files.write(directory.resolve("filler"), new byte[1 << 20]);
@@ -56,6 +45,47 @@ class DiskAlarmsTest {
     } finally {
       runProgram("umount", directory.toString());
     }
+  }
+
+  /** An {@code inodeCount} of 0 is no limit. */
+  @ParameterizedTest
+  @CsvSource({"100, 92, 1", "100, 50, 0", "0, 92, 0"})
+  void reportsDiskWithFewFreeInodes(
+      int inodeCount, int fileCount, int expectedAlarmCount, @TempDir Path directory)
+      throws Exception {
+    mountFileSystem(directory, "size=1m,nr_inodes=" + inodeCount);
+    try {
+      HostBundle bundle = createBundle(directory);
+      for (int index = 0; index < fileCount; index++) {
+        Files.createFile(directory.resolve("filler-" + index));
+      }
+
+      assertThat(StatusCollector.collectStatus(List.of(bundle)).getAlarms())
+          .hasSize(expectedAlarmCount)
+          .allMatch(alarm -> alarm.alarm().type() == AlarmType.DISK_LOW);
+    } finally {
+      runProgram("umount", directory.toString());
+    }
+  }
+
+  private static void mountFileSystem(Path directory, String options) throws Exception {
+    assumeTrue(
+        runProgram("mount", "-t", "tmpfs", "-o", options, "none", directory.toString()) == 0,
+        "mounting a file system needs root");
+  }
+
+  private static HostBundle createBundle(Path directory) throws Exception {
+    Inventory inventory = Inventory.createLocal(1, 7400);
+    HostBundle bundle =
+        new HostBundle(
+            directory,
+            inventory,
+            inventory.hosts().get(0),
+            Digest.ZERO,
+            VerificationKey.NONE,
+            List.of());
+    Files.createDirectories(bundle.getWormholeDataDirectory());
+    return bundle;
   }
 
   private static int runProgram(String... command) throws Exception {
