@@ -8,6 +8,8 @@ Found by an independent tester (a model), from reading. Reproduced on two copies
 
 **Fix.** A console's revocation raises the start marker above itself, in the same update. The greatest marker counts, so the order of the two commands does not matter.
 
-**Cost.** One more roster entry for each revoked console. Consoles from 500,000,000 have a marker for each rotation, which a revocation cannot name. There, the first use of the rotated bundle still has this effect.
+**Cost.** One more roster entry for each revoked console.
 
-**Test.** `ClientListTest.concurrentRotationDoesNotSpanARevocation`.
+**Still open.** Consoles from 500,000,000 have a marker for each rotation, which a revocation cannot name. There, the first use of the rotated bundle still has this effect.
+
+**Test.** `ClientListTest.concurrentRotationDoesNotSpanARevocation`. `concurrentRotationOfAHighConsoleDoesNotSpanARevocation` is expected to fail.

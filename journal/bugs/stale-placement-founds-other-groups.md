@@ -20,8 +20,9 @@ or after 2 s. So the newest placement wins, even if one host has it. `restore` a
 
 **Cost.** A new shard of several has one more record and checkpoint. Its groups begin with that, up to 2 s later if a host is absent, and their first view is the one of that time.
 
-**Limit.** The shards decide separately. If every host with the newest placement is over 2 s late, a shard begins with an older one, and the newer one then pauses the moved groups until a restore.
+**Still open.** The shards decide separately. If every host with the newest placement is over 2 s late, a shard begins with an older one, and the newer one then pauses the moved groups until a restore.
 If it arrives between two shards' decisions, both serve the empty group until the first has committed it too. So the manual still says to stop the clients for a format.
+`LatePlacementScenarioTest` has an expected failure for each case. Waiting for all 7 hosts would remove both, but then no cell could begin while a host is down.
 
 **What failed.** The first version voted at once. With 6 old hosts in the simulator, one shard began with the old placement and the other with the new one.
 

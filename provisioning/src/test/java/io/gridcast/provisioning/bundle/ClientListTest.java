@@ -11,6 +11,7 @@ import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -214,11 +215,36 @@ class ClientListTest {
     assertThat(findRotationStart(0, generation)).isEqualTo(revokedGeneration + 1);
   }
 
-  /** Returns what the grid application of {@code group} reads for {@link #CONSOLE}. */
+  @Test
+  @ExpectedFailure("rotation-spans-revocation")
+  void concurrentRotationOfAHighConsoleDoesNotSpanARevocation() throws IOException {
+    ClientId console = ClientId.ofConsole(ConsoleMarkers.CONSOLE_INDEX_LIMIT);
+    deployment.issueClientBundle(console, List.of(0, 1));
+    deployment.writeRosters();
+    Deployment copy = copyDeployment();
+    deployment.addRosterEntries(
+        0, List.of(new RosterEntry(RosterMarkers.ISSUED_GENERATION, FUTURE_GENERATION, true)));
+    long generation = rotateConsole(console);
+    Provisioner.open(copy).supersedeUnknownBundles(console);
+    long revokedGeneration = new ClientList(copy).getGeneration(console);
+
+    deployment.addRosterEntries(0, List.copyOf(copy.getRosterStore(0).readEntries().values()));
+
+    long start = findRotationStart(console, 0, generation);
+    assertThat(start == 0 || start > revokedGeneration)
+        .as("start=%d excludes revokedGeneration=%d", start, revokedGeneration)
+        .isTrue();
+  }
+
   private long findRotationStart(int group, long generation) throws IOException {
+    return findRotationStart(CONSOLE, group, generation);
+  }
+
+  /** Returns what the grid application of {@code group} reads for {@code console}. */
+  private long findRotationStart(ClientId console, int group, long generation) throws IOException {
     Map<ClientId, RosterEntry> roster = deployment.getRosterStore(group).readEntries();
     return ConsoleMarkers.findRotationStart(
-        CONSOLE, generation, id -> roster.containsKey(id) ? roster.get(id).generation() : 0);
+        console, generation, id -> roster.containsKey(id) ? roster.get(id).generation() : 0);
   }
 
   @Test

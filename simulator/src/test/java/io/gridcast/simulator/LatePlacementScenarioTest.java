@@ -1,0 +1,97 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.simulator.cluster.Cell;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.Environment;
+import io.gridcast.simulator.cluster.SharedPlacement;
+import io.gridcast.simulator.cluster.SimulatedShard;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A cell starts after a format, and only one host has the placement of a complete move. */
+class LatePlacementScenarioTest {
+  private static final int GROUP = 0;
+  private static final int SOURCE = 0;
+  private static final int TARGET = 1;
+  private static final int CURRENT_HOST = 6;
+
+  private final Environment environment =
+      new Environment(
+          CellSettings.DEFAULT.withLayout(new CellSettings.Layout(2, 1, false)),
+          new SeededRandom(1),
+          Trace.Level.NONE,
+          line -> {});
+  private final Cell cell = startCell(environment);
+  private final Faults faults = new Faults(cell);
+
+  @AfterEach
+  void closeEnvironment() {
+    environment.close();
+  }
+
+  @Test
+  void targetServesTheGroupIfTheHostIsInTime() {
+    cell.runFor(10 * Nanos.SECOND);
+
+    assertThat(listServingShards()).containsExactly(TARGET);
+  }
+
+  @Test
+  @ExpectedFailure("stale-placement-founds-other-groups")
+  void targetServesTheGroupIfTheHostIsLate() {
+    Fault outage = faults.cutPower(CURRENT_HOST, 0);
+    cell.runFor(10 * Nanos.SECOND);
+
+    outage.end();
+    cell.runFor(20 * Nanos.SECOND);
+
+    assertThat(listServingShards()).containsExactly(TARGET);
+  }
+
+  @Test
+  @ExpectedFailure("stale-placement-founds-other-groups")
+  void atMostOneShardServesTheGroupIfTheHostIsLateForTheSourceAlone() {
+    faults.stallJoiners(SOURCE, CURRENT_HOST);
+    List<Fault> stalls =
+        Faults.ALL_HOSTS.stream().map(slot -> faults.stallJoiners(TARGET, slot)).toList();
+    cell.runUntil(() -> !listServingShards().isEmpty(), 20 * Nanos.SECOND);
+
+    stalls.forEach(Fault::end);
+    cell.runUntil(() -> listServingShards().size() > 1, 20 * Nanos.SECOND);
+
+    assertThat(listServingShards()).hasSizeLessThan(2);
+  }
+
+  private static Cell startCell(Environment environment) {
+    environment.useSharedPlacement();
+    SharedPlacement shared = environment.findSharedPlacement().orElseThrow();
+    shared.offerToHost(
+        CURRENT_HOST,
+        shared.signAssignment(
+            new GroupAssignment(GROUP, 2, SOURCE, TARGET, GroupAssignment.Phase.COMPLETE)));
+    return new Cell(environment);
+  }
+
+  private List<Integer> listServingShards() {
+    return cell.getShards().stream()
+        .filter(
+            shard ->
+                shard.getReplicas().stream()
+                        .filter(replica -> shard.isMember(replica) && replica.servesGroup(GROUP))
+                        .count()
+                    >= Thresholds.QUORUM)
+        .map(SimulatedShard::getId)
+        .toList();
+  }
+}
