@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridcast.api.Transaction;
 import io.gridcast.cli.GridcastCommand;
+import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.client.FleetSelection;
 import io.gridcast.grid.message.PointFilter;
@@ -237,6 +238,36 @@ class StreamInterfacesTest extends FleetFixture {
 
     String change = takeElement(reachabilityChanges);
     // A slow machine reports the outage again first.
+    assertThat(change.equals("unreachable") ? takeElement(reachabilityChanges) : change)
+        .isEqualTo("reachable");
+  }
+
+  /** The subscriptions of one client share the group's probe. */
+  @Test
+  void answerBeforeTheResumptionEndsNoOutage() throws Exception {
+    FleetClient fleet = createFleet(bundle);
+    FleetSelection selection =
+        new FleetSelection(StreamId.ROLE, Set.of(), PointFilter.ALL, false, true);
+    fleet.probeGroup(0).join();
+    runInGroup(() -> group.isCommitting = false);
+    BlockingQueue<FleetCursor> cursors = new LinkedBlockingQueue<>();
+    createFleet(bundle)
+        .subscribe(selection, FleetCursor.START, (event, cursor) -> cursors.add(cursor));
+    FleetCursor outageCursor = takeElement(cursors);
+    runInGroup(() -> group.isSigning = false);
+
+    fleet.subscribe(
+        selection,
+        outageCursor,
+        (event, cursor) -> consumeLine(EventJson.putFleetEvent(JsonText.createObject(), event)));
+
+    assertThat(reachabilityChanges.poll(1, TimeUnit.SECONDS)).isNotEqualTo("reachable");
+    runInGroup(
+        () -> {
+          group.isSigning = true;
+          group.isCommitting = true;
+        });
+    String change = takeElement(reachabilityChanges);
     assertThat(change.equals("unreachable") ? takeElement(reachabilityChanges) : change)
         .isEqualTo("reachable");
   }

@@ -325,8 +325,8 @@ final class FleetSubscription implements Subscription {
             cursor = cursor.withReachability(group, false);
             listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
           } else if (reason == null
-              // A resumed subscription has no reason at first, even if the outage lasts.
-              && (unreachableGroups.contains(group) || member.probe().isAnswering())) {
+              && cursor.isUnreachable(group)
+              && member.reachability().pollRecovery(member.probe())) {
             reportReachable(group);
           }
         });

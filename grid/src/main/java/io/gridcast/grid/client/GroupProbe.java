@@ -34,6 +34,7 @@ final class GroupProbe {
   private CompletableFuture<Void> lastRead = CompletableFuture.completedFuture(null);
   private long nextReadNanos = Long.MIN_VALUE;
   private long unansweredSinceNanos = Long.MAX_VALUE;
+  private long answeredAtNanos = Long.MIN_VALUE;
 
   /** {@code probeCount} is the number of groups that the {@link FleetClient} probes. */
   GroupProbe(LongSupplier clock, IntSupplier probeCount) {
@@ -43,7 +44,8 @@ final class GroupProbe {
 
   /** Records that the group has answered, or delivered an event. */
   synchronized void recordActivity() {
-    nextReadNanos = clock.getAsLong() + INTERVAL_NANOS;
+    answeredAtNanos = clock.getAsLong();
+    nextReadNanos = answeredAtNanos + INTERVAL_NANOS;
     unansweredSinceNanos = Long.MAX_VALUE;
     if (lastRead.isCompletedExceptionally()) { // A busy stream defers the next read for good.
       lastRead = CompletableFuture.completedFuture(null);
@@ -90,9 +92,16 @@ final class GroupProbe {
     return lastRead.copy();
   }
 
-  /** Returns whether the group has answered, and no read has been sent since. */
-  synchronized boolean isAnswering() {
-    return nextReadNanos != Long.MIN_VALUE && unansweredSinceNanos == Long.MAX_VALUE;
+  /**
+   * Returns whether the group has answered after {@code sinceNanos}. If not, it sends a read that
+   * is due, without waiting for its share of the reads.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The probe records the outcome.
+  synchronized boolean pollAnswer(long sinceNanos, Supplier<CompletableFuture<?>> read) {
+    if (answeredAtNanos <= sinceNanos) {
+      pollRead(read);
+    }
+    return answeredAtNanos > sinceNanos;
   }
 
   /** Returns for how long the reads have had no answer. */

@@ -21,6 +21,9 @@ final class Reachability {
   private long readyAtNanos = BootClock.getNanos();
   private boolean wasReady;
 
+  /** When an outage was last seen. That of a resumed subscription may last until its start. */
+  private long outageAtNanos = BootClock.getNanos();
+
   /** The first connection may take until {@code connectDeadlineNanos}. */
   Reachability(GroupClient client, long connectDeadlineNanos) {
     this.client = client;
@@ -29,14 +32,26 @@ final class Reachability {
 
   /** Like {@link #pollReason()}, and also requires that {@code probe} gets answers. */
   @Nullable String pollReason(GroupProbe probe, ShardProbes.Sender pings) {
+    long nowNanos = BootClock.getNanos();
     String reason = pollReason();
-    if (reason != null || !wasReady) {
-      return reason;
+    if (reason == null && wasReady) {
+      probe.pollIdleRead(
+          GroupProbe.createRead(client),
+          () -> pings.pollSilenceNanos(client.getStatus().view().slots()));
+      reason = probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
     }
-    probe.pollIdleRead(
-        GroupProbe.createRead(client),
-        () -> pings.pollSilenceNanos(client.getStatus().view().slots()));
-    return probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
+    if (reason != null) {
+      outageAtNanos = nowNanos;
+    }
+    return reason;
+  }
+
+  /**
+   * Returns whether the group has answered since its outage. The absence of a reason does not show
+   * that: a new client has none at first, and other subscriptions share {@code probe}.
+   */
+  boolean pollRecovery(GroupProbe probe) {
+    return wasReady && probe.pollAnswer(outageAtNanos, GroupProbe.createRead(client));
   }
 
   /** Returns why the group is unreachable, or null if it does not count as that. */
