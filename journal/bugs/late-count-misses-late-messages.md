@@ -18,6 +18,7 @@ Taking only the messages of the next 200 ms as queued counted 108 of 170 on a re
 
 That second made a stall of 13 s count 255 for 249, since the queue's first messages had timed out, and the test's upper bound was widened instead. It also counted 187 for 4 if a burst followed the stall.
 A request's expiry is its first message's submission plus a lifetime, so the difference of two expiries now dates the queue's start, and shows a request that was not queued. The strict bound is back.
+That [omitted the queue of `publish`](late-count-omits-queue-of-publish.md), which is fixed too.
 
 **Open.** A message that times out in a client's queue reaches no replica, so no replica can count it, unless the protocol lets clients state a figure. With different lifetimes in one session, the count is the earlier estimate.
 Most of the queue of a client that its window of bytes holds back is unknown too.

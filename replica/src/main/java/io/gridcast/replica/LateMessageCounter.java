@@ -12,13 +12,17 @@ import java.util.concurrent.TimeUnit;
  * Counts one group's messages that had no reply within 200 ms. A request has no send time, so the
  * messages that a client queued behind a full window of late requests are estimated: they count as
  * submitted at a steady rate. The differences of the expiries show when that queue began and ended,
- * unless the client's lifetimes differ.
+ * unless the client's lifetimes differ. A queue that is too short for its sender's rate shows that
+ * the sender was blocked, so its next messages count as queued too.
  */
 final class LateMessageCounter {
   static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A client sends its queue over several round trips. */
   private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Of the messages that the window's rate predicts. That rate is from only 3 intervals. */
+  private static final double MIN_QUEUED_FRACTION = 0.75;
 
   private static final int MAX_SESSION_COUNT = 1024;
 
@@ -43,8 +47,18 @@ final class LateMessageCounter {
     long startNanos;
     long endNanos;
     long expiryMicros;
+    long firstExpiryMicros;
+    int messageCount;
+
+    /** The mean time between the submissions of the window's messages. */
+    double intervalNanos;
+
     long queueStartNanos;
     long queuedCount;
+
+    /** Those of {@link #queuedCount} that their expiries show as having waited in the client. */
+    long clientQueuedCount;
+
     long measuredLateCount;
     long lateQueuedCount;
   }
@@ -68,12 +82,13 @@ final class LateMessageCounter {
     }
     if (delay != null && delay.requestCount == Limits.SESSION_WINDOW) {
       long submittedNanos = estimateSubmissionNanos(delay, request);
-      if (nowNanos - delay.endNanos <= MAX_DRAIN_NANOS
-          && Math.abs(arrivalNanos - submittedNanos) > LATE_NANOS) {
+      boolean wasQueued = Math.abs(arrivalNanos - submittedNanos) > LATE_NANOS;
+      if (nowNanos - delay.endNanos <= MAX_DRAIN_NANOS && (wasQueued || hasBacklog(delay))) {
         if (delay.queuedCount == 0) { // Its earlier messages may have timed out in the client.
           boolean isInStall = submittedNanos < delay.endNanos - LATE_NANOS;
           delay.queueStartNanos = isInStall ? submittedNanos : delay.startNanos;
         }
+        delay.clientQueuedCount += wasQueued ? messageCount : 0;
         addQueuedMessages(delay, messageCount, arrivalNanos, nowNanos);
         return;
       }
@@ -85,6 +100,7 @@ final class LateMessageCounter {
       addMessages(messageCount);
       if (delay != null || delays.size() < MAX_SESSION_COUNT) {
         delay = delays.computeIfAbsent(new SessionKey(request), key -> new Delay());
+        recordRate(delay, request);
         delay.requestCount++;
         delay.sequence = request.sequence();
         delay.startNanos = startNanos;
@@ -104,6 +120,28 @@ final class LateMessageCounter {
   private static long estimateSubmissionNanos(Delay delay, Request request) {
     long offsetNanos = TimeUnit.MICROSECONDS.toNanos(request.expiryMicros() - delay.expiryMicros);
     return delay.startNanos + Math.max(0, Math.min(offsetNanos, MAX_IDLE_NANOS));
+  }
+
+  private static void recordRate(Delay delay, Request request) {
+    if (delay.requestCount == 0) {
+      delay.firstExpiryMicros = request.expiryMicros();
+    } else {
+      long spanNanos =
+          TimeUnit.MICROSECONDS.toNanos(request.expiryMicros() - delay.firstExpiryMicros);
+      delay.intervalNanos = (double) spanNanos / Math.max(1, delay.messageCount);
+    }
+    delay.messageCount += request.operations().size();
+  }
+
+  /**
+   * Returns whether the client's queue stopped growing during the stall. A sender that limits its
+   * messages in flight, such as {@code publish}, submits the rest only after the stall.
+   */
+  private static boolean hasBacklog(Delay delay) {
+    long lateSpanNanos = delay.endNanos - LATE_NANOS - delay.queueStartNanos;
+    return delay.clientQueuedCount > 0
+        && (double) delay.clientQueuedCount * delay.intervalNanos
+            < MIN_QUEUED_FRACTION * (double) lateSpanNanos;
   }
 
   private void addQueuedMessages(Delay delay, int messageCount, long arrivalNanos, long nowNanos) {

@@ -59,6 +59,34 @@ class LateMessageCounterTest {
     assertThat(counter.getLateCount()).isEqualTo(4);
   }
 
+  /** As {@code publish}, it has 16 messages in flight, and submits more as those commit. */
+  @Test
+  void countsBacklogOfSenderThatLimitsItsMessagesInFlight() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      recordRequest(sequence, 1, 40L * sequence, 40L * sequence, 6000);
+    }
+    recordRequest(5, 12, 200, 6001, 6030);
+
+    for (int index = 0; index < 9; index++) {
+      long submissionMillis = 6030 + 30L * index;
+      recordRequest(6 + index, 16, submissionMillis, submissionMillis + 1, submissionMillis + 30);
+    }
+
+    assertThat(counter.getLateCount()).isBetween(140L, 150L);
+  }
+
+  @Test
+  void countsNoBurstThatFollowsTheQueueOfASteadySender() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      recordRequest(sequence, 1, 40L * sequence, 40L * sequence, 6000);
+    }
+    recordRequest(5, 146, 200, 6001, 6030);
+
+    recordRequest(6, 200, 6300, 6301, 6310);
+
+    assertThat(counter.getLateCount()).isBetween(140L, 150L);
+  }
+
   /** Its expiry says nothing about the time of its submission. */
   private void recordRequest(long sequence, int messageCount, long arrivalMillis, long nowMillis) {
     recordRequest(sequence, messageCount, 0, arrivalMillis, nowMillis);

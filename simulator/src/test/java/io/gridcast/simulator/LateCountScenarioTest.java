@@ -13,6 +13,8 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,37 @@ class LateCountScenarioTest {
         .isCloseTo(clientLateCount, within(5L));
   }
 
+  /** As in {@code publish}, an input waits outside the client while 16 messages are in flight. */
+  @Test
+  void countIncludesInputsThatWaitedForTheSendersWindow() {
+    SimulatedClient client = scenario.workload.getClients().get(0);
+    sendMessages(client, 1000);
+    Fault pause = pauseReplicas(4);
+    Deque<Long> waitNanos = new ArrayDeque<>();
+    client.setLatencyListener(
+        nanos -> clientLateCount += waitNanos.remove() + nanos > Scenario.DEADLINE_NANOS ? 1 : 0);
+
+    long inputNanos = 0;
+    for (long nanos = 0; nanos < 9 * Nanos.SECOND; nanos += Nanos.MILLISECOND) {
+      if (nanos == 6 * Nanos.SECOND) {
+        pause.end();
+      }
+      for (; inputNanos <= nanos && waitNanos.size() < 16; inputNanos += MESSAGE_INTERVAL_NANOS) {
+        waitNanos.add(nanos - inputNanos);
+        submitMessage(client);
+      }
+      scenario.cell.runFor(Nanos.MILLISECOND);
+    }
+
+    // The estimate omits the inputs that became late only while the backlog drained.
+    long lateAtResumptionCount =
+        (6 * Nanos.SECOND - Scenario.DEADLINE_NANOS) / MESSAGE_INTERVAL_NANOS;
+    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .as("the third-highest of %s", listLateCounts())
+        .isCloseTo(lateAtResumptionCount, within(5L))
+        .isLessThanOrEqualTo(clientLateCount);
+  }
+
   @Test
   void pausedReplicasCountNothingWhileOthersServe() {
     runPause(2, 1500);
@@ -60,11 +93,7 @@ class LateCountScenarioTest {
     SimulatedClient client = scenario.workload.getClients().get(0);
     client.setLatencyListener(nanos -> clientLateCount += nanos > Scenario.DEADLINE_NANOS ? 1 : 0);
     sendMessages(client, 1000);
-    Fault pause =
-        Fault.combineFaults(
-            IntStream.range(0, pausedCount)
-                .mapToObj(slot -> scenario.faults.pauseReplica(0, slot))
-                .toList());
+    Fault pause = pauseReplicas(pausedCount);
     sendMessages(client, pauseMillis);
     pause.end();
     sendMessages(client, 3000);
@@ -74,10 +103,21 @@ class LateCountScenarioTest {
     for (long nanos = 0;
         nanos < durationMillis * Nanos.MILLISECOND;
         nanos += MESSAGE_INTERVAL_NANOS) {
-      client.submitMessage(
-          Operation.Kind.UPDATE, TestMessage.Action.PUT, 0, new byte[8], SendOptions.DEFAULT);
+      submitMessage(client);
       scenario.cell.runFor(MESSAGE_INTERVAL_NANOS);
     }
+  }
+
+  private Fault pauseReplicas(int pausedCount) {
+    return Fault.combineFaults(
+        IntStream.range(0, pausedCount)
+            .mapToObj(slot -> scenario.faults.pauseReplica(0, slot))
+            .toList());
+  }
+
+  private static void submitMessage(SimulatedClient client) {
+    client.submitMessage(
+        Operation.Kind.UPDATE, TestMessage.Action.PUT, 0, new byte[8], SendOptions.DEFAULT);
   }
 
   private List<Long> listLateCounts() {

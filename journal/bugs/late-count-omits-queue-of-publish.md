@@ -1,0 +1,16 @@
+# After a stall, the replicas counted 16 of the 155 late lines of `publish`
+
+Found by an independent tester (a model). Caused by the second fix of [the late count](late-count-misses-late-messages.md). Fixed.
+
+**Symptom.** `publish` got 25 lines a second, and 4 replicas were suspended for 6 s. The replicas counted only the 16 lines in flight.
+
+**Cause.** `publish` submits further lines only as earlier ones commit, so their expiries date from after the stall. `LateMessageCounter` took them for a new burst.
+
+**Fix.** The expiries of the 4 late requests give the sender's rate. If the client had a queue, but under 3/4 of what that rate predicts for the stall, the sender was blocked, and its messages of the next second count as queued.
+A burst after no queue, or after a full one, still counts as nothing. Counting everything after any queue was rejected, since it would count a burst that follows a steady sender's stall.
+
+**Cost.** It remains an estimate. A sender that falls silent during a stall with more than 4 requests pending, and sends a burst in the second after it, looks like `publish`, and is overcounted.
+Lines that become late only while the backlog drains are omitted: the simulator counts 146 of 160. A first version of the scenario expected all 160.
+
+**Tests.** `LateMessageCounterTest.countsBacklogOfSenderThatLimitsItsMessagesInFlight` (15 before) and `countsNoBurstThatFollowsTheQueueOfASteadySender`,
+`LateCountScenarioTest.countIncludesInputsThatWaitedForTheSendersWindow`, and the script `fixes-of-clients/late-count-omits-queue-of-publish`.
