@@ -112,6 +112,32 @@ class AssignedSubstationTest extends FleetFixture {
   }
 
   @Test
+  void resumedFilterEndsTheOutageOfAGroupThatItNoLongerNeeds() throws Exception {
+    assignSubstation(SUBSTATION, 1);
+    SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+    runInGroup(() -> group.isCommitting = false);
+    BlockingQueue<FleetCursor> cursors = new LinkedBlockingQueue<>();
+    createFleet(fleetBundle)
+        .subscribe(
+            new FleetSelection(StreamId.ROLE, Set.of(0), PointFilter.ALL, false, true),
+            FleetCursor.START,
+            (event, cursor) -> cursors.add(cursor));
+    PointFilter filter = new PointFilter(List.of(SUBSTATION), List.of());
+
+    addResource(new FleetClient(runtime, fleetBundle, SendOptions.DEFAULT, groups))
+        .subscribe(
+            new FleetSelection(StreamId.ROLE, Set.of(), filter, false, true),
+            takeElement(cursors),
+            (event, cursor) -> {
+              if (event.group() == 0) {
+                events.add(event);
+              }
+            });
+
+    assertThat(takeElement(events)).isEqualTo(new FleetEvent.Reachable(0));
+  }
+
+  @Test
   void filterFollowsASubstationThatIsAddedLater() throws Exception {
     SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
     followSubstation(

@@ -309,9 +309,17 @@ final class FleetSubscription implements Subscription {
               && followedGroups.remove(group)) {
             removedClients.add(member.client());
             member.client().close();
-            reportReachable(group); // A display would show the outage for good.
           }
         });
+    // A display would show the outage for good, also one that only the cursor has recorded.
+    for (int group : selector.allowedGroups()) {
+      if (cursor.isUnreachable(group)
+          && !followedGroups.contains(group)
+          && !failedGroups.contains(group)
+          && !selector.isNeeded(group)) {
+        reportReachable(group);
+      }
+    }
   }
 
   private void reportReachability() {
