@@ -10,6 +10,7 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
+import io.gridcast.client.SubstationGroups;
 import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
 import io.gridcast.host.Ports;
@@ -23,6 +24,7 @@ import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -41,12 +43,19 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/tasks/growth.md on hosts of `init` and `start`, while a client checks a stream. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class GrowthIT {
   private static final int GROUP_COUNT = 2;
+
+  /** What the first console's bundle lacks after the growth. It saves a second pair of cells. */
+  private static List<Integer> missingGroups = List.of();
 
   private final String namespace = "gridcast-test-" + UUID.randomUUID();
   private final Map<Integer, Run> runs = new HashMap<>();
@@ -68,6 +77,7 @@ class GrowthIT {
   }
 
   @Test
+  @Order(1)
   void growsUnderLoadWithoutNewBundles() throws Exception {
     try (Isolation isolation = Isolation.createLocal()) {
       assumeTrue(
@@ -139,6 +149,13 @@ class GrowthIT {
     restoreIntoOneCell();
   }
 
+  @Test
+  @Order(2)
+  @ExpectedFailure("lists-omit-added-cell")
+  void missingGroupsIncludeThoseOfTheAddedCell() {
+    assertThat(missingGroups).as("missingGroups=%s", missingGroups).containsExactly(2, 3);
+  }
+
   private void sendNumber(GroupClient console) {
     byte[] payload = ByteBuffer.allocate(Integer.BYTES).putInt(results.size()).array();
     results.add(
@@ -206,6 +223,10 @@ class GrowthIT {
                   "read", "--dir", fleet, "--console", 1, "--substation", substation, "point"))
           .isEqualTo(Integer.toString(substation));
     }
+    missingGroups =
+        new SubstationGroups(ClientBundle.read(fleet.resolve("clients/console-0.bundle")))
+            .fetchAssignments(Duration.ofSeconds(10))
+            .listMissingGroups();
   }
 
   private void assertRefusedWithoutAddedCell(Path copy) throws Exception {
