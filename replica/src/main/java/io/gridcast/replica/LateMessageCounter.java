@@ -83,10 +83,14 @@ final class LateMessageCounter {
     if (delay != null && delay.requestCount == Limits.SESSION_WINDOW) {
       long submittedNanos = estimateSubmissionNanos(delay, request);
       boolean wasQueued = Math.abs(arrivalNanos - submittedNanos) > LATE_NANOS;
-      if (nowNanos - delay.endNanos <= MAX_DRAIN_NANOS && (wasQueued || hasBacklog(delay))) {
+      if (arrivalNanos - delay.endNanos <= MAX_DRAIN_NANOS && (wasQueued || hasBacklog(delay))) {
         if (delay.queuedCount == 0) { // Its earlier messages may have timed out in the client.
           boolean isInStall = submittedNanos < delay.endNanos - LATE_NANOS;
           delay.queueStartNanos = isInStall ? submittedNanos : delay.startNanos;
+        }
+        if (nowNanos - arrivalNanos > LATE_NANOS) { // The stall continues for the rest.
+          delay.sequence = request.sequence();
+          delay.endNanos = nowNanos;
         }
         delay.clientQueuedCount += wasQueued ? messageCount : 0;
         addQueuedMessages(delay, messageCount, arrivalNanos, nowNanos);

@@ -76,6 +76,23 @@ class LateMessageCounterTest {
   }
 
   @Test
+  void countsBacklogWhoseFirstRequestIsSlowToo() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      recordRequest(sequence, 1, 40L * sequence, 40L * sequence, 6000);
+    }
+    recordRequest(5, 12, 200, 6001, 8000);
+    recordRequest(6, 4, 6002, 6003, 8000);
+
+    for (int index = 0; index < 12; index++) {
+      long submissionMillis = 8000 + 30L * index;
+      recordRequest(7 + index, 16, submissionMillis, submissionMillis + 1, submissionMillis + 30);
+    }
+
+    // At 25 messages/s, 195 were submitted over 200 ms before the second delay's end.
+    assertThat(counter.getLateCount()).isBetween(190L, 200L);
+  }
+
+  @Test
   void countsNoBurstThatFollowsTheQueueOfASteadySender() {
     for (int sequence = 1; sequence <= 4; sequence++) {
       recordRequest(sequence, 1, 40L * sequence, 40L * sequence, 6000);
