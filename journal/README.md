@@ -731,6 +731,10 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [After a restore into fewer cells, the administrator's commands refused](bugs/restore-keeps-lost-cell.md)
 - [`restore` advised loading new rows into the grid application of 0.4.0](bugs/restore-advises-downgrade.md)
 - [A resumed stream never ended an earlier `unreachable`](bugs/resumed-stream-omits-reachable.md)
+- [A stream that resumed during an outage reported `reachable`](bugs/resumed-stream-reports-false-reachable.md)
+- [A resumed filter never ended the outage of a group that it no longer follows](bugs/resumed-filter-keeps-group-unreachable.md)
+- [After a stall, the replicas counted 16 of the 155 late lines of `publish`](bugs/late-count-omits-queue-of-publish.md)
+- [The lists of all groups omit an added cell, and name no missing group](bugs/lists-omit-added-cell.md)
 - [`serve` refused a newly assigned substation for up to 10 s](bugs/serve-refuses-assigned-substation.md)
 - [`withBasis` misjudged a result of another client](bugs/second-client-refuses-current-basis.md)
 - [The rule for a killed gateway did not cover a snapshot's points](bugs/snapshot-lacks-evidence.md)
