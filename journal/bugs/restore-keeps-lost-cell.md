@@ -9,7 +9,9 @@ Found by an independent tester (a model), from reading. Reproduced on real hosts
 **Fix.** A greater marker without the flag says that a cell has no groups. `restore` sends one for each marked cell without groups, if the restored groups come from as many cells as are marked.
 Their history ids tell that. After a restore from fewer cells the refusal stays, since the other cell may still run. `group add` raises the marker again.
 
-**Cost.** A restore from several cells fetches the rosters at its end. It withdraws markers only when it runs in `fleet`, so repeat it there after one with a copied bundle.
+**Cost.** A restore from several cells fetches the rosters at its end.
+
+**Still open.** It withdraws markers only when it runs in `fleet`, so repeat it there after one with a copied bundle.
 Cells that were upgraded from 0.1.0 share a history id, and then count as one, so the refusal stays.
 
-**Test.** The script, and `ClientListTest.restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell`.
+**Test.** The script, and `ClientListTest.restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell`. The open cases have none.
