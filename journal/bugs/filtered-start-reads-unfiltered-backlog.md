@@ -13,4 +13,4 @@ The search now reads the event after a gap without the filter, and passes the ga
 
 **Cost.** More rounds, each with an ordered read. One that meets no selected event waits up to 0.5 s for the members' report of the excluded ones.
 
-**Tests.** `LateStartTest`, of which three cases failed before their fixes, and the script `fixes-of-clients/filtered-start-reads-unfiltered-backlog`.
+**Tests.** `LateStartTest`, of which three cases failed before their fixes, and the script `fixes-of-clients/filtered-start-reads-unfiltered-backlog`, whose first event now comes after 3 s.

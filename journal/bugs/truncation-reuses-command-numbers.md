@@ -18,5 +18,5 @@ But the numbers then jump at every upgrade and power failure, whereas `Command.R
 `cancel N` must work in one of them. Refusing a bare number after every epoch would delay an urgent cancellation after each power failure.
 A forced start is known to the wormholes, but its entries equal those of any cold start, so it needs a new field in a view. The cases that [the other numbers' fix](numbers-repeat-after-truncation.md) does not cover remain too.
 
-**Tests.** `RollbackTimeTest.restoreTimeRisesAtATruncationAndAtNoColdStart`, which failed before. `MissingBatchScenarioTest.truncationBeginsAnEpoch` checks the view's time.
+**Tests.** `RollbackTimeTest.restoreTimeRisesAtATruncationAndAtNoColdStart`, which failed before. The script `core/numbers-repeat-after-truncation` passes on a real cell. `MissingBatchScenarioTest.truncationBeginsAnEpoch` checks the view's time.
 `RestoredNumbersTest.forcedStartOrRestoredDisksRepeatNoCommandNumber` is expected to fail.
