@@ -182,6 +182,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Leads on keys, rosters and upgrades](key-leads.md)
 - [Killing the administrator's commands](interrupted-commands.md)
 - [Roster markers](roster-markers.md)
+- [What the fixes after 0.4.0 cost on the message path](cost-of-the-fixes-after-0.4.0.md)
 
 ## Bugs
 
