@@ -1,6 +1,6 @@
 # A restore invalidates a cursor whose last event the backup holds
 
-Found by an independent tester (a model), with the script `ops5/restore-refuses-retained-cursor`. Fixed.
+Found by an independent tester (a model), with the script `ops5/restore-refuses-retained-cursor`. Fixed, and **open** for the three cases under "Not covered".
 
 **How it shows.** An event is committed before a backup, and read after the next cold start. After a restore, its cursor is refused as withdrawn.
 
@@ -20,4 +20,5 @@ Release 0.4.0 reads the same text, and decides as it did.
 
 **Not covered.** These keep only the branch on which they were read, and so are still refused: a cursor at a gap, whose entries are unknown; one that 0.4.0 saved; and one whose event has the very microsecond of its branch's start.
 
-**Tests.** `RetainedCursorTest`. Its cases of 255 forks, of an outbox and of `withPosition` failed with the first fix. It replaces a test on a bare `ClientCore`, whose listeners get no lineage.
+**Tests.** `RetainedCursorTest`. Its cases of 255 forks, of an outbox and of `withPosition` failed with the first fix. It replaces a test on a bare `ClientCore`, whose listeners get no lineage. That cursor is like one of 0.4.0, so
+`ForkTest.restoreKeepsCursorOfRetainedEventThatNamesOnlyALaterBranch` stays, and is expected to fail.

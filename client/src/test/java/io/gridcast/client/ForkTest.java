@@ -5,6 +5,7 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
@@ -66,6 +67,23 @@ class ForkTest extends CursorFixture {
     commitEvents(1);
 
     assertThat(resumeAt(firstCursor)).isEqualTo(EventRecorder.listCalls(2, 2));
+  }
+
+  /** Without a lineage, the cursor names only the branch of its read, as one of 0.4.0 does. */
+  @Test
+  @ExpectedFailure("restore-refuses-retained-cursor")
+  void restoreKeepsCursorOfRetainedEventThatNamesOnlyALaterBranch() {
+    commitEvents(3);
+    long backupIndex = group.logIndex;
+    forkLog(backupIndex); // The cold start after the backup.
+    subscribe(StreamStart.OLDEST);
+
+    List<Fork> restoredForks = List.of(new Fork(backupIndex, group.getCellMicros()));
+
+    GroupLog restored = new GroupLog();
+    restored.adoptOrigin(group.shardId, GroupOrigin.INITIAL, restoredForks);
+
+    assertThat(cursor.findMismatch(cursor, restored)).isNull();
   }
 
   @Test
