@@ -14,4 +14,4 @@ Their history ids tell that. After a restore from fewer cells the refusal stays,
 **Still open.** It withdraws markers only when it runs in `fleet`, so repeat it there after one with a copied bundle.
 Cells that were upgraded from 0.1.0 share a history id, and then count as one, so the refusal stays.
 
-**Test.** The script, and `ClientListTest.restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell`. The open cases have none.
+**Test.** The script, and `ClientListTest.restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell`. `LostCellIT.addsClientAfterRestoreWithCopiedBundle` is expected to fail.
