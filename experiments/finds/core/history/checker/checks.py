@@ -11,6 +11,7 @@ from itertools import accumulate, pairwise
 from .analysis import GroupAnalysis, PositionRange, find_refusal_key, get_stream_name, normalize_reply
 from .history import CONTROL_KINDS, DELIVERED, GRANTED, KEYED_OPERATIONS, NOT_APPLIED_OUTCOMES, READ_OPERATIONS, Call, Event, Fault
 from .model import RETAINED_HISTORY_ENTRY_COUNT, StateKey, get_client_number
+from .number_bases import check_number_bases
 from .stalls import PASSIVE_FAULTS, check_stalls
 
 # It applies wherever the recorder's clock is compared with an expiry or with the agreed time.
@@ -714,6 +715,7 @@ CHECKS: dict[str, Check] = {
         check_stalls,
         check_tags,
         check_alarm_list,
+        check_number_bases,
         check_keyed_commands,
         check_backup,
         check_verified_time,
@@ -735,6 +737,7 @@ COMPLETE_STREAM_CHECKS = frozenset(
         "selections",
         "tags",
         "alarm_list",
+        "number_bases",
         "keyed_commands",
         "backup",
         "verified_time",

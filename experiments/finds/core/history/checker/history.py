@@ -18,6 +18,9 @@ READ_OPERATIONS = frozenset({"read_point", "read_record", "read_command", "read_
 KEYED_OPERATIONS = frozenset({"keyed_attempt", "keyed_conflict"})
 # These updates have no field that can carry a unique value.
 ANONYMOUS_OPERATIONS = frozenset({"claim", "delete_record"})
+ALARM_OPERATIONS = frozenset({"read_alarm", "acknowledge_alarm", "shelve_alarm"})
+# The number of a tag or an occurrence is a count plus a base, which is a multiple of this.
+BASE_STEP = 1_000_000
 CONTROL_KINDS = frozenset({"start", "gap", "failure"})
 
 
@@ -45,6 +48,8 @@ class Call:
     grant_expiry_us: int = 0
     is_grant_withheld: bool = False
     reply: tuple[int, ...] = ()
+    # For each index of reply that holds the count of a tag or an occurrence, that number's base.
+    bases: dict[int, int] | None = None
     log_index: int = -1
     agreed_us: int = -1
     digest: int = -1
@@ -176,6 +181,16 @@ def classify_refusal(call: Call) -> None:
         call.outcome = "refused"
 
 
+def split_numbers(call: Call) -> None:
+    """The model predicts the count of a tag or an occurrence, and check_number_bases checks its base."""
+    if call.operation == "acknowledge_alarm":
+        call.value %= BASE_STEP
+    indexes = (0, 3) if call.operation in ALARM_OPERATIONS else (0,) if call.operation in ("set_tag", "clear_tag") else ()
+    if indexes and call.reply:
+        call.bases = {index: call.reply[index] // BASE_STEP * BASE_STEP for index in indexes}
+        call.reply = tuple(value - call.bases.get(index, 0) for index, value in enumerate(call.reply))
+
+
 def add_line(history: History, subscriptions: dict[int, Subscription], fields: dict[str, Any]) -> None:
     match fields.pop("type"):
         case "event":
@@ -187,6 +202,7 @@ def add_line(history: History, subscriptions: dict[int, Subscription], fields: d
             call.reply, call.request = tuple(call.reply), tuple(call.request)
             call.client, call.operation, call.outcome = map(sys.intern, (call.client, call.operation, call.outcome))
             classify_refusal(call)
+            split_numbers(call)
             group = history.get_group(call.group)
             (group.restored_reads if "restored" in history.phase_starts_us else group.calls).append(call)
         case "subscription":

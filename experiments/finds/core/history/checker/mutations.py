@@ -14,7 +14,7 @@ from typing import TypeVar
 
 from .analysis import GroupAnalysis
 from .checks import CHECKS, is_forbidden
-from .history import ALREADY_CLAIMED, COMPLETED, CONTROL_KINDS, EXPIRED, GRANTED, Call, Event, Fault, GroupHistory, History
+from .history import ALREADY_CLAIMED, BASE_STEP, COMPLETED, CONTROL_KINDS, EXPIRED, GRANTED, Call, Event, Fault, GroupHistory, History
 from .history import Subscription, read_history
 from .latency import LatencyReport
 
@@ -384,6 +384,19 @@ def omit_claimed_command_from_tag(analysis: GroupAnalysis) -> None:
 def hide_later_occurrence(analysis: GroupAnalysis) -> None:
     call = choose_middle(read for read in list_calls(analysis, "read_alarm") if read.reply and read.reply[3] < read.reply[0])
     call.reply = (*call.reply[:3], call.reply[0] + 1, *call.reply[4:])
+
+
+@register_mutation("number_bases")
+def alter_base_of_cleared_tag(analysis: GroupAnalysis) -> None:
+    tag_ids = {call.id for call in list_calls(analysis, "set_tag")}
+    choose_middle(call for call in list_calls(analysis, "clear_tag") if call.reply[1] in tag_ids).bases[0] += BASE_STEP
+
+
+@register_mutation("number_bases")
+def raise_bases_without_cold_start(analysis: GroupAnalysis) -> None:
+    analysis.faults.clear()
+    for call in (call for call in analysis.calls if call.bases):
+        call.bases = {index: base + BASE_STEP * (call.reply[index] > 0) for index, base in call.bases.items()}
 
 
 @register_mutation("alarm_list")
