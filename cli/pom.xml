@@ -135,6 +135,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <forkCount>${integration.forks}</forkCount>
+          <!-- The default order depends on the file system, and can start the longest class last. -->
+          <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <!-- No other test may take the ports of a cell that is stopped for a restart. Both endpoints'
                  ports stay outside the default search range, and below those of outgoing connections. -->

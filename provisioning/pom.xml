@@ -37,4 +37,16 @@
       <artifactId>gridcast-test-support</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The process tests wait for these tests, which use no fixed port. -->
+          <forkCount>${integration.forks}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
