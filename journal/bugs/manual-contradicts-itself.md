@@ -28,4 +28,4 @@
 | 20 | removed features | The Javadoc is corrected. `audit --help` says that `REBUILD_SKIPPED` is only in the logs of 0.1.0, which stay readable. |
 
 **Test.** `ThinLinkScenarioTest.firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary` covers row 7. Rows 1 and 13 have
-expected failures under their own bugs. Rows 2, 5 and 6 are limits of the design, which no test shows.
+expected failures under their own bugs. Rows 2, 5 and 6 are limits of the design. `ThreatModelTest` has an expected failure for rows 2 and 5.

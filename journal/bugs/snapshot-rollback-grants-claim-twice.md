@@ -38,3 +38,5 @@ from a coordinator that dies before its epoch is stored. A host therefore writes
 **Outcome in 0.4.0.** The gateway syncs each command's number, expiry and checksum before its write, and refuses a repeat (`CommandScenarioTest.doesNotRepeatCommandWhoseClaimTheGroupHasLost`). That no host can notice a rollback of all memories is now an assumption of the threat model. See [the gateway as a pipe](../gateway-pipe.md).
 
 A review found that probes of any age counted, so the old marker of an absent host could complete the 4. Only recent probes count now (`markerOfAnAbsentHostDoesNotCount`).
+
+The first pair stays open. `ThreatModelTest.resumingAllHostsFromMemorySnapshotsKeepsCommitsOrBeginsAnEpoch` is expected to fail.
