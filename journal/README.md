@@ -721,7 +721,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [An address that changed its type kept its old value](bugs/retyped-address-stays-stale.md)
 - [`client revoke` from an older directory missed added groups](bugs/revoke-misses-added-group.md)
 - [A revocation missed a bundle that was rotated while the clock was ahead](bugs/revoke-misses-rotated-bundle.md)
-- [A revoked console's command stays in the outbox](bugs/revoked-command-stays-in-outbox.md)
+- [A revoked console's command reached a program that does not claim](bugs/revoked-command-stays-in-outbox.md)
 - [With a revoked bundle, `serve` reported every group as reachable](bugs/revoked-serve-looks-reachable.md)
 - [Restored disks that undo two moves leave the group paused for good](bugs/rollback-of-two-moves-pauses-group.md)
 - [A power failure undid `client rotate`](bugs/rotated-bundle-is-not-durable.md)

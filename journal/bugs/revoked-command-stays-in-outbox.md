@@ -1,29 +1,29 @@
-# A revoked console's command stays in the outbox
+# A revoked console's command reached a program that does not claim
 
-**Open.** It is the remainder of [an earlier bug](revoked-console-keeps-selection.md), and was found by reading (by a model).
+It is the remainder of [an earlier bug](revoked-console-keeps-selection.md), and was found by reading (by a model). Fixed in the client.
 
-**Cause.** A revocation makes the claim of a waiting command fail. The application is not called at a revocation, and cannot remove an event from an outbox. So a substation's program that
-acts without a claim still executes the command, as it does after a tag or a cancellation. The gateway always claims.
+**How it showed.** A substation was away while a console was revoked. `watch` and every outbox listener then got that console's command as live. The gateway always claims, and was safe.
 
-**No fix can be complete.** A command that was delivered before the revocation's commit is executed after it, unless the program asks the group again, which is a claim.
-A fix can only cover a substation that is away at the revocation.
+**Cause.** A revocation made only the claim fail. The application is not called at a revocation, and cannot remove an event from an outbox.
 
-**Options for that case.** Only the last was built.
+**Fix.** Directly before the listener's call, the client asks the group whether the command's console is revoked, and if so delivers the command as expired. `EventDispatcher` suspends its queue
+for the answer, so no thread waits and no call is reordered. A refused query is repeated until the command expires. A claimed command stays live, so that its claimant still reports `unknown`.
 
-| option | obstacle |
+**What no fix can cover.** A revocation can commit while a command, or the answer about it, is on its way to the program. So the client asks nothing about a command that committed
+under 200 ms ago and after the subscription began, and an answer holds for 200 ms. Only a claim is ordered with the revocation.
+
+**Cost.** A command that has waited takes one more round trip, and expires if the group does not answer. One answer covers 64 commands. The gateway opts out with `needsWithdrawalCheck`.
+A program that claims only in `onEvent` no longer reports `expired` for a revoked command, as for any other that expires while it is away. The fix needs this release's client and its rollout.
+
+| option not taken | obstacle |
 | --- | --- |
 | Store the result `expired` at the revocation. | A program that has the command already would execute it, so the result would be [false](wait-reports-executed-as-failed.md). |
-| Remove the event. | Subscribers get a gap, which ends them by default. The gateway then reports no result, and the feeder example takes a command without one for a moving switch. Only the application can tell a revocation from a rotation, so it needs a new call. |
+| Remove the event. | Subscribers get a gap, which ends them by default, and the gateway reports no result. Only the application can tell a revocation from a rotation. |
 | Rewrite the event's expiry. | Correct members would deliver different bytes for one event. |
-| Let the client read an old command's state, and deliver it as expired. | See below. |
+| Withdraw tagged and cancelled commands too. | Their claim stores the result `failed`, for which `command --wait` waits. |
 
-**Tried and not adopted.** The prototype [read-before-command.patch](../../experiments/client-delivery/read-before-command.patch) pauses the outbox at each command, reads its state, and blocks no thread.
-With a scripted group it delivers a revoked command as expired, to any listener. It has these defects:
+**A first prototype failed.** It read each command with `ReadCommand`, and paused the core meanwhile. A refused read delivered the command as live, a change of history could reorder the calls,
+and `command --wait` took the revocation for a refusal.
 
-- If the read is refused, the command is delivered as live, and the prototype's test of that fails. Delivering it as expired would lose valid commands under overload. So the read must be repeated until the command's expiry.
-- `ReadCommand` does not show a revocation. The prototype reports it as a refusal, so `command --wait` would say "stopped" of a command that a program has already executed. It needs a query of its own, and a fallback for groups of 0.4.0.
-- From reading: its pause is the one that a slow listener uses, and a change of history during the read would reorder the calls.
-
-Each command also takes a further round trip, even for a gateway, which claims anyway. No client of 0.4.0 is protected.
-
-**Test.** `RevokedConsoleTest.revocationRemovesTheCommandFromTheOutbox` is expected to fail.
+**Tests.** `RevokedDeliveryTest`, and `RevokedConsoleTest.listsOnlyUnclaimedCommandsOfRevokedCredentialAsRevoked`. They replace an expected failure that required the event's removal.
+The script `clients/revoked-command-stays-in-outbox` shows it on a real cell.

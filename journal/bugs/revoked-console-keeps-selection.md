@@ -13,6 +13,6 @@ and only the revoked one could have cancelled. Reading the code showed a worse c
 provisions in one step, so the console is never `REVOKED`. Applications can now read the credential's generation. One row for each substation and console
 holds the first command number of the current generation, so the stored commands and selections keep their format.
 
-**Limit.** A substation's program that acts without a claim still gets the command from its outbox.
+**Limit.** A substation's program that acts without a claim still got the command from its outbox, until [a later fix](revoked-command-stays-in-outbox.md).
 
 **Test.** `RevokedConsoleTest`, and `GridLimitsTest.replacingBundleReleasesItsSelection` with the real roster.

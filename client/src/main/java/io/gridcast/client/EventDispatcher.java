@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,13 @@ final class EventDispatcher implements Subscription, EventListener {
   /** Null unless the stream is the outbox. */
   private final @Nullable OutboxBinding binding;
 
-  // Guarded by this.
+  private final Supplier<List<WithdrawalCheck>> checkFactory;
+
+  /** Loop thread only. Those of the current history. */
+  private List<WithdrawalCheck> checks = List.of();
+
+  // Guarded by this. No call is made while there is a pendingCheck.
+  private @Nullable CompletableFuture<Boolean> pendingCheck;
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
   private boolean isScheduled;
   private boolean isPaused;
@@ -53,7 +61,9 @@ final class EventDispatcher implements Subscription, EventListener {
       EventListener listener,
       StreamStart start,
       boolean isAcknowledging,
-      @Nullable OutboxBinding binding) {
+      @Nullable OutboxBinding binding,
+      Supplier<List<WithdrawalCheck>> checkFactory) {
+    this.checkFactory = checkFactory;
     this.binding = binding;
     this.driver = driver;
     this.stream = stream;
@@ -82,6 +92,7 @@ final class EventDispatcher implements Subscription, EventListener {
   }
 
   void endSubscription(@Nullable Throwable cause) {
+    CompletableFuture<Boolean> check;
     synchronized (this) {
       if (hasEnded) {
         return;
@@ -90,6 +101,10 @@ final class EventDispatcher implements Subscription, EventListener {
       driver.postTask(core -> core.unsubscribe(stream));
       calls.clear();
       calls.add(() -> completeTermination(cause));
+      check = pendingCheck;
+    }
+    if (check != null) {
+      check.cancel(false);
     }
     scheduleCalls();
   }
@@ -123,11 +138,17 @@ final class EventDispatcher implements Subscription, EventListener {
     long queuedAtNanos = BootClock.getNanos();
     long queuedAtMicros = driver.getCore().getLatestCellMicros(queuedAtNanos);
     driver.publishClock(queuedAtNanos);
+    AtomicBoolean isWithdrawn = new AtomicBoolean();
+    for (WithdrawalCheck check : checks) {
+      addCall(() -> awaitCheck(check.checkEvent(event), isWithdrawn));
+    }
     addEventCall(
         event,
         () -> {
           // The event may have waited behind a slow call, through a pause or the start of an epoch.
-          if (queuedAtMicros + (BootClock.getNanos() - queuedAtNanos) / 1000 >= event.expiryMicros()
+          if (isWithdrawn.get()
+              || queuedAtMicros + (BootClock.getNanos() - queuedAtNanos) / 1000
+                  >= event.expiryMicros()
               || driver.mayHaveExpired(event.timestampMicros(), event.expiryMicros())) {
             listener.onExpired(event);
           } else {
@@ -180,6 +201,7 @@ final class EventDispatcher implements Subscription, EventListener {
   /** Returns the history's number. */
   private int beginHistory(StreamCursor cursor) {
     progress = new StreamProgress(cursor);
+    checks = checkFactory.get();
     if (isAcknowledging) {
       acknowledger = new OutboxAcknowledger(driver.getCore(), Objects.requireNonNull(binding));
       acknowledger.acknowledgeEarlier(cursor);
@@ -218,6 +240,31 @@ final class EventDispatcher implements Subscription, EventListener {
     termination.completeExceptionally(cause);
   }
 
+  /** Suspends the calls until the outcome of {@code check} is recorded. No thread waits for it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback does not throw.
+  private void awaitCheck(CompletableFuture<Boolean> check, AtomicBoolean isWithdrawn) {
+    boolean isCancelled;
+    synchronized (this) {
+      pendingCheck = check;
+      isCancelled = hasEnded;
+    }
+    check.whenComplete(
+        (result, failure) -> {
+          if (failure != null) {
+            endSubscription(failure);
+          } else if (result) {
+            isWithdrawn.set(true);
+          }
+          synchronized (this) {
+            pendingCheck = null;
+          }
+          scheduleCalls();
+        });
+    if (isCancelled) {
+      check.cancel(false);
+    }
+  }
+
   private void addEventCall(Event event, Runnable call) {
     OutboxAcknowledger target = acknowledger;
     StreamProgress current = Objects.requireNonNull(progress);
@@ -253,7 +300,7 @@ final class EventDispatcher implements Subscription, EventListener {
 
   private void scheduleCalls() {
     synchronized (this) {
-      if (isScheduled || calls.isEmpty()) {
+      if (isScheduled || calls.isEmpty() || pendingCheck != null) {
         return;
       }
       isScheduled = true;
@@ -284,6 +331,6 @@ final class EventDispatcher implements Subscription, EventListener {
       isPaused = false;
       driver.postTask(core -> core.setPaused(stream, false));
     }
-    return calls.pollFirst();
+    return pendingCheck == null ? calls.pollFirst() : null;
   }
 }

@@ -20,7 +20,7 @@ public interface EventListener {
   /** An event on which 3 members agree, and which has not expired. */
   void onEvent(Event event);
 
-  /** An event that may have expired. The subscriber must not act on it. */
+  /** An event that may have expired, or is withdrawn. The subscriber must not act on it. */
   default void onExpired(Event event) {}
 
   /**
@@ -48,6 +48,14 @@ public interface EventListener {
   /** Returns what the replicas apply to a shared stream. It is read once, by {@code subscribe}. */
   default StreamFilter getFilter() {
     return StreamFilter.ALL;
+  }
+
+  /**
+   * Returns whether outbox events wait for their {@link WithdrawalCheck}. A listener that asks the
+   * group before it acts, as by a claim, does not need it. It is read once, by {@code subscribe}.
+   */
+  default boolean needsWithdrawalCheck() {
+    return true;
   }
 
   /** One of the few events that the filter excludes and the replicas send, to advance a cursor. */

@@ -346,7 +346,10 @@ public final class GroupClient implements AutoCloseable {
             listener,
             start,
             isAcknowledging,
-            stream == StreamId.OUTBOX ? outbox : null);
+            stream == StreamId.OUTBOX ? outbox : null,
+            stream == StreamId.OUTBOX && listener.needsWithdrawalCheck()
+                ? () -> outbox.createWithdrawalChecks(this)
+                : List::of);
     boolean isPosted;
     synchronized (dispatchers) {
       EventDispatcher previous = dispatchers.get(stream);

@@ -59,6 +59,10 @@ final class OutboxBinding {
     return observers.getObserver(type, factory);
   }
 
+  List<WithdrawalCheck> createWithdrawalChecks(GroupClient client) {
+    return observers.createWithdrawalChecks(client);
+  }
+
   synchronized void startAt(StreamCursor cursor, int historyNumber) {
     Position previous = position;
     if (previous != null && previous.historyNumber != historyNumber) {

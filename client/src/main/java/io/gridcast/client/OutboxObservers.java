@@ -3,7 +3,9 @@ package io.gridcast.client;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +41,13 @@ final class OutboxObservers {
               }
               return observer;
             }));
+  }
+
+  List<WithdrawalCheck> createWithdrawalChecks(GroupClient client) {
+    return observers.values().stream()
+        .map(observer -> observer.createWithdrawalCheck(client))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the checksum that {@code event} had at the first call, which precedes its delivery. */

@@ -10,6 +10,7 @@ import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
 import java.util.concurrent.Semaphore;
@@ -40,7 +41,14 @@ class NumberOnlyClaimTest extends LoopbackFixture {
 
     new GridClient(client).submitUpdate(new CommandClaim(1)).join();
 
-    assertThat(callGroup(() -> GridUpdate.decode(group.appliedOperations.get(0).payload())))
+    Operation claim =
+        callGroup(
+            () ->
+                group.appliedOperations.stream()
+                    .filter(operation -> operation.kind() == Operation.Kind.UPDATE)
+                    .findFirst()
+                    .orElseThrow());
+    assertThat(GridUpdate.decode(claim.payload()))
         .isEqualTo(
             new CommandClaim(1).withAddedIdentity(ISSUED.expiryMicros(), ISSUED.computeChecksum()));
   }

@@ -94,6 +94,11 @@ public final class ClientGroupPort implements GroupPort {
           }
 
           @Override
+          public boolean needsWithdrawalCheck() {
+            return false;
+          }
+
+          @Override
           public void onGap(long firstMissing, long nextSequence) {
             log.accept(
                 "outbox events "

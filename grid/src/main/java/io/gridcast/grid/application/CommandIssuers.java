@@ -6,8 +6,13 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.CommandRevocation;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.GridQuery;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Tells whether the credential that issued a command has been revoked since. The enrollment alone
@@ -61,6 +66,21 @@ final class CommandIssuers {
     return issued.commandNumber() < row.firstCommandNumber()
         || (generation != row.generation()
             && !isOnlyRotated(console, row.generation(), generation, state));
+  }
+
+  /** A claimed command is not revoked: its claimant must still learn that it is claimed. */
+  static List<byte[]> listRevocations(GridQuery.ListCommandRevocations query, StateReader state) {
+    int substation = query.substation();
+    byte[] fromKey = Numbering.createCommandKey(substation, query.fromCommandNumber(), state);
+    List<byte[]> elements = new ArrayList<>();
+    for (byte[] row :
+        Table.COMMANDS.scanValues(
+            state, substation, fromKey, GridQuery.ListCommandRevocations.PAGE_SIZE)) {
+      CommandState command = GridFormat.decode(row, CommandState::readFrom);
+      boolean isRevoked = !command.claimed() && isIssuerRevoked(command.issued(), state);
+      elements.add(new CommandRevocation(command.issued().commandNumber(), isRevoked).encode());
+    }
+    return elements;
   }
 
   /** Returns whether only rotations have led from {@code oldGeneration} to {@code generation}. */

@@ -145,6 +145,9 @@ public final class GridStateMachine implements StateMachine {
       CommandState command = Commands.findCommand(substation, read.commandNumber(), state);
       return GridResults.encodeOptional(command == null ? null : command.encode());
     }
+    if (query instanceof GridQuery.ListCommandRevocations list) {
+      return GridResults.encodeList(CommandIssuers.listRevocations(list, state));
+    }
     if (query instanceof GridQuery.ListTags list) {
       return Tags.listTags(list.range(), state).encode();
     }

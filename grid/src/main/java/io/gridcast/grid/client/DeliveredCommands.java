@@ -1,8 +1,10 @@
 package io.gridcast.grid.client;
 
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.client.GroupClient;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.OutboxObserver;
+import io.gridcast.client.WithdrawalCheck;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.protocol.Event;
 import java.util.HashMap;
@@ -41,6 +43,11 @@ public final class DeliveredCommands implements OutboxObserver {
 
   /** The command of the listener's call that each thread is in. */
   private final Map<Thread, GridEvent.CommandIssued> currentCommands = new HashMap<>(2);
+
+  @Override
+  public WithdrawalCheck createWithdrawalCheck(GroupClient client) {
+    return new RevocationCheck(client);
+  }
 
   @Override
   public synchronized void onCallStart(Event event) {
@@ -100,7 +107,7 @@ public final class DeliveredCommands implements OutboxObserver {
     }
   }
 
-  private static @Nullable GridEvent decodeEvent(Event event) {
+  static @Nullable GridEvent decodeEvent(Event event) {
     try {
       return GridEvent.decodeIfGrid(event.topic(), event.payload());
     } catch (MalformedDataException e) {

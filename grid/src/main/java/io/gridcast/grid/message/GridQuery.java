@@ -68,6 +68,23 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Tells which of the retained commands from {@code fromCommandNumber} on are revoked. */
+  record ListCommandRevocations(int substation, long fromCommandNumber)
+      implements GridQuery<List<CommandRevocation>> {
+    public static final int PAGE_SIZE = 64;
+
+    @Override
+    public List<CommandRevocation> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(bytes, PAGE_SIZE, CommandRevocation::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_COMMAND_REVOCATIONS.writeHeader(encoder);
+      encoder.putInt(substation).putLong(fromCommandNumber);
+    }
+  }
+
   /** Lists the retained history entries from {@code fromSequence} on. */
   record ReadHistory(int substation, long fromSequence) implements GridQuery<List<HistoryEntry>> {
     public static final int PAGE_SIZE = 128;
@@ -269,6 +286,7 @@ public sealed interface GridQuery<R> extends Encodable {
       case READ_POINT -> new ReadPoint(substation, PointId.readFrom(decoder));
       case LIST_POINTS -> new ListPoints(substation, readOptionalPoint(decoder));
       case READ_COMMAND -> new ReadCommand(substation, decoder.getCounter());
+      case LIST_COMMAND_REVOCATIONS -> new ListCommandRevocations(substation, decoder.getCounter());
       case READ_HISTORY -> new ReadHistory(substation, decoder.getCounter());
       case READ_RECORD -> new ReadRecord(substation, decoder.getCounter());
       case LIST_RECORDS -> new ListRecords(substation, decoder.getCounter());

@@ -35,7 +35,8 @@ enum RequestType {
   SCAN_POINTS,
   KEYED_COMMAND,
   RECORD_BATCH,
-  SCAN_SNAPSHOT;
+  SCAN_SNAPSHOT,
+  LIST_COMMAND_REVOCATIONS;
 
   private static final RequestType[] VALUES = values();
 

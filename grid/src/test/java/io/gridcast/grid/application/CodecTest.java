@@ -100,6 +100,7 @@ class CodecTest {
           new GridQuery.ListPoints(3, NAME),
           new GridQuery.ListPoints(3, null),
           new GridQuery.ReadCommand(3, 1),
+          new GridQuery.ListCommandRevocations(3, 1),
           new GridQuery.ReadHistory(3, 1),
           new GridQuery.ReadGatewayLease(3),
           new GridQuery.ReadFeedback(3, NUMBER, 5, 0),

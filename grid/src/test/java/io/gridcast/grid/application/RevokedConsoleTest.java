@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.api.ClientId;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
-import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.CommandRevocation;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,16 +62,25 @@ class RevokedConsoleTest {
     assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.ALREADY_CLAIMED);
   }
 
-  @Test
-  @ExpectedFailure("revoked-command-stays-in-outbox")
-  void revocationRemovesTheCommandFromTheOutbox() {
-    group.applyUpdate(REVOKED_CONSOLE, SELECT);
-    GridEvent command = group.getOutbox(SUBSTATION).get(0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsOnlyUnclaimedCommandsOfRevokedCredentialAsRevoked(boolean isReissued) {
+    Command command = SELECT.withAction(Command.Action.DIRECT_OPERATE);
+    group.applyUpdate(REVOKED_CONSOLE, command);
+    group.applyUpdate(REVOKED_CONSOLE, command);
+    group.applyUpdate(OTHER_CONSOLE, command);
+    claimCommand(1);
+    rotateCredential(1, 100);
+    assertThat(listRevocations(1)).containsExactly(false, false, false);
 
-    group.revokedClients.add(REVOKED_CONSOLE);
-    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(2), 1));
+    group.credentialGenerations.put(REVOKED_CONSOLE, 101L);
+    if (!isReissued) {
+      group.revokedClients.add(REVOKED_CONSOLE);
+    }
+    group.applyUpdate(isReissued ? REVOKED_CONSOLE : OTHER_CONSOLE, command);
 
-    assertThat(group.getOutbox(SUBSTATION)).doesNotContain(command);
+    assertThat(listRevocations(1)).containsExactly(false, true, false, false);
+    assertThat(listRevocations(2)).containsExactly(true, false, false);
   }
 
   @ParameterizedTest
@@ -132,6 +140,14 @@ class RevokedConsoleTest {
     group.credentialGenerations.put(
         ConsoleMarkers.getRotationEndId(console, generation), generation);
     group.credentialGenerations.put(console, generation);
+  }
+
+  private List<Boolean> listRevocations(long fromCommandNumber) {
+    return group
+        .answerQuery(SUBSTATION, new GridQuery.ListCommandRevocations(3, fromCommandNumber))
+        .stream()
+        .map(CommandRevocation::isRevoked)
+        .toList();
   }
 
   private CommandClaim.Status claimCommand(long commandNumber) {
