@@ -9,11 +9,14 @@ had expired. The cursor was accepted, and skipped them.
 
 **Fix.** At a gap it takes the latest log entry that the client has seen, which includes the read that locates the subscription's start.
 
-**Open.** A gap of events that are newer than the client's last lease or reply still depends on the retained event. It takes a backup from the seconds between the two, and no later event before the restore.
-The skipped numbers were reported as missing. The gap's frame cannot name the entry, since 3 members need not agree on it.
+**Second cause.** A gap of events that are newer than the client's last lease or reply had no such entry. The gap's frame cannot name one, since 3 members need not agree on it.
 
-**Tried and not adopted.** [read-before-gap.patch](../../experiments/client-delivery/read-before-gap.patch) holds a gap beyond the stream's last known end until an ordered read has given a later entry.
-This bug's test then passes, and so do 316 of the client's other 317. `SubscriptionTest.coalescesPositionFramesOfShortGaps` gets none of its 50 gaps: they lie beyond the end that its scripted group reports, so they are held for good.
-Releasing a gap after any later read would end that stall. Each gap would still delay the commands behind it by an ordered read, and for as long as the group commits nothing. The patch has run in neither the simulator nor a real cell.
+**Second fix.** `PendingRanges` holds the report of such a gap until the client has seen a later entry. The next event supplies one at once. Only a gap at the stream's end needs an ordered read, and a rejected read serves too.
+The follower's window moves on meanwhile, so no event waits for the read. If all links are lost first, the gap is read again, since a restore may have filled it.
 
-**Test.** `NumberCursorTest.restoreInvalidatesCursorAfterGapWhoseLastNumberIsDroppedAgain`, and `restoreInvalidatesCursorAfterGapThatIsNewerThanTheLease`, which is expected to fail.
+**Tried and replaced.** A prototype stopped the follower at the gap until the read had been answered. That delayed each command behind a gap, for as long as the group committed nothing.
+
+**Cost.** One ordered read for a gap that no event follows, with at most one outstanding for each subscription. That gap is reported a round trip later, or once the group commits again.
+
+**Tests.** `NumberCursorTest.restoreInvalidatesCursorAfterGapWhoseLastNumberIsDroppedAgain` and `restoreInvalidatesCursorAfterGapThatIsNewerThanTheLease`.
+In `SubscriptionTest`: `eventAfterGapWaitsForNoRead`, `reportsFinalGapOnceAReadHasCommitted`, `reportsFinalGapWhoseReadIsRejected` and `restoreDiscardsUnreportedGap`.

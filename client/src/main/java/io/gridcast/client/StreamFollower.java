@@ -36,6 +36,7 @@ final class StreamFollower {
 
   private final StreamFilter filter;
   private final long filterId;
+  private final PendingRanges pendingRanges;
   private EventTally tally;
 
   /** The position after the last event or gap. A skip names no log entry, so it does not count. */
@@ -71,8 +72,10 @@ final class StreamFollower {
   private long stalledRestartNanos = Long.MAX_VALUE;
   private long idleRestartNanos = Long.MIN_VALUE;
 
+  /** {@code endSequence} is the stream's end at a log entry that the client has seen. */
   StreamFollower(
       StreamCursor cursor,
+      long endSequence,
       EventListener listener,
       ReplicaLinks links,
       LinkEstimate estimate,
@@ -89,6 +92,7 @@ final class StreamFollower {
     this.tally = new EventTally(cursor.nextSequence());
     this.statedSequence = cursor.nextSequence();
     this.confirmedSequence = cursor.nextSequence();
+    this.pendingRanges = new PendingRanges(endSequence);
     this.filter = listener.getFilter();
     this.filterId = filter.computeId();
     // A cursor at a gap has the time before the gap. The dropped events up to its entry are
@@ -107,6 +111,7 @@ final class StreamFollower {
       statedSequence = hasPrevious ? confirmedSequence - 1 : confirmedSequence;
       statedMask = 0;
       tally = new EventTally(statedSequence);
+      pendingRanges.discardRanges();
     }
   }
 
@@ -126,6 +131,21 @@ final class StreamFollower {
     } else {
       listener.accept(BranchPosition.START);
     }
+  }
+
+  /** Returns whether a gap waits for an ordered read, which the caller must then submit. */
+  boolean tryBeginRead() {
+    boolean needsRead = !isPaused && pendingRanges.needsRead();
+    if (needsRead) {
+      pendingRanges.beginRead();
+    }
+    return needsRead;
+  }
+
+  /** The read of the last {@link #tryBeginRead} has committed. */
+  void finishRead() {
+    pendingRanges.finishRead();
+    hasNews = true;
   }
 
   boolean isVerifying() {
@@ -251,8 +271,21 @@ final class StreamFollower {
 
   private void deliverEvents(long nowNanos) {
     while (!isPaused && !isRolledBack) {
-      if (needsClockSample(tally.peekEvent(), nowNanos)) {
+      Event upcoming = tally.peekEvent();
+      if (needsClockSample(upcoming, nowNanos)) {
         return; // The next lease brings one.
+      }
+      if (upcoming != null && !pendingRanges.isEmpty()) {
+        lease.observeEntry(upcoming.logIndex(), upcoming.timestampMicros());
+        pendingRanges.coverEvent(upcoming.sequence());
+      }
+      PendingRanges.Range range = pendingRanges.takeRange();
+      if (range != null) {
+        reportRange(range);
+        continue;
+      }
+      if (pendingRanges.isFull()) {
+        break;
       }
       long sequence = tally.getNextSequence();
       Event event = tally.takeEvent();
@@ -263,29 +296,14 @@ final class StreamFollower {
       restartDelayNanos = MIN_RESTART_NANOS;
       stalledRestartNanos = Long.MAX_VALUE;
       fetcher.stopWaiting(nowNanos);
-      if (isSkip) {
-        finishVerification(BranchPosition.START);
-        listener.onSkip(tally.getNextSequence());
+      if (event == null) {
+        passRange(sequence, isSkip, nowNanos);
         continue;
       }
       confirmedSequence = tally.getNextSequence();
-      if (event != null) {
-        window.consumeEvent(event);
-        lagDetector.recordEvent(event);
-      }
-      if (event == null) {
-        gapStatementNanos = Math.min(gapStatementNanos, nowNanos + MIN_RESTART_NANOS);
-        if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
-          idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
-        }
-        lease.observeGap();
-        long firstMissing = isVerifying ? sequence + 1 : sequence;
-        finishVerification(BranchPosition.START);
-        if (firstMissing < tally.getNextSequence()) {
-          maxPreviousMicros = StreamCursor.NO_TIMESTAMP;
-          listener.onGap(firstMissing, tally.getNextSequence());
-        }
-      } else if (isVerifying) {
+      window.consumeEvent(event);
+      lagDetector.recordEvent(event);
+      if (isVerifying) {
         isRolledBack = event.timestampMicros() > maxPreviousMicros;
         finishVerification(new BranchPosition(0, event.logIndex(), event.timestampMicros()));
       } else {
@@ -305,6 +323,35 @@ final class StreamFollower {
       long skewNanos = estimate.hasSample() ? estimate.getTransferNanos(MAX_SKEW_BYTES) : 0;
       stalledRestartNanos = nowNanos + restartDelayNanos + skewNanos;
     }
+  }
+
+  /** Queues the range from {@code sequence} to the tally's position for the listener. */
+  private void passRange(long sequence, boolean isSkip, long nowNanos) {
+    long nextSequence = tally.getNextSequence();
+    if (!isSkip) {
+      gapStatementNanos = Math.min(gapStatementNanos, nowNanos + MIN_RESTART_NANOS);
+      if (nextSequence - sequence >= WINDOW_STEP) {
+        idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
+      }
+    }
+    long firstSequence = isVerifying ? sequence + 1 : sequence;
+    if (isSkip || firstSequence < nextSequence) {
+      pendingRanges.addRange(new PendingRanges.Range(firstSequence, nextSequence, isSkip));
+    } else {
+      lease.observeGap();
+    }
+    finishVerification(BranchPosition.START);
+  }
+
+  private void reportRange(PendingRanges.Range range) {
+    if (range.isSkip()) {
+      listener.onSkip(range.nextSequence());
+      return;
+    }
+    confirmedSequence = range.nextSequence();
+    maxPreviousMicros = StreamCursor.NO_TIMESTAMP;
+    lease.observeGap();
+    listener.onGap(range.firstSequence(), range.nextSequence());
   }
 
   private boolean needsClockSample(@Nullable Event event, long nowNanos) {

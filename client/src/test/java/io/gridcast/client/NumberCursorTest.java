@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import java.time.Duration;
 import java.util.Arrays;
@@ -137,7 +136,6 @@ class NumberCursorTest extends LoopbackFixture {
   }
 
   @Test
-  @ExpectedFailure("gap-cursor-misses-restore")
   void restoreInvalidatesCursorAfterGapThatIsNewerThanTheLease() throws InterruptedException {
     subscribe(StreamStart.OLDEST);
     long backupIndex = callGroup(() -> group.logIndex);

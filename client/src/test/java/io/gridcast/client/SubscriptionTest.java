@@ -17,6 +17,8 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriptionTest {
   private final CoreFixture fixture = CoreFixture.createConnected();
@@ -183,6 +185,60 @@ class SubscriptionTest {
         .containsExactly(51L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 3 * Limits.SUBSCRIPTION_WINDOW})
+  void eventAfterGapWaitsForNoRead(int sequence) {
+    subscribe(StreamStart.at(1));
+    group.isCommitting = false;
+    group.firstSequence = sequence;
+    group.emitEvents(sequence);
+    fixture.runFor(10 * MILLI);
+
+    assertThat(recorder.calls).endsWith("event " + sequence);
+    assertThat(recorder.calls.get(1)).startsWith("gap 1 ");
+  }
+
+  @Test
+  void reportsFinalGapOnceAReadHasCommitted() {
+    subscribe(StreamStart.at(1));
+    group.isCommitting = false;
+    emitGap();
+    fixture.runFor(60 * SECOND);
+    assertThat(recorder.calls).containsExactly("start 1");
+
+    group.isCommitting = true;
+    fixture.runFor(3 * SECOND);
+
+    assertThat(recorder.calls).containsExactly("start 1", "gap 1 4");
+  }
+
+  @Test
+  void reportsFinalGapWhoseReadIsRejected() {
+    subscribe(StreamStart.at(1));
+    group.nextRejectionReasons.put(Operation.Kind.LOCATE_STREAM, "not applied: work budget");
+    emitGap();
+    fixture.runFor(10 * MILLI);
+
+    assertThat(recorder.calls).containsExactly("start 1", "gap 1 4");
+  }
+
+  @Test
+  void restoreDiscardsUnreportedGap() {
+    subscribe(StreamStart.at(1));
+    long backupIndex = group.logIndex;
+    group.isCommitting = false;
+    emitGap();
+    fixture.runFor(10 * MILLI);
+
+    group.forkLog(backupIndex);
+    group.isCommitting = true;
+    group.firstSequence = 1;
+    group.emitEvents(4);
+    fixture.runFor(10 * SECOND);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 4));
+  }
+
   @Test
   void resumesAcrossReplacementOfEveryMember() {
     subscribe(StreamStart.at(1));
@@ -277,6 +333,13 @@ class SubscriptionTest {
   private void subscribe(StreamStart start) {
     fixture.core.subscribe(StreamId.GROUP, start, recorder, recorder::recordFailure);
     fixture.runFor(10 * MILLI);
+  }
+
+  /** Commits the events 1 to 3, which the stream drops before it sends them. */
+  private void emitGap() {
+    group.logIndex++;
+    group.firstSequence = 4;
+    group.emitEvents(3);
   }
 
   private void forgeAllFrames(int slot) {
