@@ -758,6 +758,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A transient read error could delete a move's staged files](bugs/unreadable-pack-is-deleted.md)
 - [`tag set` omitted a command whose claim a truncation had withdrawn](bugs/tag-omits-command-of-earlier-epoch.md)
 - [A passing read error let a replica overwrite committed batches](bugs/transient-read-error-erases-batches.md)
+- [A transient read error in the cell log prevented a cold start for ever](bugs/transient-read-error-blocks-cold-start.md)
+- [An unreadable watermark hid the restore of all cell logs](bugs/unreadable-watermark-hides-restore.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
 - [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)
 - [`unreachable` came after 10 to 26 s](bugs/unreachable-comes-late.md)

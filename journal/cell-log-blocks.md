@@ -40,7 +40,8 @@ A host that is further behind gets a snapshot.
 | a flipped bit in a segment | Nothing is lost, because each block holds its content twice. |
 | a failed write or sync | The wormhole exits, and a file that it was replacing keeps its content. A boot copies the newer segment before it confirms anything, since the page cache may show what the disk lacks. |
 | a bad block before a later write; an unreadable block where the log ends; a missing, truncated or damaged file that is still needed | The disk counts as lost until the host has caught up. |
-| an unreadable `replicas/watermark` or `audit.log` | The first is deleted, and the second renamed to `audit.log.unreadable`. |
+| an unreadable `replicas/watermark` or `audit.log` | The first counts as a rollback until its next write replaces it. The second is renamed to `audit.log.unreadable`. |
+| a read error that ends before the log's first write | The wormhole restarts, and reads its files again. |
 
 A last write that is destroyed whole looks torn, and a log that was restored looks intact. The file `replicas/watermark`
 shows that either is a rollback. It holds two positions:

@@ -28,9 +28,9 @@ Each handler of an I/O error in the modules `storage`, `replica`, `wormhole` and
 | the batch log's reads, scan, compaction and listing; state files and packs in a restore | Reproduced and [fixed](bugs/failed-read-is-never-repeated.md). |
 | a state file, while it is served or scrubbed | Ruled out: the error is not taken for absence, and ends the replica. |
 | the directory that a rebuild replaced | True by reading, and unchanged. Nothing is written there, but it is searched once for each missing batch or file, until the next start. It may be hostile, and a repeated search could then withhold `data_missing` for ever. |
-| a file whose inode is unreadable | True by reading. It counts as absent until the next start, except a segment whose name is needed. |
-| a block of the cell log | True by reading, and unchanged: the host counts as a lost disk, and writes the block again. Up to 3 hosts are within the bound. An error in the same last write on 4 hosts, at one restart, was not tried. |
-| `replicas/watermark` | True by reading, and unchanged. The file is deleted and written again. That hides a restored cell log only if the error hits the first start after the restore. |
+| a replica's file whose inode is unreadable | True by reading. It counts as absent until the next start, except a segment whose name is needed. |
+| a block of the cell log | On 4 hosts at one restart, it was reproduced and [fixed](bugs/transient-read-error-blocks-cold-start.md). On fewer, the host counts as a lost disk, and writes the block again. |
+| `replicas/watermark` | Reproduced and [fixed](bugs/unreadable-watermark-hides-restore.md). |
 
 ## Seeds 16176 and 35379
 

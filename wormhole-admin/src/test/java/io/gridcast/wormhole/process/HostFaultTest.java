@@ -60,6 +60,32 @@ class HostFaultTest {
   }
 
   @Test
+  void waitsWithFourUnreadableWatermarksUntilOneIsReadable() throws Exception {
+    for (WormholeConfig config : cell.configs.subList(0, Thresholds.QUORUM)) {
+      Files.createDirectories(config.replicasDirectory());
+      Files.createSymbolicLink(getWatermarkFile(config), Path.of("/proc/self/mem"));
+    }
+    startAllHosts();
+    waitUntil(
+        () ->
+            hasCoordinator()
+                || (describeColdStart().contains("newerReplicaHosts=[0, 1, 2, 3]")
+                    && cell.getClient(0).getStatus().cell().log().reachableHosts().size() == 7));
+    assertThat(hasCoordinator()).isFalse();
+
+    Path file = getWatermarkFile(cell.configs.get(0));
+    Files.delete(file);
+    Files.write(file, new byte[1]);
+    waitUntil(() -> !cell.processes[0].isAlive());
+    cell.startHost(0, ProcessCell.getJavaCommand(WormholeMain.class));
+
+    for (WormholeConfig config : cell.configs) {
+      waitUntil(() -> getWatermarkFile(config).toFile().length() > 1);
+    }
+    assertThat(cell.processes).allMatch(Process::isAlive);
+  }
+
+  @Test
   void sendsFewFramesToSilentHosts() throws Exception {
     long startNanos = BootClock.getNanos();
     ControlChannel channel =
@@ -232,6 +258,10 @@ class HostFaultTest {
 
   private static boolean runProgram(String... command) throws IOException, InterruptedException {
     return new ProcessBuilder(command).start().waitFor() == 0;
+  }
+
+  private boolean hasCoordinator() throws IOException {
+    return cell.getClient(0).getStatus().cell().log().coordinatorHost() >= 0;
   }
 
   private String describeColdStart() throws IOException {

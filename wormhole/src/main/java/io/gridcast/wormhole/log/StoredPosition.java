@@ -12,6 +12,9 @@ import io.gridcast.wormhole.api.HistoryId;
 public record StoredPosition(HistoryId historyId, long term, long index) implements Encodable {
   public static final StoredPosition NONE = new StoredPosition(Branch.NONE.historyId(), 0, 0);
 
+  /** Stands for a position that cannot be read. No log has its history, so every log lacks it. */
+  public static final StoredPosition UNREADABLE = new StoredPosition(new HistoryId(-2), 0, 1);
+
   StoredPosition(LogPosition position) {
     this(position.getHistoryId(), position.term(), position.index());
   }

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.process;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
+import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.StoredPosition;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class FileStorage implements Storage, AutoCloseable {
   final DataFileWatcher watcher =
       new DataFileWatcher(line -> System.err.println("wormhole: " + line));
+
+  final ReadErrorMonitor readErrorMonitor = new ReadErrorMonitor();
 
   /** Makes a position durable, on the thread that has just synced the segment. */
   volatile Consumer<StoredPosition> storedPositionWriter = stored -> {};
@@ -61,13 +65,17 @@ final class FileStorage implements Storage, AutoCloseable {
   @Override
   public byte[] read(String name) {
     Path path = directory.resolve(name);
-    if (!Files.exists(path)) {
+    if (Files.notExists(path)) { // An unreadable inode is no absence.
       return new byte[0];
     }
     try {
       FileChannel channel = getFile(name).getChannel();
       channel.force(false); // An earlier boot may have left the content in the page cache only.
-      return readBlocks(channel, path);
+      boolean isLogFile = CellLog.FILE_NAMES.contains(name);
+      return readBlocks(
+          channel,
+          path,
+          isLogFile ? offset -> readErrorMonitor.addBlock(path, offset) : offset -> {});
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read file=" + path + ": " + e, e);
     }
@@ -98,6 +106,7 @@ final class FileStorage implements Storage, AutoCloseable {
   @Override
   public void replace(
       String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable) {
+    readErrorMonitor.clearBlocks(); // A boot's first write to the log replaces a file.
     snapshotWriter.accept(
         () -> {
           replaceFile(name, content.get());
@@ -115,7 +124,8 @@ final class FileStorage implements Storage, AutoCloseable {
   }
 
   /** Reads each block separately, so that a bad sector costs only its own block. */
-  static byte[] readBlocks(SeekableByteChannel channel, Path path) throws IOException {
+  static byte[] readBlocks(SeekableByteChannel channel, Path path, IntConsumer onUnreadable)
+      throws IOException {
     byte[] content = new byte[Math.toIntExact(channel.size())];
     for (int offset = 0; offset < content.length; offset += BLOCK_BYTES) {
       ByteBuffer block =
@@ -130,6 +140,7 @@ final class FileStorage implements Storage, AutoCloseable {
         System.err.println(
             "wormhole: unreadable block in file=" + path + " at offset=" + offset + ": " + e);
         Arrays.fill(content, offset, block.limit(), UNREADABLE_BYTE);
+        onUnreadable.accept(offset);
       }
     }
     return content;

@@ -9,6 +9,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.StoredPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +19,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -31,18 +31,27 @@ final class WatermarkFile {
   private static final long WRITE_INTERVAL_MILLIS = 200;
 
   private final Path file;
+  private final Object deletionLock = new Object();
+  private boolean isUnreadable;
   private StoredPosition written = StoredPosition.NONE;
 
   WatermarkFile(WormholeConfig config) {
     file = config.replicasDirectory().resolve("watermark");
   }
 
-  StoredPosition readWatermark() throws IOException {
-    return readRecord(0, StoredPosition::readFrom, StoredPosition.NONE);
-  }
-
-  StoredPosition readStoredPosition() throws IOException {
-    return readRecord(STORED_POSITION_OFFSET, StoredPosition::readFrom, StoredPosition.NONE);
+  /** Passes both positions to {@code log}. An unreadable file may hide any stored position. */
+  void restorePositions(CellLog log, ReadErrorMonitor monitor) {
+    try {
+      byte[] content = Files.readAllBytes(file);
+      log.restoreWatermark(decodeRecord(content, 0), decodeRecord(content, STORED_POSITION_OFFSET));
+    } catch (NoSuchFileException e) {
+      // It proves nothing about the cell log.
+    } catch (IOException e) {
+      System.err.println("wormhole: cannot read file=" + file + ": " + e);
+      isUnreadable = true;
+      monitor.addBlock(file, 0);
+      log.restoreWatermark(StoredPosition.NONE, StoredPosition.UNREADABLE);
+    }
   }
 
   /** Returns when {@code stored} is durable, or its write has failed. */
@@ -69,27 +78,18 @@ final class WatermarkFile {
     }
   }
 
-  /** A missing, unreadable or damaged file proves nothing about the cell log. */
-  private <T extends Encodable> T readRecord(int offset, Function<Decoder, T> reader, T absent)
-      throws IOException {
-    byte[] content;
-    try {
-      content = Files.readAllBytes(file);
-    } catch (NoSuchFileException e) {
-      return absent;
-    } catch (IOException e) {
-      System.err.println("wormhole: deleting the unreadable file=" + file + ": " + e);
-      deleteFile(); // A write to a part of its block would fail as well.
-      return absent;
-    }
+  /** A damaged record proves nothing about the cell log. */
+  private static StoredPosition decodeRecord(byte[] content, int offset) {
     try {
       Decoder decoder = new Decoder(content);
       decoder.getFixedBytes(offset);
       decoder.expectVersion("watermark", VERSION);
-      T value = reader.apply(decoder);
-      return Digest.readFrom(decoder).equals(Digest.compute(value.encode())) ? value : absent;
+      StoredPosition position = StoredPosition.readFrom(decoder);
+      return Digest.readFrom(decoder).equals(Digest.compute(position.encode()))
+          ? position
+          : StoredPosition.NONE;
     } catch (MalformedDataException e) {
-      return absent;
+      return StoredPosition.NONE;
     }
   }
 
@@ -97,11 +97,21 @@ final class WatermarkFile {
   private boolean tryWriteRecord(int offset, Encodable value) {
     Digest checksum = Digest.compute(value.encode());
     byte[] bytes = new Encoder(64).putByte(VERSION).put(value).put(checksum).toBytes();
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+    try (FileChannel channel = openFile()) {
       FileStorage.writeDurably(channel, ByteBuffer.wrap(bytes), offset);
       return true;
     } catch (IOException e) {
       return false;
     }
+  }
+
+  private FileChannel openFile() throws IOException {
+    synchronized (deletionLock) {
+      if (isUnreadable) {
+        deleteFile(); // A write to a part of its block would fail as well.
+        isUnreadable = false;
+      }
+    }
+    return FileChannel.open(file, CREATE, WRITE);
   }
 }

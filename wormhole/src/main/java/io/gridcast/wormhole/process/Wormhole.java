@@ -78,8 +78,7 @@ public final class Wormhole {
     }
     if (!core.getStatus().log().halted()) {
       WatermarkFile watermarkFile = new WatermarkFile(config);
-      core.getLog()
-          .restoreWatermark(watermarkFile.readWatermark(), watermarkFile.readStoredPosition());
+      watermarkFile.restorePositions(core.getLog(), storage.readErrorMonitor);
       storage.storedPositionWriter = watermarkFile::writeStoredPosition;
       watermarkFile.startWriting(core.getLog()::getWatermark);
     }
@@ -91,6 +90,7 @@ public final class Wormhole {
     EventLoop.createThread("admin", new AdminServer(config.getAdminSocket(), this::handleRequest))
         .start();
     EventLoop.createThread("data-files", storage.watcher).start();
+    EventLoop.createThread("read-errors", storage.readErrorMonitor).start();
     EventLoop.createThread("flush-file", supervisor.directories.flushFile).start();
     channel.startReceiving(loop, core);
     loop.run(

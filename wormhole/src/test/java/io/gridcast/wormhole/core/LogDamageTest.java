@@ -6,6 +6,7 @@ import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.log.StoredPosition;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -161,6 +162,51 @@ class LogDamageTest {
     assertThat(cell.hosts.subList(5, 7)).allMatch(host -> host.getLogStatus().diskEmpty());
     cell.startAllHosts();
     assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().diskEmpty());
+  }
+
+  @Test
+  void overwritesNoLastWriteThatIsUnreadableOnAllOfItsHosts() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    cell.linkFilter = (sender, receiver) -> sender < 4 && receiver < 4;
+    cell.runTraffic(0, 5);
+    long committedIndex = cell.getShard(0).lastIndex();
+    List<SimulatedHost> quorum = cell.hosts.subList(0, 4);
+    List<byte[]> segments = quorum.stream().map(host -> host.storage.read("segment-0")).toList();
+    quorum.forEach(host -> fillLastWrite(host, Storage.UNREADABLE_BYTE));
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.restartOnly(0, 7);
+    cell.runFor(35_000);
+    assertThat(cell.findCoordinator()).isEmpty();
+
+    for (SimulatedHost host : quorum) {
+      assertThat(host.getLogStatus().counts().get(LogStatus.Event.LOG_SYNCED)).isZero();
+      host.crash();
+      host.storage.setContent("segment-0", segments.get(host.index));
+    }
+    cell.startAllHosts();
+    assertThat(cell.getShard(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "4, false"})
+  void startsOnlyWithAQuorumOfReadableWatermarks(int unreadableCount, boolean expectedToStart) {
+    SimulatedCell cell = startCellWithLargeSegments();
+    for (SimulatedHost host : cell.hosts.subList(0, unreadableCount)) {
+      host.crash();
+      host.storage.storedPosition = StoredPosition.UNREADABLE;
+    }
+    cell.restartOnly(0, 7);
+    cell.runFor(35_000);
+    assertThat(cell.findCoordinator().isPresent()).isEqualTo(expectedToStart);
+
+    if (!expectedToStart) {
+      cell.entries.clear();
+      cell.hosts.get(0).core.getLog().forceColdStart();
+    }
+    cell.waitUntil(3000, cell::isComplete);
+    cell.runTraffic(0, 5);
+    assertThat(cell.hosts)
+        .noneMatch(host -> host.storage.storedPosition.equals(StoredPosition.UNREADABLE));
   }
 
   @Test

@@ -79,8 +79,27 @@ class FileStorageTest {
     Path file = Files.write(directory.resolve("segment-0"), expected);
     Arrays.fill(expected, Storage.BLOCK_BYTES, 2 * Storage.BLOCK_BYTES, Storage.UNREADABLE_BYTE);
 
+    List<Integer> unreadableOffsets = new ArrayList<>();
     try (SeekableByteChannel channel = Files.newByteChannel(file)) {
-      assertThat(FileStorage.readBlocks(failSecondBlock(channel), file)).isEqualTo(expected);
+      assertThat(FileStorage.readBlocks(failSecondBlock(channel), file, unreadableOffsets::add))
+          .isEqualTo(expected);
+    }
+    assertThat(unreadableOffsets).containsExactly(Storage.BLOCK_BYTES);
+  }
+
+  @Test
+  void monitorsAnUnreadableBlockUntilTheLogIsWritten() throws IOException {
+    Path file = directory.resolve("segment-0");
+    try (FileStorage storage = openStorage(directory)) {
+      storage.readErrorMonitor.addBlock(file, 0);
+      assertThat(storage.readErrorMonitor.findReadableBlock()).isEmpty();
+
+      Files.write(file, new byte[1]);
+      storage.write("clock", 0, new byte[1], null, () -> {});
+      assertThat(storage.readErrorMonitor.findReadableBlock()).isPresent();
+
+      storage.replace("segment-0", () -> new byte[1], StoredPosition.NONE, () -> {});
+      assertThat(storage.readErrorMonitor.findReadableBlock()).isEmpty();
     }
   }
 
