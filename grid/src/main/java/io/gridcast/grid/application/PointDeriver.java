@@ -50,9 +50,16 @@ final class PointDeriver {
     boolean isFirstReport = isReport && isFirstReport(history, observation);
     boolean possibleRepeat = raisesAlarm && !isFirstReport;
 
+    // A replay may precede the lost report, so only a later polled value can reveal that.
+    boolean postponesComparison =
+        baseline != null
+            && reading.type().isMeasurement()
+            && reading.mayFollowLoss(baseline)
+            && mayBeReplay(observation)
+            && (isReport || !differs);
     ReadingHistory nextHistory =
         (isReport ? recordReport(history, observation, isFirstReport) : history)
-            .withReading(reading);
+            .withReading(postponesComparison ? reading.withPendingComparison() : reading);
     if (previous != null && isSuperseded) {
       PointRow row = previous.withHistory(nextHistory);
       // The later connection's value may itself be a replay.

@@ -10,11 +10,15 @@ import io.gridcast.grid.message.Quality;
  * A point's last value on one connection.
  *
  * @param connectionId 0 for a value that another publisher had stored before any gateway
- * @param dataLossCount the connection's count when the value arrived
+ * @param dataLossCount the connection's count when the value arrived, or -1 for a possible replay
+ *     that a lost report may have followed
  * @param quality the outstation's own flags
  */
 record Reading(long connectionId, int dataLossCount, double value, Quality quality, PointType type)
     implements Encodable {
+  /** No connection has this count, so the next value is compared as after a data loss. */
+  private static final int PENDING_COMPARISON_COUNT = -1;
+
   Reading {
     quality = quality.withoutFlag(Quality.Flag.AMBIGUOUS_TIME);
   }
@@ -39,8 +43,17 @@ record Reading(long connectionId, int dataLossCount, double value, Quality quali
     return type.isMeasurement()
         && type == baseline.type
         && quality.bits() == baseline.quality.bits()
-        && connectionId == baseline.connectionId
-        && dataLossCount == baseline.dataLossCount;
+        && !mayFollowLoss(baseline);
+  }
+
+  /** Returns whether a report may have been lost since {@code baseline}. */
+  boolean mayFollowLoss(Reading baseline) {
+    return connectionId != baseline.connectionId || dataLossCount != baseline.dataLossCount;
+  }
+
+  /** Returns this reading as a baseline from which no value counts as drift. */
+  Reading withPendingComparison() {
+    return new Reading(connectionId, PENDING_COMPARISON_COUNT, value, quality, type);
   }
 
   @Override

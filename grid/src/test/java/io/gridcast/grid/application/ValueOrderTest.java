@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointId;
@@ -149,6 +150,37 @@ class ValueOrderTest extends ConnectionFixture {
 
     assertThat(readEntry().isActive()).isEqualTo(isActive);
     assertThat(formatAlarms()).isEqualTo("500?");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500,INTERROGATION,500?", "500,SCAN,500?", "0,INTERROGATION,''"})
+  void replayedScanHidesNoChangeOfMeasurement(
+      double current, Evidence evidence, String expectedAlarms) {
+    openConnection().appendRecords(createFrame(INTERROGATION, createFloat(0)));
+    TestConnection successor = replaceConnection();
+
+    successor.appendRecords(createFrame(SCAN, createFloat(0), createFloat(0)));
+    successor.appendRecords(createFrame(evidence, createFloat(current)));
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(current)));
+    assertThat(formatAlarms()).isEqualTo(expectedAlarms);
+
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(current + 1)));
+    assertThat(formatAlarms()).as("after a drift").isEqualTo(expectedAlarms);
+  }
+
+  @Test
+  void bufferedReportHidesNoLaterChangeOfMeasurement() {
+    TestConnection first = openConnection();
+    first.appendRecords(createFrame(INTERROGATION, createFloat(0)));
+    first.appendHeartbeats(40);
+    first.appendRecords(createMeasurement(5, 7));
+    TestConnection successor = replaceConnection();
+
+    successor.appendRecords(createMeasurement(10, 8));
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(500)));
+
+    assertThat(formatAlarms()).isEqualTo("5 10 500?");
+    assertThat(readEntry().isActive()).isTrue();
   }
 
   @Test
