@@ -20,6 +20,12 @@ import java.util.List;
  * command, so none of its commands can be granted.
  */
 final class CommandRefusals {
+  /**
+   * A grant ends at its command's expiry. If a rollback has withdrawn the claim, no result need
+   * follow, so the operation counts as finished this long afterwards.
+   */
+  private static final long MAX_OPERATION_MICROS = 600_000_000L;
+
   private CommandRefusals() {}
 
   static TagSet.Receipt refusePoint(
@@ -92,10 +98,13 @@ final class CommandRefusals {
   }
 
   private static boolean mayStillOperate(CommandState state, Message message) {
-    return Commands.mayBeClaimed(state, message)
-        && (state.result() == null
-            || (state.result().status() == CommandResult.Status.UNKNOWN
-                && message.timestampMicros() < state.issued().expiryMicros()));
+    if (!Commands.mayBeClaimed(state, message)) {
+      return false;
+    }
+    long expiredForMicros = message.timestampMicros() - state.issued().expiryMicros();
+    return state.result() == null
+        ? state.claimed() || expiredForMicros < MAX_OPERATION_MICROS
+        : state.result().status() == CommandResult.Status.UNKNOWN && expiredForMicros < 0;
   }
 
   static CommandState storeRefusal(CommandState state, String refusal, Transaction transaction) {

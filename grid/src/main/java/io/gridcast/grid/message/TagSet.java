@@ -14,7 +14,8 @@ public record TagSet(int substation, PointId point, String reason, String operat
    * @param refusedCount the point's waiting commands, none of which is granted any more
    * @param claimedCount its claimed commands that may still move the equipment: those without a
    *     result, and unexpired ones whose result is {@code UNKNOWN}. An unstopped command of an
-   *     earlier epoch counts as claimed, since its claim may be lost.
+   *     earlier epoch counts as claimed until 10 minutes after its expiry, since its claim may be
+   *     lost.
    * @param claimedCommandNumbers the last {@link #MAX_LISTED_COMMANDS} of those, in order
    */
   public record Receipt(

@@ -189,6 +189,20 @@ class ControlRoomTest extends ConnectionFixture {
   }
 
   @Test
+  void receiptOmitsUnclaimedCommandThatExpiredLongBeforeANewEpoch() {
+    sendCommand(POINT);
+    GridEvent.CommandIssued claimed = sendCommand(POINT);
+    group.applyUpdate(SUBSTATION, new CommandClaim(claimed));
+    group.advanceTime(3_600_000_000L);
+    GridEvent.CommandIssued recent = sendCommand(POINT);
+
+    group.epochMicros = group.advanceTime(recent.expiryMicros() - group.advanceTime(0) + 1);
+
+    assertThat(setTag(POINT).claimedCommandNumbers())
+        .containsExactly(claimed.commandNumber(), recent.commandNumber());
+  }
+
+  @Test
   void receiptCountsClaimedCommandsBeyondItsList() {
     for (int index = 0; index < 150; index++) {
       GridEvent.CommandIssued issued = sendCommand(POINT);
