@@ -122,13 +122,16 @@ final class ControlRoutes {
   }
 
   private void setTag(Exchange exchange) throws IOException {
-    JsonNode body = exchange.parseObject("reason", "operator");
+    JsonNode body = exchange.parseObject("reason", "operator", "exact_name");
     String reason = Values.parseText("reason", JsonFields.getText(body, "reason"));
     int substation = exchange.getSubstation();
     PointId point = exchange.getPoint();
-    if (Values.isPointList(point)
+    boolean isExactName =
+        body.hasNonNull("exact_name") && JsonFields.getBoolean(body, "exact_name");
+    if (!isExactName
+        && Values.isPointList(point)
         && calls.callSubstation(substation, grid -> grid.readPoint(substation, point)).isEmpty()) {
-      throw Values.createPointListRefusal(point);
+      throw Values.createPointListRefusal(point, "exact_name=true");
     }
     TagSet.Receipt receipt =
         applyUpdate(new TagSet(substation, point, reason, parseOperator(body)));

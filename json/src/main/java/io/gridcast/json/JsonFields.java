@@ -89,6 +89,14 @@ public final class JsonFields {
     return node.longValue();
   }
 
+  public static boolean getBoolean(JsonNode json, String key) {
+    JsonNode node = getRequired(json, key);
+    if (!node.isBoolean()) {
+      throw createTypeError(key, node, "true or false");
+    }
+    return node.booleanValue();
+  }
+
   public static byte[] getBase64(JsonNode json, String key) {
     String text = getText(json, key);
     try {

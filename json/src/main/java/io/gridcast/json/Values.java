@@ -17,16 +17,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Parses and formats the values that users type and read. */
 public final class Values {
-  private static final Pattern NUMBER_RANGE =
-      Pattern.compile("([0-9]+)\\s*(?:\\p{Pd}|\\.\\.)\\s*([0-9]+)");
-  private static final Pattern NUMBER_LIST =
-      Pattern.compile("[0-9][0-9.\\p{Pd}]*[,;\\s][0-9.\\p{Pd},;\\s]*");
+  /** A letter before any digit, or after the only number; and no comma or semicolon. */
+  private static final Pattern SINGLE_NAME =
+      Pattern.compile(
+          "(?!.*[,;])[^\\p{L}\\p{N}]*+(\\p{L}.*|\\p{N}++[^\\p{L}\\p{N}]*+\\p{L}\\P{N}*+)");
 
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,9})?");
@@ -114,23 +113,27 @@ public final class Values {
   }
 
   /**
-   * Returns whether {@code point} reads as several numbers. That is a valid name, whose tag would
-   * protect none of them. A descending pair, such as the breaker 52-1, is no range.
+   * Returns whether {@code point} may have been typed for other points, with any separator. It is
+   * still a valid name, whose tag would protect none of them.
    */
   public static boolean isPointList(PointId point) {
-    Matcher range = NUMBER_RANGE.matcher(point.toString());
-    return range.matches()
-        ? new BigDecimal(range.group(1)).compareTo(new BigDecimal(range.group(2))) < 0
-        : NUMBER_LIST.matcher(point.toString()).matches();
+    return !point.hasNumber() && !SINGLE_NAME.matcher(point.name()).matches();
   }
 
-  /** Returns the refusal of a tag on a list that no published point has as its name. */
-  public static IllegalArgumentException createPointListRefusal(PointId point) {
+  /**
+   * Returns the refusal of a tag on a list that no published point has as its name.
+   *
+   * @param exactNameOption how the caller states that it is one point's name
+   */
+  public static IllegalArgumentException createPointListRefusal(
+      PointId point, String exactNameOption) {
     return new IllegalArgumentException(
         "point="
             + quoteText(point.toString())
-            + " is a list or range, and the substation has published no point of that name;"
-            + " set one tag for each point");
+            + " is a list or range, or a malformed number, and the substation has published no"
+            + " point of that name; set one tag for each point, or pass "
+            + exactNameOption
+            + " if commands address exactly this name");
   }
 
   /** Parses a name or a reason, which must not be empty. */

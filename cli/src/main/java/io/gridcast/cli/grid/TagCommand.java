@@ -37,14 +37,20 @@ public final class TagCommand {
         description = "What a refused console is told.")
     private String reason = "";
 
+    @Option(
+        names = "--exact-name",
+        description = "Accept an unpublished name that could be a list or range, such as 52-1.")
+    private boolean isExactName;
+
     @Override
     int runAction(Connection connection, Target target) throws IOException {
-      if (Values.isPointList(target.point())
+      if (!isExactName
+          && Values.isPointList(target.point())
           && connection
               .awaitResult(
                   connection.getGridClient().readPoint(target.substation(), target.point()))
               .isEmpty()) {
-        throw Values.createPointListRefusal(target.point());
+        throw Values.createPointListRefusal(target.point(), "--exact-name");
       }
       TagSet.Receipt receipt =
           connection.applyUpdate(
@@ -65,7 +71,10 @@ public final class TagCommand {
                   + receipt.claimedCount());
       for (long number : receipt.claimedCommandNumbers()) {
         getOutput()
-            .println("command " + number + " is already claimed, and may still move the equipment");
+            .println(
+                "command "
+                    + number
+                    + " is already claimed, or its claim may be lost, and may still move the equipment");
       }
       return receipt.claimedCount() == 0 ? 0 : EXIT_NEGATIVE;
     }

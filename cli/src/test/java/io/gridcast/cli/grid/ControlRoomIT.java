@@ -85,6 +85,9 @@ class ControlRoomIT {
         .contains("is a list");
     assertThat(runCommand(2, "tag set --substation 2 2001-2003 --reason crew").getErrors())
         .contains("is a list or range");
+    runCommand(2, "tag set --substation 2 2001/2002 --reason crew");
+    runCommand(0, "tag set --substation 2 52-1 --reason crew --exact-name");
+    runCommand(0, "tag clear --substation 2 52-1 --reason crew");
     try (CommandRun command = startCommand("command --substation 2 9 on --expiry 20 --wait")) {
       FleetIT.waitUntil(() -> !command.getLines().isEmpty());
       runCommand(0, "tag set --substation 2 9 --reason crew");
