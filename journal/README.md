@@ -643,6 +643,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)
 - [With an extension, `topical_for_ms` overstated by the call's wait](bugs/topical-time-includes-queue-wait.md)
 - [After a restore, a member recorded no latencies](bugs/restore-leaks-arrivals.md)
+- [A replayed scan hid a measurement's change during an outage](bugs/replayed-scan-hides-measurement-alarm.md)
 - [A replayed scan ended the active alarm of a measurement](bugs/replayed-scan-ends-measurement-alarm.md)
 - [Replicas whose directory was deleted exited with the last copy](bugs/deleted-directory-ends-replicas.md)
 - [Deleting the files while a table was written ended every replica](bugs/deleted-files-end-replicas.md)
@@ -744,6 +745,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`status` says `healthy` for a group that a move has left paused](bugs/status-hides-paused-group.md)
 - [`command --wait` reported a stopped command as `unknown`, at its expiry](bugs/stopped-command-waits-for-unknown.md)
 - [`tag set 2001,2002` succeeded and protected neither breaker](bugs/tag-on-list-protects-nothing.md)
+- [After a power failure, `tag set` named a long-expired command as claimed](bugs/tag-names-long-expired-command.md)
+- [`tag set 2001:2003` and `2001/2002` succeeded and protected no point](bugs/tag-on-other-separator-protects-nothing.md)
 - [`tag set 2001-2003` succeeded and protected no point](bugs/tag-range-protects-no-point.md)
 - [Consoles from 500,000,000 shared the markers of other consoles](bugs/high-consoles-share-markers.md)
 - [Another administrator's move cancelled `key rotate --host`](bugs/move-cancels-key-rotation.md)
