@@ -1,12 +1,25 @@
 # The lists of all groups omit an added cell, and name no missing group
 
-Found by an independent tester (a model). **Open.** No fix has been tried.
+Found by an independent tester (a model). Fixed.
 
 **Symptom.** After `group add` in an added cell, a console with its earlier bundle gets no alarm of that cell from `GET /v1/alarms` or `alarm list`, and neither `missing_groups` nor a notice says so.
 
 **Cause.** [The missing groups](http-lists-omit-added-group.md) come from the bundle's group count and the placements of the bundle's own cells. A placement lists only its own cell's groups.
 
-**Why it is open.** A console can read nothing that shows an added cell. The groups record it as a roster marker, which only administrators may read, and which has no group numbers.
-A fix needs the deployment's group count in each cell's signed placement, or a new read for consoles. Either changes a format or the protocol, and must work beside replicas and clients of 0.4.0.
+**Fix.** Each cell's placement states the deployment's number of groups, which are numbered without gaps. `group add` publishes it in the other cells.
+An added group has no data before its first substation, so `client add --groups` first repeats that step, in case it was interrupted. So does `client list`, which the changelog asks for after the upgrade from 0.4.0.
 
-**Tests.** `GrowthIT.missingGroupsIncludeThoseOfTheAddedCell` is expected to fail. The script is `clients/lists-omit-added-cell`.
+The number is a marker among the assigned substations: substation 2,147,483,647 - G in the last group G, which this cell does not hold. Replicas and clients of 0.4.0 pass it on, and their `fleet` keeps it.
+
+**Rejected.**
+
+| option | reason |
+| --- | --- |
+| a new field in the placement | Release 0.4.0 refuses it as malformed, and disconnects the replica that sent it. |
+| a roster marker, with a new read for consoles | A new replicated result, and an ordered read for each list. |
+| publishing the number before the addition | A failed addition would leave a missing group that does not exist. |
+
+**Cost.** With several cells, `group add` also waits for each shard of the other cells to commit a placement. Each such command takes one of the 4,096 assigned substations of those cells, 7 bytes.
+Once groups were added, the three commands fetch each cell's placement once more.
+
+**Tests.** `GrowthIT.missingGroupsIncludeThoseOfTheAddedCell`, `AssignedSubstationTest.listNamesTheGroupsOfAnAddedCell`, and the script `clients/lists-omit-added-cell`.

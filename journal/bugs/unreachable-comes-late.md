@@ -1,6 +1,6 @@
 # `unreachable` came after 10 to 26 s
 
-Found by an independent tester (a model). Fixed, except for a group that stops committing while its shard answers, in a process that follows more than 10 groups. That is **open**.
+Found by an independent tester (a model). Fixed, except for a group that is not moving and stops committing while its shard answers, in a process that follows more than 10 groups. That is **open**.
 
 **Symptom.** With 4 of 7 replicas suspended, a display showed its points as current for up to 26 s. From reading, a group that a killed move had paused was never reported.
 
@@ -21,11 +21,17 @@ The read decides, since a member's link is dropped after 5 s, and a report that 
 
 `CheckRequest` would be a smaller ping, but needs a session, and passes while the wormholes are down. An urgent renewal would not wait for up to 1 s, but each costs a wormhole a certificate.
 
-**What remains.** A group that a killed move has paused, or a shard whose hosts answer but commit nothing, waits for the group's share of the reads: 30 s with 300 groups. Only an ordered read shows that a group commits,
-so reporting every such case in 2 s takes one read a second for each group and console. For a move alone, replicas could send the placement when the move begins, and the follower could read that group each second. That was not built.
+**Fix for a paused move.** The source's replicas send the placement to the group's clients when its move begins, which precedes the freeze. While `GroupClient.isMoving`, the group is read once a second, outside the share of the reads.
+Clients of 0.4.0 accept that frame. With replicas of 0.4.0, a client learns of the move only from its next link.
+
+**What remains.** A group that commits nothing for another reason, such as a stalled application, while its shard answers pings, waits for its share of the reads: 30 s with 300 groups. To its follower it equals an idle group until a read is sent.
+So reporting each of 300 within 3 s takes 300 reads a second for each console, which was the first fix's bug. A notice from the replicas needs a new frame, at which a client of 0.4.0 drops the link, and a hello that asks for it. That was not built.
 
 **Cost.** Up to 10 ordered reads a second for each following process, and one for each group of a silent shard. With more than 10 groups, 7 grants and one signature check a second for each idle shard:
 about 70 kB/s for 25 shards, by calculation. A replica signs no more often than once a second for them. A round trip of over 0.5 s can give such a process a false `unreachable`.
+A move sends each of its group's clients one more placement on each link, and costs each follower one read a second until a link opens after its end.
 
 **Tests.** `StreamInterfacesTest.groupThatKeepsItsLinksButCommitsNothingIsUnreachable`, `MemberPingTest` and `GroupProbeTest`, whose case of one silent group among 300 is expected to fail.
 The script `fixes-of-clients/unreachable-comes-late` suspends 4 replicas of a shard, with 100 groups. The last report came after 5.2 s without the pings, and after 3.0 s with them, in one run each; the first figure depends on the time to the next read.
+For a move: `GrowthScenarioTest.tellsOnlyTheGroupsClientsOfItsMoveBeforeThePause`, which failed before, and `GroupProbeTest.reportsPausedMoveOfOneOf300GroupsWithin3Seconds`.
+The script `fixes-of-clients/paused-group-is-reported-late` suspends 3 moves among 100 groups, which were reported after 2.8, 2.7 and 2.9 s. It was not run before the fix.

@@ -24,7 +24,6 @@ import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -151,7 +150,6 @@ class GrowthIT {
 
   @Test
   @Order(2)
-  @ExpectedFailure("lists-omit-added-cell")
   void missingGroupsIncludeThoseOfTheAddedCell() {
     assertThat(missingGroups).as("missingGroups=%s", missingGroups).containsExactly(2, 3);
   }

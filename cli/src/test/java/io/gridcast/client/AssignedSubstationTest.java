@@ -231,6 +231,22 @@ class AssignedSubstationTest extends FleetFixture {
   }
 
   @Test
+  void listNamesTheGroupsOfAnAddedCell() throws Exception {
+    runInGroup(
+        () ->
+            group.placement =
+                group
+                    .placement
+                    .withGroupCount(4)
+                    .signVersion(group.wormhole, group.placement.version() + 1));
+
+    SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+
+    assertThat(groups.listMissingGroups()).containsExactly(2, 3);
+    assertThat(groups.isAssigned(Integer.MAX_VALUE - 3)).isFalse();
+  }
+
+  @Test
   void watchNamesAnAddedGroupThatTheBundleLacks() throws Exception {
     addResource(new CommandRun("watch --groups all --bundle", writeBundle(bundle)))
         .waitForNotice("omits groups=[1]");

@@ -102,6 +102,23 @@ class StreamInterfacesTest extends FleetFixture {
 
   @ParameterizedTest
   @EnumSource
+  void reportsAGapThatNoEventFollows(Interface type) throws Exception {
+    emitEvents(1, Transaction.NO_EXPIRY, 1);
+    resumeConsumer();
+    startFollower(type, true, null);
+    assertThat(takeType()).isEqualTo(LIVE);
+
+    runInGroup(
+        () -> {
+          group.firstSequence = 4;
+          group.emitEvents(2);
+        });
+
+    assertThat(takeSummaries(1)).containsExactly("gap 2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void resumesExactlyAfterItsCursor(Interface type) throws Exception {
     emitEvents(3, Transaction.NO_EXPIRY, 1);
     Event first = callGroup(() -> group.events.get(0));

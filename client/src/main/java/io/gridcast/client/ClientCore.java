@@ -30,6 +30,7 @@ public final class ClientCore {
   private final Lease lease;
   private final CellPlacement placement;
 
+  private final ShardRoute route;
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
   private final MemberPing ping;
@@ -83,7 +84,7 @@ public final class ClientCore {
     lease = new Lease(access.descriptor(), verifier, random, placement.isPinned());
 
     LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
-    ShardRoute route = new ShardRoute(access.descriptor(), placement, network);
+    route = new ShardRoute(access.descriptor(), placement, network);
     links = new ReplicaLinks(credential, route, lease, estimate, random, limiter, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, estimate, random);
     ping = new MemberPing(lease, links, completions);
@@ -178,6 +179,11 @@ public final class ClientCore {
     int memberMask = links.getMemberMask();
     boolean isLeased = lease.isValid(nowNanos) && lease.findOrigin() != null;
     return new ClientStatus(lease.getGroupView(), isLeased, Integer.bitCount(memberMask));
+  }
+
+  /** See {@link GroupClient#isMoving}. */
+  public boolean isMoving() {
+    return route.isMoving();
   }
 
   /** Closes the links. The next poll fails all pending messages and subscriptions. */

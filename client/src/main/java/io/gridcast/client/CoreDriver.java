@@ -51,6 +51,7 @@ final class CoreDriver {
   private volatile long epochMicros;
   private volatile boolean isClosing;
   private volatile ClientStatus status;
+  private volatile boolean isMoving;
   private boolean wasReady;
 
   /**
@@ -114,6 +115,10 @@ final class CoreDriver {
 
   ClientStatus getStatus() {
     return status;
+  }
+
+  boolean isMoving() {
+    return isMoving;
   }
 
   /** Thread-safe. */
@@ -237,6 +242,7 @@ final class CoreDriver {
     long nowNanos = runTasks() ? BootClock.getNanos() : wakeNanos;
     long deadlineNanos = core.poll(nowNanos);
     isPacing = core.isPacing();
+    isMoving = core.isMoving();
     status = core.getStatus(nowNanos);
     if (status.leased()) {
       publishClock(nowNanos);

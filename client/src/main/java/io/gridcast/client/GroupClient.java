@@ -66,6 +66,14 @@ public final class GroupClient implements AutoCloseable {
   }
 
   /**
+   * Returns whether the newest placement that this client has is of an unfinished move of its
+   * group, which may thus be paused. It can stay true until the next link to a replica opens.
+   */
+  public boolean isMoving() {
+    return driver.isMoving();
+  }
+
+  /**
    * Returns a future that completes when the client first has a lease and links to 4 members. There
    * is no need to wait for it: earlier messages are queued.
    */

@@ -20,6 +20,7 @@ final class ShardRoute {
   private GroupDescriptor descriptor;
   private long placementVersion = Placement.NO_VERSION;
   private int shardId = NO_SHARD;
+  private boolean isMoving;
   private long waitEndNanos = Long.MIN_VALUE;
 
   ShardRoute(GroupDescriptor descriptor, CellPlacement cell, Network network) {
@@ -34,6 +35,10 @@ final class ShardRoute {
 
   int getShardId() {
     return shardId;
+  }
+
+  boolean isMoving() {
+    return isMoving;
   }
 
   List<VerificationKey> getWormholeKeys() {
@@ -79,6 +84,7 @@ final class ShardRoute {
   int followPlacement() {
     Placement placement = Objects.requireNonNull(cell.findPlacement());
     placementVersion = placement.version();
+    isMoving = placement.isMoving(descriptor.group());
     Placement.Shard shard = placement.findShardOfGroup(descriptor.group());
     if (shard == null) {
       return 0;

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -37,8 +38,8 @@ public final class SubstationGroups {
   /** The bundle's groups whose cells have not answered yet. */
   private final Set<Integer> unansweredGroups = ConcurrentHashMap.newKeySet();
 
-  /** The groups of the placements. */
-  private final Set<Integer> placedGroups = ConcurrentHashMap.newKeySet();
+  /** The highest number of groups that the bundle or a placement implies. */
+  private final AtomicInteger groupCount;
 
   /** {@code Long.MAX_VALUE} while a refresh runs. */
   private final AtomicLong refreshAtNanos = new AtomicLong(Long.MIN_VALUE);
@@ -54,6 +55,7 @@ public final class SubstationGroups {
   /** Knows only what {@code bundle} implies, until {@link #fetchAssignments}. Thread-safe. */
   public SubstationGroups(ClientBundle bundle) {
     this.bundle = bundle;
+    groupCount = new AtomicInteger(bundle.groupCount());
     if (bundle.getClient().role() != Role.SUBSTATION) {
       bundle.groups().forEach(access -> unansweredGroups.add(access.getGroup()));
     }
@@ -101,7 +103,7 @@ public final class SubstationGroups {
         addPlacement(targets.get(index), placement);
       } else {
         exchanges.get(index).listUnconfirmed().stream()
-            .flatMap(unconfirmed -> unconfirmed.substations().stream())
+            .flatMap(unconfirmed -> unconfirmed.listAssignedSubstations().stream())
             .forEach(each -> guessedGroups.put(each.substation(), each.group()));
       }
     }
@@ -183,8 +185,8 @@ public final class SubstationGroups {
 
   /** Returns the deployment's groups that the bundle lacks, as far as they are known. */
   public List<Integer> listMissingGroups() {
-    Set<Integer> groups = new TreeSet<>(placedGroups);
-    IntStream.range(0, bundle.groupCount()).forEach(groups::add);
+    Set<Integer> groups = new TreeSet<>();
+    IntStream.range(0, groupCount.get()).forEach(groups::add);
     bundle.groups().forEach(access -> groups.remove(access.getGroup()));
     return List.copyOf(groups);
   }
@@ -198,8 +200,10 @@ public final class SubstationGroups {
   }
 
   private void addPlacement(GroupAccess cell, Placement placement) {
-    placement.substations().forEach(each -> assignedGroups.put(each.substation(), each.group()));
-    placement.shards().forEach(shard -> placedGroups.addAll(shard.groups()));
+    placement
+        .listAssignedSubstations()
+        .forEach(each -> assignedGroups.put(each.substation(), each.group()));
+    groupCount.accumulateAndGet(placement.getGroupCount(), Math::max);
     bundle.groups().stream()
         .filter(cell::isInCellOf)
         .forEach(access -> unansweredGroups.remove(access.getGroup()));

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param version a higher one supersedes a lower one
  * @param hosts for each slot, the host's unresolved address with its base port
  * @param assignments one for each group that was added or moved
- * @param substations those of this cell's groups
+ * @param substations those of this cell's groups, and the markers of {@link #withGroupCount}
  */
 public record Placement(
     long version,
@@ -151,6 +151,43 @@ public record Placement(
         Stream.concat(substations.stream(), Stream.of(added)).toList(),
         keys,
         signature);
+  }
+
+  /**
+   * Returns this placement with the deployment's number of groups, if that exceeds {@link
+   * #getGroupCount}. The marker assigns a reserved substation to the last group, which is in
+   * another cell. Release 0.4.0 passes that on, whereas it would refuse a new field.
+   */
+  public Placement withGroupCount(int groupCount) {
+    int lastGroup = groupCount - 1;
+    return groupCount <= getGroupCount()
+        ? this
+        : withSubstation(new SubstationAssignment(Integer.MAX_VALUE - lastGroup, lastGroup));
+  }
+
+  /** Returns a lower bound on the deployment's number of groups, which are numbered from 0. */
+  public int getGroupCount() {
+    return Stream.concat(
+            shards.stream().flatMap(shard -> shard.groups.stream()),
+            substations.stream().map(SubstationAssignment::group))
+        .mapToInt(group -> group + 1)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns {@link #substations} without the markers of {@link #withGroupCount}. */
+  public List<SubstationAssignment> listAssignedSubstations() {
+    return substations.stream()
+        .filter(
+            each ->
+                each.substation() != Integer.MAX_VALUE - each.group()
+                    || findShardOfGroup(each.group()) != null)
+        .toList();
+  }
+
+  /** Returns whether a move of {@code group} has begun and is not complete. */
+  public boolean isMoving(int group) {
+    GroupAssignment assignment = findAssignment(group);
+    return assignment != null && assignment.phase() != GroupAssignment.Phase.COMPLETE;
   }
 
   /** Replaces the group's assignment, and lists the group in its routed shard. No port changes. */

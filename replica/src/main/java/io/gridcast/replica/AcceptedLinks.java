@@ -59,7 +59,10 @@ final class AcceptedLinks {
     placements.addListener(this::announcePlacement);
   }
 
-  /** Sends {@code next} to the clients whose addresses or trusted keys it changes. */
+  /**
+   * Sends {@code next} to the clients whose addresses or trusted keys it changes, and to those
+   * whose group begins to move, so that they notice a long pause.
+   */
   private void announcePlacement(Placement previous, Placement next) {
     placementFrame = new ReplicaFrame.PlacementUpdate(next).encode();
     boolean affectsAll =
@@ -67,7 +70,11 @@ final class AcceptedLinks {
     clients.closeRetiredLinks(next.keys());
     List<Integer> previousGroups = previous.getShard(context.getSettings().shard()).groups();
     clients.sendToGroups(
-        group -> previousGroups.contains(group) && (affectsAll || !isRoutedHere(group)),
+        group ->
+            previousGroups.contains(group)
+                && (affectsAll
+                    || !isRoutedHere(group)
+                    || (next.isMoving(group) && !previous.isMoving(group))),
         placementFrame);
   }
 

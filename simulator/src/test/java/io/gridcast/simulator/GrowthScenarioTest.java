@@ -186,6 +186,21 @@ class GrowthScenarioTest extends GrowthFixture {
     assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
   }
 
+  @Test
+  void tellsOnlyTheGroupsClientsOfItsMoveBeforeThePause() {
+    startCell(1, 2, false, List.of());
+    scenario.cell.runFor(Nanos.SECOND);
+    signMove(1);
+    runMoveUntil(GroupMove.Step.ADOPTING);
+
+    assertThat(scenario.workload.getClients())
+        .isNotEmpty()
+        .allSatisfy(
+            client ->
+                assertThat(client.getCore().isMoving())
+                    .isEqualTo(client.getGroup().equals(scenario.group)));
+  }
+
   private List<Long> listViewNumbers() {
     List<Long> numbers = new ArrayList<>();
     EventListener listener =

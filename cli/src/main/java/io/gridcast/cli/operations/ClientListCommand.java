@@ -9,6 +9,7 @@ import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.provisioning.growth.GroupCounts;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class ClientListCommand extends OperatorCommand {
       int exitCode = 0;
       try {
         provisioner.synchronizeRosters();
+        GroupCounts.publishGroupCount(deployment);
       } catch (IOException e) {
         printNote("the list may be outdated, since " + e.getMessage());
         exitCode = 1;

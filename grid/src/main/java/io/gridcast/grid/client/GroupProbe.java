@@ -59,16 +59,19 @@ final class GroupProbe {
 
   /**
    * Like {@link #pollRead}, but a group that has answered waits for its share of the reads.
-   * Meanwhile it polls {@code shardSilenceNanos}, and is read at once if its shard is silent.
+   * Meanwhile it polls {@code shardSilenceNanos}, and is read at once if its shard is silent. A
+   * group that {@code isMoving} does not wait, since its shard answers pings during its pause.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The probe records the outcome.
   synchronized void pollIdleRead(
-      Supplier<CompletableFuture<?>> read, LongSupplier shardSilenceNanos) {
+      Supplier<CompletableFuture<?>> read, boolean isMoving, LongSupplier shardSilenceNanos) {
     long nowNanos = clock.getAsLong();
     long delayNanos =
         Math.max(
             0, INTERVAL_NANOS * probeCount.getAsInt() / MAX_IDLE_READS_PER_SECOND - INTERVAL_NANOS);
-    if (unansweredSinceNanos != Long.MAX_VALUE || nowNanos - delayNanos >= nextReadNanos) {
+    if (isMoving
+        || unansweredSinceNanos != Long.MAX_VALUE
+        || nowNanos - delayNanos >= nextReadNanos) {
       pollRead(read);
     } else if (nowNanos >= nextReadNanos
         && shardSilenceNanos.getAsLong() >= PING_TIMEOUT_NANOS

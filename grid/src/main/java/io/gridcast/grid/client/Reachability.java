@@ -37,6 +37,7 @@ final class Reachability {
     if (reason == null && wasReady) {
       probe.pollIdleRead(
           GroupProbe.createRead(client),
+          client.isMoving(),
           () -> pings.pollSilenceNanos(client.getStatus().view().slots()));
       reason = probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
     }

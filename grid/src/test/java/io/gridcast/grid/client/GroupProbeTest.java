@@ -19,6 +19,7 @@ class GroupProbeTest {
   private final List<Runnable> polls = new ArrayList<>();
   private IntPredicate answersRead = group -> true;
   private IntPredicate answersPing = group -> true;
+  private IntPredicate isMoving = group -> false;
   private long nowNanos;
   private int readCount;
   private int pingCount;
@@ -66,7 +67,19 @@ class GroupProbeTest {
     assertThat(readCount).isZero();
   }
 
-  /** Its shard answers the pings. */
+  @Test
+  void reportsPausedMoveOfOneOf300GroupsWithin3Seconds() {
+    followGroups(300);
+    isMoving = group -> group == 0;
+    answersRead = isMoving.negate();
+
+    pollFor(3);
+
+    assertThat(countSilentGroups()).isEqualTo(1);
+    assertThat(readCount).isEqualTo(1);
+  }
+
+  /** Its shard answers the pings, and it is not moving. */
   @Test
   @ExpectedFailure("unreachable-comes-late")
   void reportsSilenceOfOneOf300GroupsWithin3Seconds() {
@@ -101,6 +114,7 @@ class GroupProbeTest {
                 .get(group)
                 .pollIdleRead(
                     () -> createAnswer(answersRead.test(group), readCount++),
+                    isMoving.test(group),
                     () -> pings.pollSilenceNanos(members)));
   }
 

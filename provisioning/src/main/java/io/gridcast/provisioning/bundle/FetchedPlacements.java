@@ -148,7 +148,9 @@ record FetchedPlacements(
     placement
         .shards()
         .forEach(shard -> shard.groups().forEach(group -> members.add("group-" + group)));
-    placement.substations().forEach(assigned -> members.add("substation-" + assigned.substation()));
+    placement
+        .listAssignedSubstations()
+        .forEach(assigned -> members.add("substation-" + assigned.substation()));
     return members;
   }
 

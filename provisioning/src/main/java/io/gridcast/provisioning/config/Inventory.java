@@ -350,7 +350,7 @@ public record Inventory(
 
   private int getSubstationGroup(int substation) {
     return placements.values().stream()
-        .flatMap(placement -> placement.substations().stream())
+        .flatMap(placement -> placement.listAssignedSubstations().stream())
         .filter(assigned -> assigned.substation() == substation)
         .map(SubstationAssignment::group)
         .findFirst()

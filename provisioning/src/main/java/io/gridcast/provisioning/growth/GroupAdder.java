@@ -82,6 +82,14 @@ public final class GroupAdder {
       throw new IOException(
           "groups=" + added.keySet() + " are added, but do not answer yet: " + e.getMessage(), e);
     }
+    try {
+      GroupCounts.publishGroupCount(Deployment.open(deployment.getDirectory()));
+    } catch (IOException e) {
+      throw new IOException(
+          "groups=%s are added, but another cell lacks their count until `gridcast client list`: %s"
+              .formatted(added.keySet(), e.getMessage()),
+          e);
+    }
     return List.copyOf(added.values());
   }
 
@@ -118,7 +126,9 @@ public final class GroupAdder {
               + ", which holds its data, and cannot change to group="
               + group);
     }
-    CellPlacements placements = new CellPlacements(deployment, cell);
+    GroupCounts.publishGroupCount(deployment); // The group's addition may have been interrupted.
+    CellPlacements placements =
+        new CellPlacements(Deployment.open(deployment.getDirectory()), cell);
     placements.publishPlacement(
         placements
             .getPlacement()
