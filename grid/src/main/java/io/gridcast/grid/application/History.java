@@ -9,9 +9,11 @@ import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,21 @@ final class History implements Encodable {
     return low;
   }
 
+  /** Returns a page of entries whose sequences have no {@link Numbering} base. */
+  static List<byte[]> listCountedEntries(GridQuery.ReadHistoryCounts query, StateReader state) {
+    byte[] fromKey = Table.HISTORY.createKey(query.substation(), query.fromCount());
+    byte[] toKey = Table.HISTORY.createKey(query.substation() + 1);
+    List<byte[]> entries = new ArrayList<>();
+    for (Map.Entry<byte[], byte[]> row :
+        state.scan(fromKey, toKey, GridQuery.ReadHistory.PAGE_SIZE)) {
+      HistoryEntry entry = GridFormat.decode(row.getValue(), HistoryEntry::readFrom);
+      entries.add(
+          new HistoryEntry(decodeCount(row.getKey()), entry.timestampMicros(), entry.event())
+              .encode());
+    }
+    return entries;
+  }
+
   /** The key holds {@code count}, to which the entry's sequence adds the {@link Numbering} base. */
   void appendEntry(long count, HistoryEntry entry) {
     transaction.put(Table.HISTORY.createKey(substation, count), entry.encode());
@@ -117,9 +134,7 @@ final class History implements Encodable {
       // The entry that was just appended has this kind, so the loop ends.
       for (Map.Entry<byte[], byte[]> row :
           transaction.scan(fromKey, Table.HISTORY.createKey(substation + 1), rowCount)) {
-        Decoder key = new Decoder(row.getKey());
-        key.getFixedBytes(1 + Integer.BYTES); // The table and the substation.
-        if (tryEvictEntry(key.getCounter(), row.getValue(), kind)) {
+        if (tryEvictEntry(decodeCount(row.getKey()), row.getValue(), kind)) {
           return;
         }
       }
@@ -138,6 +153,12 @@ final class History implements Encodable {
     transaction.delete(Table.HISTORY.createKey(substation, count));
     transaction.creditUsage(getWriter(entry.event()), row.length);
     return true;
+  }
+
+  private static long decodeCount(byte[] key) {
+    Decoder decoder = new Decoder(key);
+    decoder.getFixedBytes(1 + Integer.BYTES); // The table and the substation.
+    return decoder.getCounter();
   }
 
   private ClientId getWriter(GridEvent event) {
