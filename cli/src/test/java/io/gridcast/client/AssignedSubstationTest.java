@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A console and a substation whose default group is 0, but which is in group 1. */
@@ -299,6 +300,25 @@ class AssignedSubstationTest extends FleetFixture {
     }
 
     assertThat(status).isEqualTo(isAnswering ? 409 : 503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true,200", "true,false,503", "false,false,503", "false,true,400"})
+  void httpAsksTheCellIfTheBundleLacksTheDefaultGroup(
+      boolean isAssigned, boolean isAnswering, int expectedStatus) throws Exception {
+    serviceBundle = createBundle(fleetBundle.getGroup(1));
+    serviceGroups = new SubstationGroups(serviceBundle).fetchAssignments(FETCH_TIMEOUT);
+    if (isAssigned) {
+      assignSubstation(SUBSTATION, 1);
+    }
+    answeringSlotCount = isAnswering ? 7 : 0;
+
+    int status;
+    do { // A busy machine can delay the cell's answer.
+      status = createRequest("substations/" + SUBSTATION + "/tags").getResponseCode();
+    } while (isAnswering && status == 503);
+
+    assertThat(status).isEqualTo(expectedStatus);
   }
 
   private int postKeyedCommand() throws IOException {

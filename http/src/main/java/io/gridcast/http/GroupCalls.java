@@ -32,7 +32,7 @@ final class GroupCalls {
   }
 
   <T> T callSubstation(int substation, Function<GridClient, CompletableFuture<T>> call) {
-    GridClient grid = fleet.getSubstationClient(substation);
+    GridClient grid = locateSubstation(substation);
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return callGroup(grid, call);
@@ -42,15 +42,13 @@ final class GroupCalls {
           throw e;
         }
         boolean isConfirmed = fleet.relocateSubstation(substation);
-        GridClient assigned = fleet.getSubstationClient(substation);
+        GridClient assigned = getRelocatedClient(substation, isConfirmed);
         if (assigned.equals(grid) && isConfirmed) {
           throw e;
         }
         // A 409 would be final, although the right group may have accepted this request's key.
         if (assigned.equals(grid) || attemptCount == MAX_ATTEMPT_COUNT) {
-          throw new Refusal(
-              HttpStatus.SERVICE_UNAVAILABLE_503,
-              rejection.getReason() + ", and a cell has not said whether it holds the substation");
+          throw createGuessRefusal(rejection.getReason());
         }
         grid = assigned; // The refused message has had no effect.
       }
@@ -73,6 +71,28 @@ final class GroupCalls {
     } finally {
       permits.release();
     }
+  }
+
+  private GridClient locateSubstation(int substation) {
+    try {
+      return fleet.getSubstationClient(substation);
+    } catch (IllegalArgumentException e) { // The bundle lacks the group, which may be a guess.
+      return getRelocatedClient(substation, fleet.relocateSubstation(substation));
+    }
+  }
+
+  private GridClient getRelocatedClient(int substation, boolean isConfirmed) {
+    try {
+      return fleet.getSubstationClient(substation);
+    } catch (IllegalArgumentException e) {
+      throw isConfirmed ? e : createGuessRefusal(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Refusal createGuessRefusal(String reason) {
+    return new Refusal(
+        HttpStatus.SERVICE_UNAVAILABLE_503,
+        reason + ", and a cell has not said whether it holds the substation");
   }
 
   /** Returns an object that names the group of {@code substation}. */
