@@ -643,6 +643,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)
 - [With an extension, `topical_for_ms` overstated by the call's wait](bugs/topical-time-includes-queue-wait.md)
 - [After a restore, a member recorded no latencies](bugs/restore-leaks-arrivals.md)
+- [`serve` gave a final 400 for a guessed group that its bundle lacks](bugs/keyed-repeat-refused-by-partial-bundle.md)
+- [After a power failure, a client of 0.4.0 omitted the earlier alarms from the history](bugs/released-client-omits-alarms-after-epoch.md)
 - [A replayed scan hid a measurement's change during an outage](bugs/replayed-scan-hides-measurement-alarm.md)
 - [A replayed scan ended the active alarm of a measurement](bugs/replayed-scan-ends-measurement-alarm.md)
 - [Replicas whose directory was deleted exited with the last copy](bugs/deleted-directory-ends-replicas.md)

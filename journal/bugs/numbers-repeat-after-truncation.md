@@ -11,7 +11,7 @@ Each call compares its own epoch with that row, so a replayed call gets the numb
 
 **Why every epoch.** The wormhole knows of a truncation and a forced start. But [no host can tell](restore-reports-executed-as-expired.md) a reboot of all hosts from one with restored disks.
 
-**Cost.** One row. Those numbers have 16 digits after any cold start that begins an epoch, also if nothing was lost. A client of 0.4.0 omits the alarms before such a jump from `readHistory`.
+**Cost.** One row. Those numbers have 16 digits after any cold start that begins an epoch, also if nothing was lost. A client of 0.4.0 [gets the history's counts instead](released-client-omits-alarms-after-epoch.md).
 
 **Not covered.** A format without a restore, a truncation to before the group's first view, and a rollback to before the activation of this release or into the pause of a move.
 The state that remains has no record of an earlier epoch then.

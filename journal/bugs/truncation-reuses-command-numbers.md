@@ -16,6 +16,7 @@ But the numbers then jump at every upgrade and power failure, whereas `Command.R
 
 **Open.** For restored disks no design has both properties, since [the hosts' state equals that after a power failure](restore-reports-executed-as-expired.md). The next number is then the same in both executions, and
 `cancel N` must work in one of them. Refusing a bare number after every epoch would delay an urgent cancellation after each power failure.
+Refusing it only for 600 s, the longest lifetime, has that cost when it matters most, and misses an operator who cancels later.
 A forced start is known to the wormholes, but its entries equal those of any cold start, so it needs a new field in a view. The cases that [the other numbers' fix](numbers-repeat-after-truncation.md) does not cover remain too.
 
 **Tests.** `RollbackTimeTest.restoreTimeRisesAtATruncationAndAtNoColdStart`, which failed before. The script `core/numbers-repeat-after-truncation` passes on a real cell. `MissingBatchScenarioTest.truncationBeginsAnEpoch` checks the view's time.
