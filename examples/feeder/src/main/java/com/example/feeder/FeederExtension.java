@@ -10,6 +10,7 @@ import io.gridcast.grid.extension.GridView;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
@@ -81,10 +82,7 @@ public final class FeederExtension implements GridExtension {
 
   @Override
   public void onPointUpdate(int substation, PointUpdate update, GridContext grid) {
-    // A fault signal can be a short pulse, so the update counts, and not the point's present value.
-    boolean isFault =
-        update.point().equals(FAULT_SIGNAL) && update.value() == 1 && isGood(update.quality());
-    if (isFault && readPhase(substation, grid) == Phase.IN_SERVICE) {
+    if (isFault(update) && readPhase(substation, grid) == Phase.IN_SERVICE) {
       writePhase(substation, Phase.OPENING_BREAKER, grid);
       grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
       openSwitch(substation, BREAKER, grid);
@@ -124,6 +122,19 @@ public final class FeederExtension implements GridExtension {
   @Override
   public byte[] answerQuery(Message message, GridView grid) {
     return formatStatus(parseRequest("status", message, grid), grid);
+  }
+
+  /**
+   * A fault signal can be a short pulse, so the update counts, and not the point's present value. A
+   * report is not topical until its connection has settled, and no later value will show the pulse.
+   */
+  private static boolean isFault(PointUpdate update) {
+    boolean isReport =
+        update.derivation() != null && update.derivation().evidence() == Evidence.REPORT;
+    Quality quality = update.quality();
+    return update.point().equals(FAULT_SIGNAL)
+        && update.value() == 1
+        && isGood(isReport ? quality.withoutFlag(Quality.Flag.NOT_TOPICAL) : quality);
   }
 
   private static void continueIsolation(int substation, GridContext grid) {

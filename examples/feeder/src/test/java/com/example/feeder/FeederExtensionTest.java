@@ -19,6 +19,11 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
@@ -30,6 +35,7 @@ import io.gridcast.testkit.TestGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +130,25 @@ class FeederExtensionTest {
     group.submitUpdate(SUBSTATION, new PointUpdate(BREAKER.position(), 1));
     reportFault(1);
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void faultPulseCountsBeforeTheGatewaysConnectionHasSettled() {
+    GatewayLeaseState lease =
+        group.submitUpdate(
+            SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 1));
+    List<PointUpdate> pulse =
+        Stream.of(1, 0)
+            .map(value -> new PointUpdate(FAULT_SIGNAL, value).withType(PointType.SINGLE))
+            .toList();
+    List<ConnectionRecord> records =
+        List.of(new ConnectionRecord.Values(Evidence.REPORT, false, pulse));
+
+    group.submitUpdate(
+        SUBSTATION, new ConnectionAppend(lease.leaseId(), lease.connectionId(), 0, 0, records));
+
+    assertEquals("opening_breaker", readStatus());
+    assertRefused("locked out", BREAKER.createCommand(7, ON));
   }
 
   private void reportPosition(FeederExtension.Switch target, SwitchState state) {
