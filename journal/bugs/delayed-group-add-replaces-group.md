@@ -13,6 +13,18 @@ An id without the clock makes two additions equal, and has the same problem afte
 
 **Cost.** One more exchange with each cell.
 
-**Limit.** The order of ids relies on the administrators' clocks. Two commands that both pass the check before either offer arrives can still print the same group.
+**Limit.** The order of ids relies on the administrators' clocks.
 
 **Tests.** `CellPlacementsTest.delayedAdditionReplacesNoGroup`, and `experiments/finds/operator/delayed-group-add-replaces-group`.
+
+## Two commands in one cell
+
+**How it showed.** Two commands that both passed the check before either offer arrived printed the same group. One placement supersedes the other, and each command took that for its own commit.
+
+**Fix.** The new group's log decides. Each command writes one roster marker into it, and under the revised rules `PROVISION` returns the entry that it replaces. The command that finds the marker exits with 2, and says how many groups it still lacks.
+
+**Rejected.** Comparing ids cannot tell two commands of the same millisecond apart. A signed roster update is no claim, since a hostile member can have it applied ahead of its request.
+
+**Cost.** One more request and roster entry for each added group. A shard with the rules of 0.4.0 returns no entry, so the fix needs the rollout.
+
+**Tests.** `OutdatedDirectoryIT.onlyOneOfTwoSimultaneousAdditionsReportsTheGroup` suspends both commands before their offers. `OwnershipStateTest.secondClaimOfAGroupReturnsTheFirst`.

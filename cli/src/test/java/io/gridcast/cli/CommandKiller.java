@@ -14,7 +14,9 @@ import com.sun.jdi.event.EventSet;
 import com.sun.jdi.event.VMDisconnectEvent;
 import com.sun.jdi.request.BreakpointRequest;
 import com.sun.jdi.request.ClassPrepareRequest;
+import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,16 +24,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/**
- * Kills a command at a deterministic point, with a debugger's breakpoint. Each change that a
- * command makes to a directory ends with a rename.
- */
+/** Suspends or kills a command at a deterministic point, with a debugger's breakpoint. */
 final class CommandKiller {
   private CommandKiller() {}
 
-  /** Sends SIGKILL directly before rename {@code renameNumber}, from 1. Fails if there is none. */
+  /** The start of call {@code callNumber}, from 1, of the first method with {@code methodName}. */
+  record Breakpoint(Class<?> type, String methodName, int callNumber) {}
+
+  /** A command at its breakpoint. Closing it sends SIGKILL. */
+  record SuspendedCommand(Run run, VirtualMachine jvm) implements AutoCloseable {
+    /** Fails if the command does not reach {@code breakpoint}. */
+    SuspendedCommand resumeUntil(Breakpoint breakpoint) throws InterruptedException {
+      assertThat(runUntilBreakpoint(jvm, breakpoint, jvm::resume)).as("%s", breakpoint).isTrue();
+      return this;
+    }
+
+    Outcome resumeUntilExit() throws IOException, InterruptedException {
+      jvm.dispose();
+      return run.waitForExit();
+    }
+
+    @Override
+    public void close() {
+      run.close();
+    }
+  }
+
+  /**
+   * Sends SIGKILL directly before rename {@code renameNumber}, from 1. Fails if there is none. Each
+   * change that a command makes to a directory ends with a rename.
+   */
   static void killAtRename(Installation gridcast, int renameNumber, Object... arguments)
       throws Exception {
+    suspendCommand(gridcast, new Breakpoint(Files.class, "move", renameNumber), arguments).close();
+  }
+
+  /** Fails if the command does not reach {@code breakpoint}. */
+  static SuspendedCommand suspendCommand(
+      Installation gridcast, Breakpoint breakpoint, Object... arguments) throws Exception {
     ListeningConnector connector =
         Bootstrap.virtualMachineManager().listeningConnectors().stream()
             .filter(candidate -> candidate.transport().name().equals("dt_socket"))
@@ -56,24 +86,30 @@ final class CommandKiller {
                 gridcast.directory().resolve("lib/gridcast/current/lib/*"),
                 GridcastCommand.class.getName()));
     command.addAll(List.of(arguments));
-    try (Run run = gridcast.startProgram(command, gridcast.directory().toFile())) {
-      boolean hasReachedRename = runUntilRename(connector.accept(options), renameNumber);
-      assertThat(hasReachedRename)
+    Run run = gridcast.startProgram(command, gridcast.directory().toFile());
+    try {
+      VirtualMachine jvm = connector.accept(options);
+      assertThat(runUntilBreakpoint(jvm, breakpoint, () -> {}))
           .as(
-              "command=%s reaches rename=%s; stderr=%s",
-              List.of(arguments), renameNumber, Files.readString(run.errorFile()))
+              "command=%s reaches %s; stderr=%s",
+              List.of(arguments), breakpoint, Files.readString(run.errorFile()))
           .isTrue();
+      return new SuspendedCommand(run, jvm);
+    } catch (Exception | AssertionError e) {
+      run.close();
+      throw e;
     } finally {
       connector.stopListening(options);
     }
   }
 
-  private static boolean runUntilRename(VirtualMachine jvm, int renameNumber)
-      throws InterruptedException {
+  private static boolean runUntilBreakpoint(
+      VirtualMachine jvm, Breakpoint breakpoint, Runnable resumer) throws InterruptedException {
     ClassPrepareRequest preparation = jvm.eventRequestManager().createClassPrepareRequest();
-    preparation.addClassFilter(Files.class.getName());
+    preparation.addClassFilter(breakpoint.type().getName());
     preparation.enable();
-    setBreakpoint(jvm, renameNumber);
+    setBreakpoint(jvm, breakpoint);
+    resumer.run();
     while (true) {
       EventSet events = jvm.eventQueue().remove(Installation.TIMEOUT.toMillis());
       if (events == null) {
@@ -85,20 +121,20 @@ final class CommandKiller {
         } else if (event instanceof VMDisconnectEvent) {
           return false;
         } else if (event instanceof ClassPrepareEvent) {
-          setBreakpoint(jvm, renameNumber);
+          setBreakpoint(jvm, breakpoint);
         }
       }
       events.resume();
     }
   }
 
-  /** Does nothing before {@link Files} is loaded. */
-  private static void setBreakpoint(VirtualMachine jvm, int renameNumber) {
-    for (var type : jvm.classesByName(Files.class.getName())) {
-      Method move = type.methodsByName("move").get(0);
+  /** Does nothing before the breakpoint's class is loaded. */
+  private static void setBreakpoint(VirtualMachine jvm, Breakpoint breakpoint) {
+    for (var type : jvm.classesByName(breakpoint.type().getName())) {
+      Method method = type.methodsByName(breakpoint.methodName()).get(0);
       BreakpointRequest request =
-          jvm.eventRequestManager().createBreakpointRequest(move.location());
-      request.addCountFilter(renameNumber);
+          jvm.eventRequestManager().createBreakpointRequest(method.location());
+      request.addCountFilter(breakpoint.callNumber());
       request.enable();
     }
   }

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.cli.CommandKiller.Breakpoint;
+import io.gridcast.cli.CommandKiller.SuspendedCommand;
+import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.PlacementExchange;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.RevokedException;
 import io.gridcast.protocol.GroupAssignment;
@@ -33,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
@@ -44,6 +49,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the administrator's commands from copies of the directory that precede an added group, a
@@ -97,10 +103,13 @@ class OutdatedDirectoryIT {
   @Test
   void backupFollowsGroupThatMovesMeanwhile() throws Exception {
     ClientBundle administrator = Deployment.open(fleet).getClientBundle(Provisioner.ADMINISTRATOR);
+    assertThat(fetchPlacement().getShard(1).groups()).contains(1);
     AtomicBoolean hasMoved = new AtomicBoolean();
+    List<String> lines = new CopyOnWriteArrayList<>();
     // The first line is about shard=0, after the backup has found group=1 in shard=1.
     Consumer<String> log =
         line -> {
+          lines.add(line);
           if (!hasMoved.getAndSet(true)) {
             assertThatCode(
                     () -> GroupMover.moveGroup(Deployment.open(fleet), 1, 0, false, note -> {}))
@@ -111,6 +120,7 @@ class OutdatedDirectoryIT {
     Backup backup =
         Backup.writeBackup(administrator, Set.of(1, 2), scratch.resolve("moving-backup"), log);
 
+    assertThat(lines).containsOnlyOnce("a group has moved; continuing with the new placement");
     assertThat(fetchPlacement().getShard(0).groups()).contains(1);
     assertThat(backup.index().snapshots()).map(GroupSnapshot::group).containsExactly(1, 2);
   }
@@ -309,7 +319,7 @@ class OutdatedDirectoryIT {
 
   /** It follows the tests that count the groups. */
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  @Order(Integer.MAX_VALUE - 2)
   void nextCommandSendsAnUnsentGroupAndAnUnsentAddress() throws Exception {
     Path copy = copyDirectory(originalFleet);
     UnsentPlacement.writePlacement(
@@ -328,12 +338,46 @@ class OutdatedDirectoryIT {
     assertThat(fetchPlacement().hosts()).isEqualTo(hosts);
   }
 
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void repeatSendsTheGroupOfAKilledAddition() throws Exception {
+    Path copy = copyDirectory(originalFleet);
+    int group = countGroups(fetchPlacement());
+    suspendAddition(copy).close();
+    assertThat(Deployment.open(copy).getInventory().groupCount()).isEqualTo(group + 1);
+    assertThat(countGroups(fetchPlacement())).isEqualTo(group);
+
+    assertThat(runCommand(0, copy, "group add").getLines())
+        .singleElement()
+        .asString()
+        .startsWith("added group=" + (group + 1));
+
+    assertThat(isAccepted(readBundle(copy, "administrator-0"), group)).isTrue();
+  }
+
+  /** The assignment of the second command has the higher id, and supersedes the other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Order(Integer.MAX_VALUE - 1)
+  void onlyOneOfTwoSimultaneousAdditionsReportsTheGroup(boolean resumesInOrder) throws Exception {
+    int group = countGroups(fetchPlacement());
+    try (SuspendedCommand first = suspendAddition(copyDirectory(originalFleet));
+        SuspendedCommand second = suspendAddition(copyDirectory(originalFleet))) {
+      Outcome earlier = (resumesInOrder ? first : second).resumeUntilExit();
+      Outcome later = (resumesInOrder ? second : first).resumeUntilExit();
+
+      assertThat(earlier.output()).as(earlier.errors()).contains("added group=" + group);
+      assertThat(later.output()).doesNotContain("added group=");
+      assertThat(later.errors()).contains("another command has added groups=[" + group + "]");
+      assertThat(later.exitCode()).isEqualTo(2);
+    }
+  }
+
   /** It runs last, since it invalidates {@link #originalFleet}. */
   @Test
   @Order(Integer.MAX_VALUE)
   void copyWithoutTheNewAuthorityKeyIssuesNoBundle() throws Exception {
     runCommand(0, fleet, "client add --substation 7");
-    killAndRepeat(1, fleet, "group add");
     runCommand(0, fleet, "key rotate --authority");
     Placement placement = fetchPlacement(fleet);
 
@@ -354,6 +398,17 @@ class OutdatedDirectoryIT {
     };
     assertThat(gridcast.runCommand(move).errors()).contains("was rotated");
     assertThat(fetchPlacement(fleet).version()).isEqualTo(placement.version());
+  }
+
+  /** Returns a {@code group add} that has checked and stored its placement, and not offered it. */
+  private static SuspendedCommand suspendAddition(Path directory) throws Exception {
+    Breakpoint signature = new Breakpoint(Placement.class, "signVersion", 1);
+    return CommandKiller.suspendCommand(gridcast, signature, "group", "add", "--dir", directory)
+        .resumeUntil(new Breakpoint(PlacementExchange.class, "poll", 1));
+  }
+
+  private static int countGroups(Placement placement) {
+    return placement.shards().stream().mapToInt(shard -> shard.groups().size()).sum();
   }
 
   private static void killAndRepeat(int renameNumber, Path directory, String command)

@@ -5,6 +5,7 @@ import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.RosterCalls;
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.ConfigurationException;
@@ -305,6 +306,17 @@ public final class Provisioner {
     long generation = getNextGeneration(client);
     recordRevocation(new RosterEntry(client, generation, false), groups);
     return groups;
+  }
+
+  /** Claims {@code addedGroups}, and returns those that another command has claimed before. */
+  public Set<Integer> claimGroups(Set<Integer> addedGroups) throws IOException {
+    Set<Integer> foreignGroups = new TreeSet<>();
+    callGroups(
+        addedGroups,
+        (group, groupClient) ->
+            RosterCalls.exchangeEntry(groupClient, RosterMarkers.ADDITION_CLAIM, OPTIONS),
+        (group, previous) -> previous.ifPresent(entry -> foreignGroups.add(group)));
+    return foreignGroups;
   }
 
   /**

@@ -31,6 +31,10 @@ public final class RosterMarkers {
   /** Has the highest generation that a rotation has issued to any client of the group. */
   static final ClientId ISSUED_GENERATION = new ClientId(Role.ADMINISTRATOR, FIRST_CELL_INDEX - 1);
 
+  /** Of the commands that add the same group, only the first to write this may report the group. */
+  static final RosterEntry ADDITION_CLAIM =
+      new RosterEntry(new ClientId(Role.ADMINISTRATOR, FIRST_CELL_INDEX - 2), 1, true);
+
   private RosterMarkers() {}
 
   /** Returns the marker which states that {@code cell} has groups, or is about to get some. */

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +73,13 @@ public final class GroupAdder {
     if (cell > 0) {
       Provisioner.open(deployment).announceCell(cell);
     }
+    Set<Integer> foreignGroups;
     try {
       placements.publishPlacement(placement);
-      Provisioner.open(Deployment.open(deployment.getDirectory())).announceRosters(added.keySet());
+      Provisioner provisioner = Provisioner.open(Deployment.open(deployment.getDirectory()));
+      // Of two simultaneous additions one supersedes the other, so both are published.
+      foreignGroups = provisioner.claimGroups(added.keySet());
+      provisioner.announceRosters(added.keySet());
     } catch (IOException e) {
       if (placements.getPlacement().findAssignment(inventory.groupCount()) == null) {
         throw e;
@@ -89,6 +94,11 @@ public final class GroupAdder {
           "groups=%s are added, but another cell lacks their count until `gridcast client list`: %s"
               .formatted(added.keySet(), e.getMessage()),
           e);
+    }
+    if (added.keySet().removeAll(foreignGroups)) {
+      throw new ConfigurationException(
+          "another command has added groups=%s at the same time, and this one groups=%s; repeat it with --count %s"
+              .formatted(foreignGroups, added.keySet(), foreignGroups.size()));
     }
     return List.copyOf(added.values());
   }

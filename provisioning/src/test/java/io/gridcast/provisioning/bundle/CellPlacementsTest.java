@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,8 @@ class CellPlacementsTest {
 
   private static final class FakeReplicas implements LinkListener {
     private final Set<Link> queriedLinks = new HashSet<>();
+    final List<Placement> offers = new CopyOnWriteArrayList<>();
+    volatile Runnable beforeFirstOffer = () -> {};
     volatile Placement placement;
 
     /** Until then each link is closed without an answer. */
@@ -74,6 +77,10 @@ class CellPlacementsTest {
       }
       if (!queriedLinks.add(link)) {
         Placement offer = Decoder.decode(frame, Placement::readFrom);
+        if (offers.isEmpty()) {
+          beforeFirstOffer.run();
+        }
+        offers.add(offer);
         placement = offer.supersedes(placement) ? offer : placement;
       }
       link.send(new PlacementStatus(placement.version(), placement).encode());
@@ -249,14 +256,20 @@ class CellPlacementsTest {
         base.withAssignment(OWN_ADDITION)
             .withSubstation(substation)
             .withKeys(base.keys().replaceWormholeKeys(keys));
-    commitOtherChange(base.withAssignment(OTHER_ADDITION));
+    Placement concurrent =
+        base.withAssignment(OTHER_ADDITION).signVersion(authority, base.version() + 1);
+    replicas.beforeFirstOffer = () -> replicas.placement = concurrent;
 
     placements.publishPlacement(content);
 
+    Placement firstOffer = replicas.offers.get(0);
+    assertThat(firstOffer.assignments()).containsExactly(OWN_ADDITION);
+    assertThat(replicas.placement.supersedes(concurrent)).isTrue();
+    assertThat(placements.getPlacement()).isEqualTo(replicas.placement);
     assertThat(replicas.placement.assignments()).containsExactly(OTHER_ADDITION, OWN_ADDITION);
     assertThat(replicas.placement.substations()).containsExactly(substation);
     assertThat(replicas.placement.keys().wormholeKeys()).isEqualTo(keys);
-    assertThat(replicas.placement.supersedes(content))
+    assertThat(replicas.placement.supersedes(firstOffer))
         .as("whether a client or a host that took the first offer follows the cell")
         .isTrue();
   }

@@ -52,6 +52,10 @@ public final class AdoptionState {
     this.limits = limits;
   }
 
+  boolean hasRevisedRules() {
+    return hasRevisedRules.getAsBoolean();
+  }
+
   /** Once this is false, it stays so until the group has left the shard. */
   public boolean isEmpty() {
     return !hasData;

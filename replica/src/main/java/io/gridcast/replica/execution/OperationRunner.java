@@ -239,8 +239,13 @@ final class OperationRunner {
         operation.payload(),
         decoder -> readRosterEntries(decoder, operation.kind()),
         entries -> {
+          // The previous entry tells concurrent commands which of them was first.
+          Outcome outcome =
+              operation.kind() == Operation.Kind.PROVISION && adoption.hasRevisedRules()
+                  ? readRosterEntry(entries.get(0).client())
+                  : new Outcome(true, NO_VALUE);
           entries.forEach(sessions::applyRosterEntry);
-          return new Outcome(true, NO_VALUE);
+          return outcome;
         });
   }
 

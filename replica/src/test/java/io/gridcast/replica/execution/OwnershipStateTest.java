@@ -9,7 +9,9 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.Ownership;
@@ -24,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Placements and orders that commit late or twice cannot make a second shard serve a group. */
 class OwnershipStateTest {
@@ -139,6 +142,21 @@ class OwnershipStateTest {
 
     sendOrder(Role.ADMINISTRATOR, TransferOrder.createRelease(2, 0));
     assertThat(ownership.getState()).isEqualTo(Ownership.State.RELEASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void secondClaimOfAGroupReturnsTheFirst(boolean hasRevisedRules) {
+    fixture.executor.setRevisedRules(hasRevisedRules);
+    Operation claim = new RosterEntry(new ClientId(Role.ADMINISTRATOR, 9), 1, true).toOperation();
+
+    List<Outcome> outcomes =
+        fixture.commitOperations(
+            new ClientId(Role.ADMINISTRATOR, 0), claim.kind(), 2, claim.payload());
+
+    assertThat(outcomes)
+        .map(Outcome::value)
+        .containsExactly(new byte[0], hasRevisedRules ? claim.encode() : new byte[0]);
   }
 
   private void sendOrder(Role role, TransferOrder.Step step, long moveId) {
