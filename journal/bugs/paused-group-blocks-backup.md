@@ -6,11 +6,12 @@
 
 **Cause.** It read the cells' markers from the first group, and a paused group answers no roster query.
 
-**Fix.** It reads them from the first group that is not moving, as the other commands do.
+**Fix.** The first fix read them from a group that is not moving, and so still failed if every group was paused. Now the transfer order that asks each group for its placement also returns the markers, and a paused group answers such orders.
+A shard with the rules of 0.4.0 answers without them, and is asked as before.
 
-**Cost.** None.
+**Rejected.** A frozen group must not answer `LIST_ROSTER` itself. That uses a sequence number which the target lacks, so a `client revoke` that met a move's pause would hang afterwards.
 
-**Open.** If every group of the bundle is paused, nothing can prove that the bundle is complete, so the backup needs `--groups`. A frozen group must not simply answer the query:
-that uses a sequence number which the target lacks, so a `client revoke` that met a move's pause would hang afterwards. It needs a query without a session.
+**Cost.** Each group's answer has up to 256 roster entries, or 4 KB. One connection fewer.
 
-**Tests.** `RosterMarkersTest`. `MoveRecoveryScenarioTest.pausedGroupListsItsRoster` is expected to fail.
+**Tests.** `RosterMarkersTest`, `MoveRecoveryScenarioTest.pausedGroupListsItsRoster` and `OwnershipStateTest.rosterQueryHasTheAnswerOfAnEndUnderTheEarlierRules`.
+`experiments/finds/operator/paused-group-blocks-backup` pauses both groups with `--all-groups`.

@@ -1,16 +1,21 @@
 package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
 import io.gridcast.client.SendOptions;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.transfer.Ownership;
+import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.transfer.TransferResult;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
@@ -32,6 +37,7 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -193,15 +199,20 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
 
   /** Without the roster, `backup` cannot tell whether its bundle has the groups of all cells. */
   @Test
-  @ExpectedFailure("paused-group-blocks-backup")
   void pausedGroupListsItsRoster() {
     startCell(1, 1, false, List.of());
+    RosterEntry marker = new RosterEntry(new ClientId(Role.ADMINISTRATOR, 1_000_001), 1, true);
+    new BackupClient(scenario, BackupCell.ADMINISTRATOR).callGroup(marker.toOperation());
     signMove(1);
     pauseMoveAt(GroupMove.Step.ADOPTING);
     BackupClient client = new BackupClient(scenario, BackupCell.ADMINISTRATOR);
 
-    assertThatCode(() -> client.callGroup(new Operation(Operation.Kind.LIST_ROSTER, new byte[0])))
-        .doesNotThrowAnyException();
+    byte[] query = TransferOrder.createRosterQuery(999_999).encode();
+    byte[] answer = client.callGroup(new Operation(Operation.Kind.TRANSFER, query)).value();
+
+    TransferResult result = Decoder.decode(answer, TransferResult::readFrom);
+    assertThat(result.ownership().state()).isEqualTo(Ownership.State.FROZEN);
+    assertThat(Objects.requireNonNull(result.roster()).entries()).startsWith(marker);
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.gridcast.protocol.transfer;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -41,6 +43,21 @@ public record TransferOrder(
   /** A release opens no transfer, so its {@code transferId} names its shard. */
   public static TransferOrder createRelease(long moveId, int shard) {
     return new TransferOrder(Step.RELEASE, shard + 1L, null, moveId);
+  }
+
+  /**
+   * Reads the roster after the administrator with {@code afterIndex}, which is positive. Unlike
+   * {@code LIST_ROSTER}, an order applies in a paused group. Release 0.4.0 answers without entries.
+   */
+  public static TransferOrder createRosterQuery(int afterIndex) {
+    return new TransferOrder(Step.END, 0, null, afterIndex);
+  }
+
+  /** Returns the client after which a roster query begins, or null for any other order. */
+  public @Nullable ClientId findRosterStart() {
+    return step == Step.END && moveId > 0 && moveId <= Integer.MAX_VALUE
+        ? new ClientId(Role.ADMINISTRATOR, (int) moveId)
+        : null;
   }
 
   /** Release 0.4.0 names no shard. It releases only once the target has a checkpoint. */

@@ -6,12 +6,14 @@ import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
-import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.protocol.RosterPage;
 import io.gridcast.protocol.transfer.TransferPort;
 import io.gridcast.provisioning.bundle.RosterMarkers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,15 +28,14 @@ public final class BackupCoverage {
     List<Integer> groups = administrator.groups().stream().map(GroupAccess::getGroup).toList();
     Set<Integer> missingGroups = new TreeSet<>();
     List<Placement> placements = new ArrayList<>();
+    Map<Integer, TransferPort.Reply> replies;
     try (AdministratorSession session =
         new AdministratorSession(administrator, groups, line -> {})) {
-      for (TransferPort.Reply reply :
-          session
-              .callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null))
-              .values()) {
-        placements.add(reply.placement());
-        reply.placement().shards().forEach(shard -> missingGroups.addAll(shard.groups()));
-      }
+      replies = session.callGroups(group -> RosterMarkers.createCellQuery());
+    }
+    for (TransferPort.Reply reply : replies.values()) {
+      placements.add(reply.placement());
+      reply.placement().shards().forEach(shard -> missingGroups.addAll(shard.groups()));
     }
     groups.forEach(missingGroups::remove);
     if (!missingGroups.isEmpty()) {
@@ -47,9 +48,12 @@ public final class BackupCoverage {
             .distinct()
             .count();
     int servingGroup = RosterMarkers.selectServingGroup(groups, placements);
-    long missingCellCount =
-        RosterMarkers.listOccupiedCells(fetchRoster(administrator, servingGroup)).size()
-            - knownCellCount;
+    RosterPage page = Objects.requireNonNull(replies.get(servingGroup)).result().roster();
+    List<RosterEntry> markers =
+        page != null && RosterMarkers.hasAllCellMarkers(page)
+            ? page.entries()
+            : fetchRoster(administrator, servingGroup);
+    long missingCellCount = RosterMarkers.listOccupiedCells(markers).size() - knownCellCount;
     return missingCellCount > 0
         ? Optional.of("the groups of cellCount=" + missingCellCount + " added cells")
         : Optional.empty();

@@ -6,6 +6,8 @@ import io.gridcast.grid.application.ConsoleMarkers;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterPage;
+import io.gridcast.protocol.transfer.TransferOrder;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,16 +50,29 @@ public final class RosterMarkers {
     Map<ClientId, RosterEntry> greatestEntries = new HashMap<>();
     entries.forEach(entry -> entry.mergeInto(greatestEntries));
     for (RosterEntry entry : greatestEntries.values()) {
-      int index = entry.client().index();
-      if (entry.client().role() == Role.ADMINISTRATOR
-          && index >= FIRST_CELL_INDEX
-          && index < ConsoleMarkers.FIRST_INDEX
-          && entry.generation() > 0
-          && entry.isProvisioned()) {
-        cells.add(index - FIRST_CELL_INDEX);
+      if (isCellMarker(entry) && entry.generation() > 0 && entry.isProvisioned()) {
+        cells.add(entry.client().index() - FIRST_CELL_INDEX);
       }
     }
     return cells;
+  }
+
+  /** Returns the order whose answer begins with the cells' markers, also in a paused group. */
+  public static TransferOrder createCellQuery() {
+    return TransferOrder.createRosterQuery(FIRST_CELL_INDEX - 1);
+  }
+
+  /** Returns whether no cell's marker follows {@code page}, an answer to that order. */
+  public static boolean hasAllCellMarkers(RosterPage page) {
+    return page.entries().stream().filter(RosterMarkers::isCellMarker).count()
+        < RosterPage.MAX_ENTRIES;
+  }
+
+  private static boolean isCellMarker(RosterEntry entry) {
+    ClientId id = entry.client();
+    return id.role() == Role.ADMINISTRATOR
+        && id.index() >= FIRST_CELL_INDEX
+        && id.index() < ConsoleMarkers.FIRST_INDEX;
   }
 
   /**

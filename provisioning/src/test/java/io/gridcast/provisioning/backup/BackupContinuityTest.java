@@ -76,7 +76,7 @@ class BackupContinuityTest {
             SUMMARY);
     TransferPort.Reply reply =
         new TransferPort.Reply(
-            new TransferResult(SUMMARY, false, Ownership.INITIAL),
+            new TransferResult(SUMMARY, false, Ownership.INITIAL, null),
             4000,
             historyId,
             GroupOrigin.INITIAL,

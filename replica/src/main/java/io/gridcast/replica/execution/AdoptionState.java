@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
@@ -9,6 +10,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterPage;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.protocol.transfer.StateSummary;
@@ -80,7 +82,7 @@ public final class AdoptionState {
 
   /** A backup can fill a reserved group, since a truncation may have lost the rows of its move. */
   public boolean isRestorableReservation() {
-    return ownership.getState() == Ownership.State.RESERVED && hasRevisedRules.getAsBoolean();
+    return ownership.getState() == Ownership.State.RESERVED && hasRevisedRules();
   }
 
   void restoreState(GroupOrigin origin) {
@@ -153,7 +155,7 @@ public final class AdoptionState {
     hasData = false;
   }
 
-  Outcome answerOrder(TransferOrder order, long nowMicros) {
+  Outcome answerOrder(TransferOrder order, Roster roster, long nowMicros) {
     if (order.step() == TransferOrder.Step.FREEZE
         && !ownership.getValue().isInState(Ownership.State.FROZEN, order.moveId())) {
       return OperationRunner.createFailure(
@@ -172,13 +174,16 @@ public final class AdoptionState {
     boolean isAdopted =
         snapshot != null
             && adoptedRoot.equals(snapshot.root())
-            && (!adoptedRoot.equals(Digest.ZERO) || (hasData && hasRevisedRules.getAsBoolean()));
+            && (!adoptedRoot.equals(Digest.ZERO) || (hasData && hasRevisedRules()));
     String refusal =
         snapshot == null || isAdopted || order.moveId() != 0
             ? null
             : findRefusal(snapshot, summary, nowMicros);
+    ClientId rosterStart = hasRevisedRules() ? order.findRosterStart() : null;
+    RosterPage page = rosterStart == null ? null : roster.readPage(rosterStart);
     return refusal == null
-        ? new Outcome(true, new TransferResult(summary, isAdopted, ownership.getValue()).encode())
+        ? new Outcome(
+            true, new TransferResult(summary, isAdopted, ownership.getValue(), page).encode())
         : OperationRunner.createFailure(refusal);
   }
 

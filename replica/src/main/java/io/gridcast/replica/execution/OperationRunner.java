@@ -80,7 +80,8 @@ final class OperationRunner {
               ? runWithArgument(
                   payload,
                   TransferOrder::readFrom,
-                  order -> adoption.answerOrder(order, origin.timestampMicros()))
+                  order ->
+                      adoption.answerOrder(order, sessions.getRoster(), origin.timestampMicros()))
               : createFailure(sender + " is not an administrator");
       case LIST_ROSTER ->
           sender.role() == Role.ADMINISTRATOR

@@ -159,6 +159,22 @@ class OwnershipStateTest {
         .containsExactly(new byte[0], hasRevisedRules ? claim.encode() : new byte[0]);
   }
 
+  @Test
+  void rosterQueryHasTheAnswerOfAnEndUnderTheEarlierRules() {
+    fixture.executor.setRevisedRules(false);
+
+    assertThat(commitOrder(TransferOrder.createRosterQuery(9)))
+        .isEqualTo(commitOrder(new TransferOrder(TransferOrder.Step.END, 0, null)));
+  }
+
+  private byte[] commitOrder(TransferOrder order) {
+    return fixture
+        .commitOperations(
+            new ClientId(Role.ADMINISTRATOR, 0), Operation.Kind.TRANSFER, 1, order.encode())
+        .get(0)
+        .value();
+  }
+
   private void sendOrder(Role role, TransferOrder.Step step, long moveId) {
     sendOrder(role, new TransferOrder(step, 0, null, moveId));
   }
