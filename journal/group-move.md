@@ -56,13 +56,13 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
 | One shard activates a version during the pause. | Reproduced, and [open](bugs/activation-prolongs-move-pause.md). |
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
-| A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md). |
+| A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md), unless every host with the newest placement is late. |
 | Clients and hosts keep a placement that never commits. | [Fixed](bugs/concurrent-placement-is-never-merged.md). |
 | A backup fails if one of its groups moves. | [Fixed](bugs/backup-fails-during-move.md). |
 | A group that moves back loses a staged file with an old pack. | [Fixed](bugs/restart-after-adoption-stops-shard.md). |
 | A truncation gave up a write from before the time at which all directories were copied. | No bug, and seen again. The copy's checkpoint was older than the last two, so the log no longer named the batches after it. The command printed that checkpoint's time, as the manual says. |
 | The vote waits for a checkpoint that nothing requests. | Each committed placement makes a checkpoint due. The long pause had [another cause](bugs/move-pause-waits-for-checkpoint.md). |
-| A group that returns with an open compaction step, whose record this shard has just committed, gets no vote for it. | Not reproduced in 13 simulated moves without a gap, with 1,351 votes for steps. The step must commit between the last export and the deletion, and then stay open in the other shard through the whole move back, although it writes only one table of 16 MiB. A rebuild would end the stall. |
+| A group that returns with an open compaction step, whose record this shard has just committed, gets no vote for it. | [Fixed](bugs/returning-group-stops-compacting.md). 13 simulated moves at random times had missed it. |
 
 ## Measured
 

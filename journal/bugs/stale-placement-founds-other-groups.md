@@ -20,9 +20,19 @@ or after 2 s. So the newest placement wins, even if one host has it. `restore` a
 
 **Cost.** A new shard of several has one more record and checkpoint. Its groups begin with that, up to 2 s later if a host is absent, and their first view is the one of that time.
 
-**Still open.** The shards decide separately. If every host with the newest placement is over 2 s late, a shard begins with an older one, and the newer one then pauses the moved groups until a restore.
-If it arrives between two shards' decisions, both serve the empty group until the first has committed it too. So the manual still says to stop the clients for a format.
+**Still open.** The shards decide separately. If every host with the newest placement is over 2 s late, a shard begins with an older one, and the newer one then pauses the moved groups until a restore or a repeat of `group move`, which keeps their writes.
+If it arrives between two shards' decisions, both serve the group until the first has committed it too, and what that one has confirmed since the format is lost. So the manual still says to stop the clients for a format.
 `LatePlacementScenarioTest` has an expected failure for each case. Waiting for all 7 hosts would remove both, but then no cell could begin while a host is down.
+
+**Why no rule for one shard fixes it.** Shards share no log, so each decides from the placement that reaches it. Version 1 must found a group in its first shard, or no cell could begin while a host is down.
+No later version may then found it in another shard, since that cannot tell whether the first has begun with version 1. So the only safe rule is that a moved group begins paused after every format.
+
+| design | outcome |
+| --- | --- |
+| That rule: the first record founds no group with an assignment. | Built. The test of two serving shards passes, and 6 others fail, one of them without any old file. Each format of a cell with a moved group would leave it `unavailable`, to prevent a loss that needs old bundles, a late host and clients that run against the manual. Not kept. |
+| All shards begin with the placement of the first shard, which each host relays from its own replica. | On paper. With 2 hostile members in the first shard and 2 in another, that one has 3 correct votes, so a new cell may never begin. A timeout brings the race back. |
+| A member founds a moved group only if its host was formatted with that move. | On paper. Two quorums share one host, so it holds only without hostile members, and it needs another file on each host. |
+| Members read the first shard as its clients, or the cell log orders the first placement. | Safe and live. The first needs a client inside the replica, and the second a new entry in the wormhole. |
 
 **What failed.** The first version voted at once. With 6 old hosts in the simulator, one shard began with the old placement and the other with the new one.
 
@@ -31,5 +41,5 @@ If it arrives between two shards' decisions, both serve the empty group until th
 | Found the groups of the first placement. | A later placement does not tell them, and each moved group would begin paused. |
 | Let a group begin empty in the target of a complete move. | A shard cannot tell a format from disks that were restored to before the move. There the source has the only rows. |
 
-**Tests.** `MoveRecoveryScenarioTest.replicasAgreeAfterFormatIfHostsHaveMissedAMove`, with 0 to 6 old hosts, and `replicasAgreeAfterFormatIfHostsHaveMissedAnAddition`. `RosterMarkersTest.selectsAGroupThatIsNotMoving`.
+**Tests.** `MoveRecoveryScenarioTest.replicasAgreeAfterFormatIfHostsHaveMissedAMove`, with 0 to 6 old hosts, and `replicasAgreeAfterFormatIfHostsHaveMissedAnAddition`. `repeatKeepsWritesFromBeforeALateHostBringsTheMove`. `RosterMarkersTest.selectsAGroupThatIsNotMoving`.
 `DeliveryTest` scripts a log without a placement record, so only its test of redirection keeps the second shard.

@@ -257,6 +257,23 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     scenario.assertTimely();
   }
 
+  /** The cell has begun with the group in its first shard, which has confirmed writes. */
+  @Test
+  void repeatKeepsWritesFromBeforeALateHostBringsTheMove() {
+    startCell(1, 1, false, List.of());
+    Fault outage = scenario.faults.cutPower(6, 0);
+    scenario.runTraffic(50, 5 * Nanos.SECOND);
+    signAssignment(0, 1, GroupAssignment.Phase.COMPLETE);
+    placements.offerToHost(6, placements.getNewest());
+    outage.end();
+    scenario.waitUntil("the alarm", () -> listPausedCounters().size() >= Thresholds.QUORUM);
+    assertThat(countServingShards()).isZero();
+
+    finishMove();
+
+    finishRun();
+  }
+
   @Test
   void reportsPauseUntilTheMoveIsRepeated() {
     startCell(1, 1, false, List.of());
