@@ -79,7 +79,7 @@ and returned to no shard. The audit found no violation in their 39,981 calls.
 
 ## Moves with random kills
 
-`experiments/finds/core/history/run --moves N` ran 100 moves of 3 groups between 2 shards, each shard with 2 hostile members. `--attacks` added `LATE_VOTE` and `REPLAY_ORDERS`.
+`experiments/finds/core/history/run --moves N` ran 150 moves of 3 groups between 2 shards, each shard with 2 hostile members. `--attacks` added `LATE_VOTE` and `REPLAY_ORDERS`.
 The first needs an accomplice among the clients, so it acts only in the simulator. Other work kept the load average at 90 to 300, so the times say nothing.
 
 | seed | `--rates`, `--rebuild-interval` | moves | kills of the command, source, target, all hosts | calls | lies | violations |
@@ -87,12 +87,14 @@ The first needs an accomplice among the clients, so it acts only in the simulato
 | 1 | 60,300; 10 | 25 | 7, 6, 6, 6 | 193,961 | 597,387 | 1 move exited early |
 | 2 | 60,300; 10 | 25 | 7, 6, 6, 6 | 160,538 | 736,698 | 2 moves and 1 repeat exited early |
 | 3, after the fix | 40; 20 | 50 | 13, 13, 12, 12 | 58,747 | 272,678 | none |
+| 4, at `d73b0c21` | 40; 20 | 50 | 13, 13, 12, 12 | 73,957 | 234,215 | none |
 
-98 kills met a running command, 33 came within 1 s of its freeze, and 12 were power failures. Every move ended by itself or by a repeat, and no check of the clients' history failed.
+So 100 moves have followed the fix. Of the first 100 kills, 98 met a running command, 33 came within 1 s of its freeze, and 12 were power failures.
+In seed 4 all 50 met a running command, 6 were power failures, and only the 13 killed commands needed a repeat. Every move ended by itself or by a repeat, and no check of the clients' history failed.
 Each early exit was the [first fetch of the placement](bugs/move-exits-at-cell-restart.md) while a kill kept the cell from answering. In seed 3 that fetch waited 3 times.
 
 - Seed 1 first had 14 more violations: `already_claimed` for an unclaimed command after a power failure. That is [intended](bugs/restore-reports-executed-as-expired.md), and the checker was outdated.
-- 13 correct replicas were rebuilt for `CRASH_LOOP`, after several kills of their shard in a row. No correct host logged an exception.
+- 20 correct replicas were rebuilt for `CRASH_LOOP`, after several kills of their shard in a row. In seeds 1 to 3, no correct host logged an exception.
 - In seed 3 the whole machine stalled for 5 minutes during a repeat, which then finished.
 
 ## Rules in detail

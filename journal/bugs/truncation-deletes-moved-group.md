@@ -18,6 +18,7 @@ and the command waits 5 s for a report before it refuses.
 **Not done: keeping the source's copy** until the target's 32 older checkpoints follow the adoption. The source cannot see the target's checkpoints, so it takes a later command, or a timeout that a stopped target outlasts.
 Heaps, quotas and the rebuild deadline also follow the placement, so a drained shard would be sized for none of the copies that it holds. Forcing 32 checkpoints before the release is worse:
 the old copies of the target's other groups would be out of reach. The loss needs every host's directory of the shard to be old, which exceeds the fault bounds.
+Within them the copy is never needed: the release follows a checkpoint of the target that 4 members have synced after the adoption, and hostile members and lost disks together take at most 3.
 
 **Limit.** The warning rests on the word of the local host's replicas. A hostile one can claim rows that it lacks.
 
