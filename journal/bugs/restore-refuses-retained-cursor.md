@@ -20,5 +20,10 @@ Release 0.4.0 reads the same text, and decides as it did.
 
 **Not covered.** These keep only the branch on which they were read, and so are still refused: a cursor at a gap, whose entries are unknown; one that 0.4.0 saved; and one whose event has the very microsecond of its branch's start.
 
+**Why a cursor of 0.4.0 cannot be accepted.** Take two histories that differ only in the fork after the backup: a power failure, or a replay from before the event. A replay keeps the event's index and time, and may change its content.
+Release 0.4.0 saves the same text in both, and the restored groups are equal, since the backup precedes that fork. The cursor must be refused in the second history, so it must be in the first.
+
+**Why one at a gap is not.** Its entry is [a later one that the client has seen](gap-cursor-misses-restore.md), since no replica keeps the entries of dropped events. An earlier entry would accept a cursor that skips new events. The next event ends this state.
+
 **Tests.** `RetainedCursorTest`. Its cases of 255 forks, of an outbox and of `withPosition` failed with the first fix. It replaces a test on a bare `ClientCore`, whose listeners get no lineage. That cursor is like one of 0.4.0, so
 `ForkTest.restoreKeepsCursorOfRetainedEventThatNamesOnlyALaterBranch` stays, and is expected to fail.

@@ -208,6 +208,19 @@ class StreamInterfacesTest extends FleetFixture {
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GROUP_CLIENT")
+  void backlogNeitherHidesNorEndsAnOutage(Interface type) throws Exception {
+    emitEvents(1, Transaction.NO_EXPIRY, 1);
+    resumeConsumer();
+    startFollower(type, true, null);
+    assertThat(takeType()).isEqualTo(LIVE);
+    runInGroup(() -> group.isCommitting = false);
+
+    assertThat(pollChangeDuringBacklog(100)).isEqualTo("unreachable");
+    assertThat(pollChangeDuringBacklog(10)).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GROUP_CLIENT")
   void groupThatStartsLateGivesExactlyTheEventsSinceTheSubscription(Interface type)
       throws Exception {
     emitEvents(50, Transaction.NO_EXPIRY, 1);
@@ -348,6 +361,21 @@ class StreamInterfacesTest extends FleetFixture {
       request.disconnect();
       Thread.sleep(50);
     }
+  }
+
+  /** Sends an event that is a minute old every 100 ms, until the reachability changes. */
+  private String pollChangeDuringBacklog(int maxEventCount) throws InterruptedException {
+    String change = null;
+    for (int count = 0; count < maxEventCount && change == null; count++) {
+      runInGroup(
+          () -> {
+            group.cellOffsetMicros -= 60_000_000;
+            group.emitEvents(1);
+            group.cellOffsetMicros += 60_000_000;
+          });
+      change = reachabilityChanges.poll(100, TimeUnit.MILLISECONDS);
+    }
+    return change;
   }
 
   private void emitEvents(int count, long expiryMicros, int payloadBytes) {

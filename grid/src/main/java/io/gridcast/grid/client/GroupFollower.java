@@ -174,7 +174,7 @@ final class GroupFollower implements EventListener {
   }
 
   private void advancePast(Event event, @Nullable FleetEvent output) {
-    probe.recordActivity();
+    probe.recordEvent(client, event);
     reachedSequence = event.sequence() + 1;
     emitEvent(output, getPosition().withStream(getPosition().stream().advancePast(event)));
     if (!lapsedPoints.isEmpty()) {

@@ -4,6 +4,7 @@ import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +28,9 @@ final class GroupProbe {
   /** A replica holds a ping for up to 1 s. The read that follows has the rest of the 2 s. */
   private static final long PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /** It is below the 2 s of silence that precede a report, so no earlier event ends an outage. */
+  private static final long MAX_EVENT_AGE_MICROS = TimeUnit.SECONDS.toMicros(1);
+
   private final LongSupplier clock;
   private final IntSupplier probeCount;
 
@@ -42,7 +46,15 @@ final class GroupProbe {
     this.probeCount = probeCount;
   }
 
-  /** Records that the group has answered, or delivered an event. */
+  /** Counts only a recent event as activity, since 3 members serve a backlog without a quorum. */
+  void recordEvent(GroupClient client, Event event) {
+    long timestampMicros = event.timestampMicros();
+    if (!client.mayHaveExpired(timestampMicros, timestampMicros + MAX_EVENT_AGE_MICROS)) {
+      recordActivity();
+    }
+  }
+
+  /** Records that the group has just committed. */
   synchronized void recordActivity() {
     answeredAtNanos = clock.getAsLong();
     nextReadNanos = answeredAtNanos + INTERVAL_NANOS;
