@@ -45,7 +45,7 @@ record FetchedPlacements(
     FetchedPlacements fetched =
         new FetchedPlacements(
                 Deployment.open(stored.getDirectory()), runningPlacements, failureCauses)
-            .discardConflictingPlacements();
+            .discardConflictingPlacements(stored.getInventory());
     fetched.checkAuthority();
     fetched.checkGroupNumbers();
     return fetched;
@@ -118,7 +118,7 @@ record FetchedPlacements(
   }
 
   /** Drops an unsent placement if another copy has given its additions to another cell. */
-  private FetchedPlacements discardConflictingPlacements() throws IOException {
+  private FetchedPlacements discardConflictingPlacements(Inventory previous) throws IOException {
     Set<String> runningMembers = new HashSet<>();
     runningPlacements.values().forEach(placement -> runningMembers.addAll(listMembers(placement)));
     Deployment current = deployment;
@@ -130,7 +130,14 @@ record FetchedPlacements(
         current = Deployment.open(deployment.getDirectory());
       }
     }
-    if (!current.equals(deployment)) { // Its credentials may name the wrong cell.
+    // The fetch itself drops an unsent placement if the running one has a higher version.
+    Inventory inventory = current.getInventory();
+    boolean hasDroppedGroups =
+        runningPlacements.keySet().stream()
+            .anyMatch(
+                cell -> !inventory.getCellGroups(cell).containsAll(previous.getCellGroups(cell)));
+    if (hasDroppedGroups || !current.equals(deployment)) {
+      // Its credentials may name the wrong cell.
       current.issueClientBundle(
           Provisioner.ADMINISTRATOR,
           current.getInventory().getClientGroups(Provisioner.ADMINISTRATOR));
