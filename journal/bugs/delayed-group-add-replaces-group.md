@@ -28,3 +28,10 @@ An id without the clock makes two additions equal, and has the same problem afte
 **Cost.** One more request and roster entry for each added group. A shard with the rules of 0.4.0 returns no entry, so the fix needs the rollout.
 
 **Tests.** `OutdatedDirectoryIT.onlyOneOfTwoSimultaneousAdditionsReportsTheGroup` suspends both commands before their offers. `OwnershipStateTest.secondClaimOfAGroupReturnsTheFirst`.
+
+## Two commands in two cells
+
+**Open.** Found by reading. With different `--cell`, both cells get the group for good, and each later command chooses one of them at random. `AdditionsInTwoCellsTest` is expected to fail.
+
+**Built, and not yet merged.** Before each offer, the command has every other cell commit an unchanged placement with at least the offer's version. The offer with the lower version is then refused, or the other command finds it.
+That passed this test, `GrowthIT` and `OutdatedDirectoryIT`. The assignment of a substation has the same race.
