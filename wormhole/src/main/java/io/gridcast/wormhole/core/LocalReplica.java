@@ -129,7 +129,7 @@ final class LocalReplica {
       if (session != null
           && occupant.isRunning(session.incarnation)
           && session.historyId.equals(context.log().getHistoryId())) {
-        session.deliverEntries(shard, occupant);
+        session.deliverBeforeDiscard(shard, occupant);
       }
     }
   }

@@ -39,6 +39,9 @@ final class ReplicaSession {
   /** Above the largest state file, and far below any overflow of the limits derived from it. */
   private static final long MAX_STATE_BYTES = 1L << 40;
 
+  /** One checkpoint's entries, which take about 2 MB. */
+  private static final int MAX_QUEUED_NOTICES = Budgets.CHECKPOINT_INTERVAL_ENTRIES;
+
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
@@ -58,6 +61,10 @@ final class ReplicaSession {
   private final RepeatedCommand joinCommand;
   private final TokenBucket certificateBudget;
   private final Deque<WaitingCertificate> certificates = new ArrayDeque<>();
+
+  /** They count as delivered, as in the socket's buffer, and precede all other notices. */
+  private final Deque<WormholeNotice> queuedNotices = new ArrayDeque<>();
+
   private @Nullable Digest overBudgetNonceRoot;
   private @Nullable VerificationKey key;
   private long settings;
@@ -159,9 +166,8 @@ final class ReplicaSession {
 
   /** Returns whether an entry that this incarnation still needs has been discarded. */
   boolean hasFallenBehind(ShardState shard, Occupant occupant) {
-    long neededIndex = nextIndex > 0 ? nextIndex : shard.getFirstDeliveredIndex(occupant);
     return shard.getMemberState(context.host(), occupant) != Member.State.DOWN
-        && neededIndex < shard.history.getFirstIndex();
+        && getNeededIndex(shard, occupant) < shard.history.getFirstIndex();
   }
 
   /**
@@ -223,24 +229,37 @@ final class ReplicaSession {
         new Command.Admit(shard.id, context.host(), incarnation, occupant.requiredIndex), nowNanos);
   }
 
-  private void deliverNotices(ShardState shard, Occupant occupant) {
-    if (nextIndex == 0 && writable) {
+  private long getNeededIndex(ShardState shard, Occupant occupant) {
+    return nextIndex > 0 ? nextIndex : shard.getFirstDeliveredIndex(occupant);
+  }
 
+  private void queueWelcome(ShardState shard, Occupant occupant) {
+    if (nextIndex == 0) {
       View view = ((LogEntry.ViewCommitted) shard.history.getEntry(occupant.joinIndex)).view();
-      writable =
-          context
-              .ports()
-              .trySendNotice(
-                  shard.id,
-                  occupant.endpoint,
-                  new WormholeNotice.Welcome(
-                      historyId,
-                      view,
-                      occupant.joinIndex,
-                      occupant.joinCheckpoint,
-                      shard.getApplicationAfter(occupant.joinCheckpoint.index())));
-      nextIndex = writable ? shard.getFirstDeliveredIndex(occupant) : 0;
+      queuedNotices.add(
+          new WormholeNotice.Welcome(
+              historyId,
+              view,
+              occupant.joinIndex,
+              occupant.joinCheckpoint,
+              shard.getApplicationAfter(occupant.joinCheckpoint.index())));
+      nextIndex = shard.getFirstDeliveredIndex(occupant);
     }
+  }
+
+  private void sendQueuedNotices(ShardState shard, Occupant occupant) {
+    while (writable && !queuedNotices.isEmpty()) {
+      writable =
+          context.ports().trySendNotice(shard.id, occupant.endpoint, queuedNotices.getFirst());
+      if (writable) {
+        queuedNotices.removeFirst();
+      }
+    }
+  }
+
+  private void deliverNotices(ShardState shard, Occupant occupant) {
+    queueWelcome(shard, occupant);
+    sendQueuedNotices(shard, occupant);
     if (writable && nextIndex <= shard.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
       WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);
       writable = context.ports().trySendNotice(shard.id, occupant.endpoint, notice);
@@ -249,22 +268,45 @@ final class ReplicaSession {
     deliverEntries(shard, occupant);
   }
 
+  /**
+   * Call it before a checkpoint's commit discards entries. A joiner's JVM reads slowly at first, so
+   * those that its socket cannot take are queued.
+   */
+  void deliverBeforeDiscard(ShardState shard, Occupant occupant) {
+    sendQueuedNotices(shard, occupant);
+    deliverEntries(shard, occupant);
+    long count = shard.checkpoint.index() + 1 - getNeededIndex(shard, occupant);
+    if (shard.getMemberState(context.host(), occupant) == Member.State.JOINING
+        && !hasFallenBehind(shard, occupant)
+        && count > 0
+        && queuedNotices.size() + count <= MAX_QUEUED_NOTICES) {
+      queueWelcome(shard, occupant);
+      for (; nextIndex <= shard.checkpoint.index(); nextIndex++) {
+        queuedNotices.add(prepareNextEntry(shard));
+      }
+    }
+  }
+
   /** Delivers nothing before the welcome, or once the next entry has been discarded. */
-  void deliverEntries(ShardState shard, Occupant occupant) {
+  private void deliverEntries(ShardState shard, Occupant occupant) {
     while (writable
         && nextIndex >= shard.history.getFirstIndex()
         && nextIndex <= shard.history.getLastIndex()) {
-      LogEntry entry = shard.history.getEntry(nextIndex);
-      if (entry instanceof LogEntry.BatchCommitted batch) {
-        votes.onCommitted(batch.digest());
-      } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
-        entry =
-            new LogEntry.ApplicationActivated(
-                nextIndex, entry.timestampMicros(), shard.getApplicationAfter(nextIndex));
-      }
-      writable = context.ports().trySendNotice(shard.id, occupant.endpoint, entry);
+      writable =
+          context.ports().trySendNotice(shard.id, occupant.endpoint, prepareNextEntry(shard));
       nextIndex += writable ? 1 : 0;
     }
+  }
+
+  private LogEntry prepareNextEntry(ShardState shard) {
+    LogEntry entry = shard.history.getEntry(nextIndex);
+    if (entry instanceof LogEntry.BatchCommitted batch) {
+      votes.onCommitted(batch.digest());
+    } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
+      return new LogEntry.ApplicationActivated(
+          nextIndex, entry.timestampMicros(), shard.getApplicationAfter(nextIndex));
+    }
+    return entry;
   }
 
   /** Returns when a request that is still over budget can be admitted. */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Diagnostics;
@@ -19,6 +18,7 @@ import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -123,11 +123,15 @@ class RebuildTest {
 
   /** Two checkpoints commit while the starting successor reads nothing for 200 ms. */
   @Test
-  @ExpectedFailure("successor-falls-behind-at-its-start")
   void successorOutlastsABurstOfCheckpointsAtItsStart() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 3);
     SimulatedHost host = cell.hosts.get(6);
-    host.onReplicaStarted = replica -> replica.reading = false;
+    List<ScriptedReplica> successors = new ArrayList<>();
+    host.onReplicaStarted =
+        replica -> {
+          replica.reading = false;
+          successors.add(replica);
+        };
     cell.waitUntil(10_000, () -> cell.getShard(0).view().hasSuccessor(host.index));
 
     for (int millis = 0; millis < 200; millis++) {
@@ -138,6 +142,11 @@ class RebuildTest {
     assertThat(cell.getEvents(AuditEvent.Type.SUCCESSOR))
         .extracting(AuditEvent::reason)
         .containsExactly("JOINING");
+
+    successors.get(0).reading = true;
+    host.core.onReplicaWritable(0);
+    cell.waitUntil(3000, () -> !cell.getEvents(REBUILD_FINISHED).isEmpty());
+    assertThat(successors).hasSize(1);
   }
 
   @Test
