@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -172,6 +173,16 @@ class HostFaultTest {
       Files.delete(mountPoint.resolve("filler-0"));
       directories.createDirectory(endpoint);
       assertThat(directories.getFreeBytes()).isPositive();
+
+      Files.createDirectory(mountPoint.resolve("filler-0"));
+      directories.createDirectory(endpoint);
+      assertThat(directories.getFreeBytes()).isZero();
+      long startNanos = BootClock.getNanos();
+      Files.delete(mountPoint.resolve("filler-0"));
+      waitUntil(() -> directories.getFreeBytes() > 0);
+      assertThat(Duration.ofNanos(BootClock.getNanos() - startNanos))
+          .as("delay without another start")
+          .isLessThan(Duration.ofSeconds(20));
     } finally {
       runProgram("umount", "--lazy", mountPoint.toString());
     }

@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Creates replicas' directories, and passes those that are discarded to the eraser. */
 final class ReplicaDirectories {
 
-  /** It covers a replica's start, and ends by itself because a full disk can postpone the next. */
-  private static final long INODE_CHECK_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** A full disk can postpone the next start, so a failed check repeats by itself. */
+  private static final Executor INODE_CHECK_EXECUTOR =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
   final FlushFile flushFile;
 
@@ -40,8 +41,12 @@ final class ReplicaDirectories {
   private final AtomicInteger waitingTreeCount = new AtomicInteger();
   private final Queue<Path> failedErasures = new ConcurrentLinkedQueue<>();
 
-  /** Until then the disk counts as full, since it has refused a new file. */
-  private volatile long fullUntilNanos = Long.MIN_VALUE;
+  private final Object inodeCheckLock = new Object();
+
+  /** Whether the disk has refused a new file. */
+  private volatile boolean lacksInodes;
+
+  private boolean isInodeCheckScheduled;
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
     this.config = config;
@@ -75,7 +80,7 @@ final class ReplicaDirectories {
   /** Creates the endpoint's directory unless it exists. This makes an earlier erasure durable. */
   void createDirectory(ReplicaEndpoint endpoint) throws IOException {
     createPrivateDirectory(config.replicasDirectory());
-    checkFreeInodes();
+    checkFreeInodes(false);
     Files.createDirectories(config.getReplicaDirectory(endpoint));
     DataFile.syncDirectory(config.replicasDirectory());
   }
@@ -85,21 +90,25 @@ final class ReplicaDirectories {
   }
 
   long getFreeBytes() {
-    return BootClock.getNanos() < fullUntilNanos
-        ? 0
-        : config.replicasDirectory().toFile().getUsableSpace();
+    return lacksInodes ? 0 : config.replicasDirectory().toFile().getUsableSpace();
   }
 
   /** The JDK cannot count inodes, and the event loop must not wait for a write to the disk. */
-  private void checkFreeInodes() {
+  private void checkFreeInodes(boolean isScheduled) {
     Path file = config.replicasDirectory().resolve("inode-check");
-    try {
-      Files.deleteIfExists(file);
-      Files.delete(Files.createFile(file));
-      fullUntilNanos = Long.MIN_VALUE;
-    } catch (IOException e) {
-      if (String.valueOf(e.getMessage()).contains("No space left")) {
-        fullUntilNanos = BootClock.getNanos() + INODE_CHECK_LIFETIME_NANOS;
+    synchronized (inodeCheckLock) {
+      try {
+        Files.deleteIfExists(file);
+        Files.delete(Files.createFile(file));
+        lacksInodes = false;
+      } catch (IOException e) {
+        lacksInodes = String.valueOf(e.getMessage()).contains("No space left");
+      }
+      if (isScheduled || !isInodeCheckScheduled) {
+        isInodeCheckScheduled = lacksInodes;
+        if (lacksInodes) {
+          INODE_CHECK_EXECUTOR.execute(() -> checkFreeInodes(true));
+        }
       }
     }
   }
