@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
 public final class BatchFetcher {
@@ -37,6 +38,11 @@ public final class BatchFetcher {
 
   /** A read of a bad sector blocks the ordering thread, so repeats of it are this far apart. */
   private static final long READ_RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * A hostile peer can cause repeats too, so those for peers wait this many times their duration.
+   */
+  private static final int PEER_READ_RETRY_FACTOR = 100;
 
   /** Hostile proposers can withhold this many batches from a member at once. */
   private static final int MAX_SEARCHES_WITHOUT_BACKLOG =
@@ -92,6 +98,7 @@ public final class BatchFetcher {
   private boolean hasMissedBatch;
 
   private long nextReadRetryNanos = Long.MIN_VALUE;
+  private long nextPeerReadRetryNanos = Long.MIN_VALUE;
 
   // Moving averages over the fetched batches.
   private int meanBatchBytes;
@@ -160,7 +167,7 @@ public final class BatchFetcher {
     if (batch != null) {
       peers.send(slot, new PeerFrame.Fetched(digest, batch).encode());
     }
-    hasMissedBatch |= batch == null;
+    hasMissedBatch |= batch == null && (nowNanos >= nextPeerReadRetryNanos || !isInQuorum());
   }
 
   /**
@@ -228,12 +235,22 @@ public final class BatchFetcher {
     if (!hasMissedBatch || nowNanos < nextReadRetryNanos) {
       return;
     }
+    long startNanos = context.getPorts().clock().getAsLong();
     if (batchLog.retryFailedRead(this::endSearch)) {
       context.pollBy(nowNanos);
     } else {
       hasMissedBatch = false;
-      nextReadRetryNanos = context.getPorts().clock().getAsLong() + READ_RETRY_INTERVAL_NANOS;
+      long endNanos = context.getPorts().clock().getAsLong();
+      nextReadRetryNanos = endNanos + READ_RETRY_INTERVAL_NANOS;
+      nextPeerReadRetryNanos = endNanos + PEER_READ_RETRY_FACTOR * (endNanos - startNanos);
     }
+  }
+
+  /** Returns whether commits can wait for this replica's ordering thread. */
+  private boolean isInQuorum() {
+    return context.isMember()
+        && IntStream.range(0, Thresholds.SLOT_COUNT).filter(context.getView()::isMember).count()
+            >= Thresholds.QUORUM;
   }
 
   /** Copies of a few small batches cost little. All others wait for the measured latency. */
