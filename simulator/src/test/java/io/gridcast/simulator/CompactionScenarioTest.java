@@ -18,7 +18,6 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.LsmOptions;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -166,8 +165,9 @@ class CompactionScenarioTest {
   @Test
   void distantJoinerCatchesUpWhileTheGroupCompacts() {
     admitDistantJoiner(200); // It can finish between two checkpoints.
+    admitDistantJoiner(400);
 
-    assertThat(admitDistantJoiner(400).getCoverage("RESTORE_MOVED")).isPositive();
+    assertThat(admitDistantJoiner(600).getCoverage("RESTORE_MOVED")).isPositive();
   }
 
   private static Scenario admitDistantJoiner(int delayMillis) {
@@ -186,7 +186,6 @@ class CompactionScenarioTest {
 
   /** A checkpoint commits each second. */
   @Test
-  @ExpectedFailure("rebuilds-miss-two-test-limits")
   void joinerThatNeedsMoreThanTwoCheckpointIntervalsIsAdmittedUnderLoad() {
     assertThat(LongStream.rangeClosed(1, 8).filter(seed -> isDistantJoinerAdmitted(seed, 300, 5)))
         .as("seeds with an admission within 5 s")

@@ -22,7 +22,6 @@ class ExpensiveClientScenarioTest {
       new Scenario(CellSettings.DEFAULT.withRebuildIntervalMillis(15_000));
 
   @Test
-  @ExpectedFailure("rebuilds-miss-two-test-limits")
   void rebuildsInTimeBesideOrdinaryClients() {
     runLoad(0);
 

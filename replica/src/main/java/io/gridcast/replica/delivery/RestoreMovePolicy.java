@@ -33,10 +33,13 @@ final class RestoreMovePolicy {
         Math.max(
             statistics.fetchedBytes() - previous.fetchedBytes(),
             previous.remainingBytes() - remainingBytes);
-    boolean isEnding = remainingBytes < 2 * gainedBytes && commitCount < MAX_MOVE_INTERVAL;
+    // The interval in which the manifests arrive shows their round trips, not the transfer's rate.
+    boolean awaitsRate = previous.remainingBytes() == 0 && remainingBytes > 0;
+    boolean mayBeEnding =
+        (awaitsRate || remainingBytes < 2 * gainedBytes) && commitCount < MAX_MOVE_INTERVAL;
     // Members keep the last two in any case, and older ones only within their disk budget.
     boolean isReleased = ++commitCount >= 2 && store.isRestoreBlocked();
-    if (!isReleased && (commitCount < moveInterval || isEnding)) {
+    if (!isReleased && (commitCount < moveInterval || mayBeEnding)) {
       return false;
     }
     if (remainingBytes >= remainingBytesAtLastMove) {

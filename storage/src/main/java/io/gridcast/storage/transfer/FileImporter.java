@@ -32,6 +32,12 @@ final class FileImporter {
 
   private static final long REREAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A replay fetches the output of one compaction step after another. New links for each would
+   * repeat the handshakes, and start with windows of one request. So slow ones are kept this long.
+   */
+  private static final long IDLE_LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final TransferContext context;
   private final PieceQueue queue = new PieceQueue();
   private final PeerFetcher peers;
@@ -40,6 +46,7 @@ final class FileImporter {
 
   private final PredecessorCopier copier;
   private boolean isFetching;
+  private long idleDeadlineNanos;
   private int stagedFileCount;
   private long nextRereadNanos = Long.MIN_VALUE;
 
@@ -85,6 +92,7 @@ final class FileImporter {
     copier.startNextCopy(nowNanos);
     if (queue.hasMissingPieces()) {
       isFetching = true;
+      idleDeadlineNanos = nowNanos + IDLE_LINK_TIMEOUT_NANOS;
       if (peers.poll(nowNanos)) {
         context.counters().isRestoreBlocked =
             !copier.maySupplyFiles(nowNanos)
@@ -98,6 +106,9 @@ final class FileImporter {
     }
     context.counters().isRestoreBlocked = false;
     if (isFetching && pendingFiles.values().stream().allMatch(Map::isEmpty)) {
+      if (nowNanos < idleDeadlineNanos && peers.areAllSourcesSlow()) {
+        return idleDeadlineNanos;
+      }
       isFetching = false;
       peers.disconnectAll(nowNanos);
     }

@@ -58,6 +58,16 @@ final class PeerFetcher {
     return isRetryDue;
   }
 
+  /** Returns whether sources have answered, and none of them usually within a tick. */
+  boolean areAllSourcesSlow() {
+    return peers.stream()
+            .mapToLong(PeerSource::getSmoothedLatencyNanos)
+            .filter(latencyNanos -> latencyNanos > 0)
+            .min()
+            .orElse(0)
+        > TICK_NANOS;
+  }
+
   void disconnectAll(long nowNanos) {
     peers.forEach(peer -> peer.disconnect(nowNanos));
   }

@@ -79,6 +79,11 @@ final class PeerSource implements LinkListener {
     return unansweredRequests.size();
   }
 
+  /** Returns 0 unless the present link has had a response. */
+  long getSmoothedLatencyNanos() {
+    return open ? window.getSmoothedLatencyNanos() : 0;
+  }
+
   long getLastRequestNanos() {
     return lastRequestNanos;
   }
