@@ -259,7 +259,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [Batches that only the replaced directory held returned slowly](bugs/slow-batches-from-predecessor.md)
 - [A slow start could raise `data_missing`](bugs/slow-start-raises-data-missing.md)
 - [A removed replica's false state size let 2 hostile members have the whole group killed](bugs/stale-state-size-kills-group.md)
-- [A successor can be restarted as soon as it joins](bugs/successor-falls-behind-at-its-start.md)
+- [A successor could be restarted as soon as it joined](bugs/successor-falls-behind-at-its-start.md)
 - [Training an image with two application versions exceeded the thread limit](bugs/training-exceeds-thread-limit.md)
 - [A training run exited with code 1 on an overloaded machine (fixed)](bugs/training-run-exits-under-load.md)
 - [A host's measured transfer rate never fell](bugs/transfer-rate-never-falls.md)
@@ -569,7 +569,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [The tests of the gateways' lease passed without its exclusion](bugs/gateway-lease-tests.md)
 - [Tests that failed now and then](bugs/intermittent-tests.md)
 - [The manual contradicted itself, the code or the requirements](bugs/manual-contradicts-itself.md)
-- [Two simulated rebuilds have become too slow](bugs/rebuilds-miss-two-test-limits.md)
+- [Two simulated rebuilds had become too slow](bugs/rebuilds-miss-two-test-limits.md)
 - [Checks that could not fail](bugs/tests-that-cannot-fail.md)
 - [Fault tests were loosened after they failed](bugs/weakened-fault-tests.md)
 
@@ -767,6 +767,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A passing read error let a replica overwrite committed batches](bugs/transient-read-error-erases-batches.md)
 - [A transient read error in the cell log prevented a cold start for ever](bugs/transient-read-error-blocks-cold-start.md)
 - [An unreadable watermark hid the restore of all cell logs](bugs/unreadable-watermark-hides-restore.md)
+- [A hostile peer could make a member read a bad sector every 2 s](bugs/fetches-repeat-bad-sector-read.md)
+- [A disk counted as full for 30 s after it had inodes again](bugs/free-inodes-are-noticed-late.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
 - [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)
 - [`unreachable` came after 10 to 26 s](bugs/unreachable-comes-late.md)

@@ -52,4 +52,4 @@ Two gaps remain. Neither was reproduced, and by reading neither changes a row wr
 | A slower member pays for the chunks of a large `RESULT` record, since a commit explains only 2 fetches | Not reproduced. By reading it takes over 125 fetched chunks a second, which is the whole rate of bytes that a peer serves. Retries could lower that. |
 | A group that returns with the same open compaction step gets no vote for it | [Reproduced and fixed](bugs/returning-group-stops-compacting.md). |
 | A member behind a slow log disk counts toward a rebuild's quorum | True, as a silent hostile member does. Its host now [follows the log](bugs/kh5-slow-log-disk-stays-behind.md). An order removes a member first only from a view of 7, which leaves 4 prompt ones beside 2 bad hosts. A third bad host exceeds the bound for the deadline. From reading. |
-| Open proposals cost time in each poll | Not examined. |
+| Open proposals cost time in each poll | True by reading, and not measured. A poll tests only the oldest `MAX_OPEN_BATCHES` of each proposer. For one that has its vote, that is a few lookups for each request, and no signature check. |

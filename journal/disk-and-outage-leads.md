@@ -16,6 +16,9 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 | A restore keeps an earlier incarnation's files until it is complete, so a replica that returns after a merge of all runs needs room for both states. | True by reading, and kept: until then an old file may be the last copy, or the source of a fallback. The old files are at most what the replica held before, and a rebuild needs the same room. Not run on a full disk. |
 | One small run of an idle group keeps its whole pack. | True by reading, and bounded: 4 MiB for each of its small runs and its manifest, until its next merge. Rewriting packs would add syncs to idle groups. The manual's table lists it. |
 | A hostile predecessor restarts its successor, postpones a report, or leaves junk. | Read again, and not run. Each [remainder](bugs/predecessor-delays-successor.md) delays only the hostile slot's own rebuild, and ends with the predecessor at its exposure bound. |
+| A hostile peer makes a member read a bad sector again. | Reproduced and [fixed](bugs/fetches-repeat-bad-sector-read.md). |
+| A shard waits 30 s after its disk had no inodes. | Reproduced and [fixed](bugs/free-inodes-are-noticed-late.md). |
+| A rebuild took 35 s beside members that withhold state. | Not settled; see below. |
 | Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
 
 ## Transient read errors
@@ -31,6 +34,21 @@ Each handler of an I/O error in the modules `storage`, `replica`, `wormhole` and
 | a replica's file whose inode is unreadable | True by reading. It counts as absent until the next start, except a segment whose name is needed. |
 | a block of the cell log | On 4 hosts at one restart, it was reproduced and [fixed](bugs/transient-read-error-blocks-cold-start.md). On fewer, the host counts as a lost disk, and writes the block again. |
 | `replicas/watermark` | Reproduced and [fixed](bugs/unreadable-watermark-hides-restore.md). |
+
+## A rebuild beside members that withhold state
+
+[One run](time-breakdown.md) had a reactive rebuild of 35 s, within its deadline. In the simulator, a slot was rebuilt with and without 2 members with `slow_state`, for 2 seeds each:
+
+| load, and the joiner's added delay | the predecessor | without attackers, s | with them, s |
+| --- | --- | --- | --- |
+| 1,000 messages/s, 20 ms | leaves first | 0.5, 0.6 | 0.6, 0.55 |
+| the same | keeps running | 0.55, 1.15 | 0.8, 1.2 |
+| 3,000 messages/s, 50 ms | keeps running | 1.5, 7.0 | over 8, over 8 |
+
+So the attack lengthens a rebuild whose successor is already near its lag limit of 100 ms. By reading, a third of its fetches go to an attacker first, and wait for a retry whose delay grows with the
+mean of those waits. The predecessor serves meanwhile. That does not explain the real run, whose links were fast. The fix to try is to ask a slow source last for a second.
+
+A joiner with [fast links](bugs/rebuilds-miss-two-test-limits.md) also reconnects for each compaction output, and a source grants new links one lease a second. That may be a cause, but was not shown.
 
 ## Seeds 16176 and 35379
 

@@ -14,7 +14,7 @@
 | a segment's inode, in the first listing | A new segment took its name, and overwrote it. A file that is not empty is now indexed instead. |
 | a state file or a pack, in a restore or a move | A file that no peer supplies is read again, if an I/O error may have hidden it. |
 
-**Cost.** While data is missing, a permanent error is read again 2 s after each failure. For a batch, that read blocks the ordering thread, and a hostile peer can cause it by fetching an unknown digest.
+**Cost.** While data is missing, a permanent error is read again 2 s after each failure. For a batch, that read blocks the ordering thread, so those for peers are [limited further](fetches-repeat-bad-sector-read.md).
 A state file that is recovered this way is written again. Nothing changes on a disk without read errors.
 
 **Rejected.** Keeping the digest in the index: `append` would then drop a fetched copy, and each poll would wait for the bad sector.

@@ -4,7 +4,7 @@
 
 **Cause.** The wormhole judged a full disk by its free bytes alone.
 
-**Fix.** The JDK cannot count inodes, so each start of a replica creates a file, off the event loop. After ENOSPC the disk counts as full for 30 s, or until a later start succeeds.
+**Fix.** The JDK cannot count inodes, so each start of a replica creates a file, off the event loop. After ENOSPC the disk counts as full until a [repeated check](free-inodes-are-noticed-late.md) succeeds.
 The first exit still counts as a crash, and it takes three to make a suspect.
 
 **Not traced.** In that run one wormhole also kept exiting.

@@ -12,7 +12,14 @@ One inode is leased under one name only: otherwise the deletion of a junk name w
 The script's deadlines now use a monotonic clock. By reading, a backward step of the wall clock could admit a writer before the successor was killed. That has no test.
 
 **What remains.** An `open` that passed its permission check before the seal, and stays preempted within the kernel until the successor has exited, gets a file of root. The next launch replaces that file by a copy and
-gives it back, and the monitor counts it throughout.
+gives it back, and the monitor counts it throughout. This was not reproduced: a test cannot stop a thread between those two steps of one system call. These fixes were weighed on paper, and not built:
+
+| option | why not |
+| --- | --- |
+| Give the files back when the successor exits. | They are still linked into its directory, so the predecessor could change what the next launch has verified. |
+| First unlink or copy them. | Unlinking can lose the last copy. Copying needs the whole state's space, also after an exit for a full disk. Neither runs if the script is killed with its sandbox. |
+| Kill the predecessor when a successor exits. | A faulty image would then remove a correct member. |
+| Use group quotas, since a sealed file keeps its group. | That closes the gap, but every deployment would have to set up its quotas again. |
 
 **Cost.** None.
 

@@ -1,15 +1,15 @@
-# A successor can be restarted as soon as it joins
-
-**This bug is open.**
+# A successor could be restarted as soon as it joined
 
 **Found by.** The benchmark, once in about 50 rebuilds on separate machines.
 
-**How it shows.** The audit log has `DOWN:FELL_BEHIND` 0.18 s after a successor's `JOINING`. The next incarnation succeeds, so the rebuild takes about a second longer.
-The predecessor serves meanwhile, and no message was late. The benchmark reports `correct_member_restarted`.
+**How it showed.** The audit log had `DOWN:FELL_BEHIND` 0.18 s after a successor's `JOINING`. The next incarnation succeeded, so the rebuild took about a second longer.
 
-**Cause.** Not established. The wormhole keeps entries back to the older of two checkpoints. Presumably checkpoints committed before the starting replica had read the
-thousands of entries that follow its own.
+**Cause.** The wormhole keeps entries back to the older of two checkpoints. On simulated hosts, two commits discard those that a starting replica has not yet read. The real run was not traced, and was not repeated.
 
-**Fix to try.** The wormhole could keep a joiner's undelivered entries beyond the second checkpoint, up to a bound. That adds to the trusted code, for one second of a rare rebuild.
+**Fix.** Before a commit discards entries, `ReplicaSession` queues those that a joiner's socket has not taken, up to 16,384. The queue acts as a longer socket buffer.
 
-**Test.** `RebuildTest.successorOutlastsABurstOfCheckpointsAtItsStart` is expected to fail. It shows the presumed cause on simulated hosts.
+**Rejected.** Keeping more of the shard's history. That is replicated state, which wormholes of 0.4.0 compute too.
+
+**Cost.** About 2 MB of the wormhole's heap for a joiner that reads nothing. Such a joiner is restarted later, at the queue's bound or its join timeout. A member's limit is unchanged.
+
+**Test.** `RebuildTest.successorOutlastsABurstOfCheckpointsAtItsStart`, which was expected to fail. It now also requires that the same successor gets every entry and is admitted.
