@@ -67,3 +67,11 @@ Each sync of the cell log also waits for `replicas/watermark`. That is true by c
 [recorded cost](bugs/restore-recent-cell-log.md) of detecting a restored log, and stays: the position must be durable before the
 acknowledgement, and outside the directory that is restored. A host whose replicas' disk hangs could not vote for a batch either, and 3 such
 hosts delay no commit. The manual now says so.
+
+## The testers' scripts on real cells
+
+The original script of each of these bugs ran once at `d73b0c21`, on 7 real hosts of one loaded machine, and passed:
+`replayed-orders-delete-moved-group`, `forged-request-applies-after-move`, `forged-request-applies-after-restore`, `queued-read-alters-sealed-file`, `sealing-moves-writer-out-of-quota`,
+`client-excludes-correct-member`, `deleted-directory-ends-replicas`, `deleted-files-end-replicas`, `unreadable-batch-block-ends-replica` and `kh5-slow-log-disk-stays-behind`.
+The third needed `restore --accept-unverified`, since its backup is of another deployment. The fourth ends at the refusal of `io_setup`, so only `SealTest` covers the pinned page.
+`deleted-records-keep-disk-space` was not run again.
