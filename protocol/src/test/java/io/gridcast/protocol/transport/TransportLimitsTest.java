@@ -9,6 +9,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -151,8 +152,7 @@ class TransportLimitsTest {
   void closesLinkOnlyIfOneRecordHoldsManyKeyUpdates(
       int messageCount, boolean requestsUpdate, boolean isClosed) throws Exception {
     Socket socket = openSocket(startServer(NO_TIMEOUTS, serverEvents));
-    SSLSocket tlsSocket = new TlsContext(Identity.generate()).wrapSocket(socket, true);
-    tlsSocket.startHandshake();
+    SSLSocket tlsSocket = startTls(socket);
     Link link = takeNext(serverEvents.openedLinks);
 
     socket
@@ -290,7 +290,12 @@ class TransportLimitsTest {
   }
 
   private SSLSocket openTlsSocket(InetSocketAddress address) throws IOException {
-    SSLSocket socket = new TlsContext(Identity.generate()).wrapSocket(openSocket(address), true);
+    return startTls(openSocket(address));
+  }
+
+  private SSLSocket startTls(Socket plainSocket) throws IOException {
+    SSLSocket socket = new TlsContext(Identity.generate()).wrapSocket(plainSocket, true);
+    track(() -> Reference.reachabilityFence(socket)); // JDK 17 closes it in its finalizer.
     socket.startHandshake();
     return socket;
   }
