@@ -14,7 +14,7 @@ Independent testers (models) reported these from reading, or saw them once.
 | A restore with new keys lowers `getCredentialGeneration`. | No bug in the grid application, from reading: all earlier commands have expired, and `CommandIssuers` compares for equality. The manual now tells applications to do the same. |
 | A cursor of 0.1.0 that is unused since the upgrade is refused after a restore. | It has no log index, so `GroupLog.isInherited` cannot tell whether the backup holds its event. Accepting it could skip events. |
 | `client rotate` of a console whose groups have different generations stops its waiting commands. | [Fixed](bugs/rotation-stops-console-commands.md). |
-| A rotation that is concurrent with a revocation makes the revoked key's commands valid again. | [Fixed](bugs/rotation-spans-revocation.md) for consoles below 500,000,000. |
+| A rotation that is concurrent with a revocation makes the revoked key's commands valid again. | [Fixed](bugs/rotation-spans-revocation.md). |
 | The refusal of a new backup by groups of 0.4.0 recommends `--change-application`. | [Fixed](bugs/restore-advises-downgrade.md). |
 | A restored cell marker makes a copy of `fleet` from before that cell refuse. | [Fixed](bugs/restore-keeps-lost-cell.md). |
 | The first restart after `key rotate --cell` counts as a reboot. | [Fixed](bugs/restart-after-rotation-counts-as-reboot.md). |

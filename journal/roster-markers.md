@@ -19,6 +19,6 @@ marker is a register that only rises. It is signed, replicated, kept through a f
 | one for each added console | that of the key which the last `client add` issued | read-only |
 | two for each rotated console | the range of generations that prove a new key. A revocation raises its start. | |
 
-The ids have room for 500,000,000 consoles. Those with higher numbers get [hashed ids](bugs/high-consoles-share-markers.md) for each rotation, and cannot be made read-only.
+The ids have room for 500,000,000 consoles. Those with higher numbers get [hashed ids](bugs/high-consoles-share-markers.md) for each rotation and for [their revocations](bugs/rotation-spans-revocation.md), and cannot be made read-only.
 
 A restore with new keys resets all generations to 0, which voids the markers. A directory of 0.4.0 derives the markers that it can from its files, and its next `client list` announces them.

@@ -45,21 +45,34 @@ public final class ConsoleMarkers {
   }
 
   /**
+   * Its generation is above the console's last revocation. A revocation cannot name the hashed ids
+   * of a concurrent rotation, so such a console takes the spare id of a lower one. If two consoles
+   * share it, the start of a rotation only rises, which revives no command.
+   */
+  public static ClientId getRevocationId(ClientId console) {
+    if (console.index() < CONSOLE_INDEX_LIMIT) {
+      return getRotationStartId(console, 0);
+    }
+    int lowerIndex = Math.floorMod(mixBits(console.index()), CONSOLE_INDEX_LIMIT);
+    return new ClientId(Role.ADMINISTRATOR, FIRST_INDEX + IDS_PER_CONSOLE * (lowerIndex + 1) - 1);
+  }
+
+  /**
    * Returns the generation of the start marker if a rotation of {@code console} has issued {@code
-   * generation}, or else 0. A revocation exceeds the end marker, and the next rotation raises the
-   * start marker above it.
+   * generation}, or else 0. The result exceeds the console's last revocation.
    */
   public static long findRotationStart(
       ClientId console, long generation, ToLongFunction<ClientId> getMarkerGeneration) {
     long start = getMarkerGeneration.applyAsLong(getRotationStartId(console, generation));
-    if (start == 0 || start > generation) {
+    if (start == 0) {
       return 0;
     }
+    start = Math.max(start, getMarkerGeneration.applyAsLong(getRevocationId(console)));
     long end = getMarkerGeneration.applyAsLong(getRotationEndId(console, generation));
     // After a collision, a hashed id has the generation of another console's rotation.
     boolean isRotated =
         console.index() < CONSOLE_INDEX_LIMIT ? generation <= end : generation == end;
-    return isRotated ? start : 0;
+    return isRotated && start <= generation ? start : 0;
   }
 
   private static int computeStartIndex(ClientId console, long generation) {

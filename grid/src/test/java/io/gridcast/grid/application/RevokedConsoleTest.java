@@ -129,6 +129,22 @@ class RevokedConsoleTest {
         .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500_000_000, 2_000_000_000})
+  void rotationThatSpansAReplacementRevivesNoCommand(int index) {
+    ClientId console = ClientId.ofConsole(index);
+    Command command = SELECT.withAction(Command.Action.DIRECT_OPERATE);
+    group.applyUpdate(console, command);
+    group.credentialGenerations.put(console, 100L);
+    group.applyUpdate(console, command);
+
+    rotateCredential(console, 1, 200);
+    group.credentialGenerations.put(ConsoleMarkers.getRevocationId(console), 101L);
+
+    assertThat(List.of(claimCommand(1), claimCommand(2)))
+        .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
+  }
+
   private void rotateCredential(long startGeneration, long generation) {
     rotateCredential(REVOKED_CONSOLE, startGeneration, generation);
   }

@@ -103,12 +103,11 @@ public final class RosterMarkers {
    */
   static List<RosterEntry> listRevocationEntries(RosterEntry revocation) {
     ClientId client = revocation.client();
-    if (client.role() != Role.CONSOLE || client.index() >= CONSOLE_INDEX_LIMIT) {
+    if (client.role() != Role.CONSOLE) {
       return List.of(revocation);
     }
-    long generation = revocation.generation();
-    ClientId startId = ConsoleMarkers.getRotationStartId(client, generation);
-    return List.of(new RosterEntry(startId, generation + 1, true), revocation);
+    ClientId markerId = ConsoleMarkers.getRevocationId(client);
+    return List.of(new RosterEntry(markerId, revocation.generation() + 1, true), revocation);
   }
 
   static ClientId getReadOnlyId(ClientId console) {

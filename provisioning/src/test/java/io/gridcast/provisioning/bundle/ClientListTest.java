@@ -11,7 +11,6 @@ import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -216,7 +215,6 @@ class ClientListTest {
   }
 
   @Test
-  @ExpectedFailure("rotation-spans-revocation")
   void concurrentRotationOfAHighConsoleDoesNotSpanARevocation() throws IOException {
     ClientId console = ClientId.ofConsole(ConsoleMarkers.CONSOLE_INDEX_LIMIT);
     deployment.issueClientBundle(console, List.of(0, 1));
