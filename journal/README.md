@@ -733,6 +733,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A host with an old placement founded other groups after a format](bugs/stale-placement-founds-other-groups.md)
 - [A replayed offer of an earlier move stalled the next one](bugs/replayed-offer-stalls-move.md)
 - [A concurrent `client rotate` made a revoked key's commands valid again](bugs/rotation-spans-revocation.md)
+- [A delayed `client rotate` undid another administrator's revocation](bugs/delayed-rotation-undoes-revocation.md)
+- [A delayed command undid another administrator's address change](bugs/delayed-command-undoes-address-change.md)
 - [After a restore into fewer cells, the administrator's commands refused](bugs/restore-keeps-lost-cell.md)
 - [`restore` advised loading new rows into the grid application of 0.4.0](bugs/restore-advises-downgrade.md)
 - [A resumed stream never ended an earlier `unreachable`](bugs/resumed-stream-omits-reachable.md)

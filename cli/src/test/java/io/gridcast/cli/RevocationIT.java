@@ -3,8 +3,11 @@ package io.gridcast.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.cli.CommandKiller.Breakpoint;
+import io.gridcast.cli.CommandKiller.SuspendedCommand;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
+import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
@@ -12,6 +15,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -210,6 +214,61 @@ class RevocationIT {
     assertThat(listUsableGroups(getBundleFile(backup, 22), 22))
         .as("usable groups after exitCode=%d", exitCode)
         .isEqualTo(exitCode == 0 ? List.of(0, 1) : List.of());
+  }
+
+  @Test
+  void delayedRotationUndoesNoRevocation() throws Exception {
+    runInProcess(directory, "add --console 30 --groups 0");
+    Path copy = copyAdministratorFiles("copy-30");
+
+    Outcome rotation =
+        delayClientCommand(copy, "rotate", 30, "rotateClients", "revoke --console 30");
+
+    assertThat(listUsableGroups(getBundleFile(copy, 30), 30)).isEmpty();
+    assertThat(rotation.errors()).contains("the generation of console-30 has changed");
+  }
+
+  @Test
+  void delayedRevocationCoversARotationOrFails() throws Exception {
+    runInProcess(directory, "add --console 31 --groups 0");
+    Path copy = copyAdministratorFiles("copy-31");
+
+    Outcome revocation =
+        delayClientCommand(copy, "revoke", 31, "sendRosters", "rotate --console 31");
+
+    assertThat(revocation.errors()).contains("may still be valid, so repeat the command");
+    runInProcess(copy, "revoke --console 31");
+    assertThat(listUsableGroups(getBundleFile(directory, 31), 31)).isEmpty();
+  }
+
+  @Test
+  void delayedReplacementKeepsAConsoleReadOnly() throws Exception {
+    runInProcess(directory, "add --console 32 --groups 0");
+    Path copy = copyAdministratorFiles("copy-32");
+
+    Outcome replacement =
+        delayClientCommand(copy, "add", 32, "revokeClient", "add --console 32 --read-only");
+
+    assertThat(replacement.exitCode()).as(replacement.toString()).isZero();
+    assertThat(ClientBundle.read(getBundleFile(copy, 32)).getGroup(0).credential().isReadOnly())
+        .isTrue();
+  }
+
+  /** Runs {@code otherCommand} in the cell's directory before a method of {@link Provisioner}. */
+  private static Outcome delayClientCommand(
+      Path path, String verb, int console, String methodName, String otherCommand)
+      throws Exception {
+    Object[] arguments = {"client", verb, "--dir", path, "--console", console};
+    try (SuspendedCommand delayed =
+        CommandKiller.suspendCommand(
+            gridcast, new Breakpoint(Provisioner.class, methodName, 1), arguments)) {
+      runInProcess(directory, otherCommand);
+      return delayed.resumeUntilExit();
+    }
+  }
+
+  private static void runInProcess(Path path, String command) throws Exception {
+    new CommandRun("client " + command, "--dir", path.toString()).expectExitCode(0);
   }
 
   private static ClientBundle makeGroup1Unreachable(Path administrator) throws IOException {

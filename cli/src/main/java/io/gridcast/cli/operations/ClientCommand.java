@@ -172,6 +172,8 @@ public final class ClientCommand {
       Set<Integer> announcedGroups = new TreeSet<>();
       if ((!provisionedGroups.isEmpty() && !keepsKey) || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
+        // The revocation has fetched the rosters again.
+        isReadOnly |= requestedReadOnly == null && new ClientList(deployment).isReadOnly(client);
         printNote("the earlier bundle of " + client + " is revoked");
       } else if (provisionedGroups.isEmpty()) {
         announcedGroups.addAll(provisioner.supersedeUnknownBundles(client));

@@ -13,11 +13,10 @@ import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,15 +52,17 @@ public final class InitCommand extends OperatorCommand {
     int clientCount = inventory.substationCount() + inventory.consoleCount();
     try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
+      long readTimeMillis = System.currentTimeMillis();
       if (!isOffline && Deployment.isDeployment(directory)) {
         fetchChanges(Deployment.open(directory), inventory);
       }
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
-      List<Integer> runningCells = fetchChangedCells(directory, inventory);
+      Map<Integer, Placement> runningPlacements = fetchChangedCells(directory, inventory);
       Deployment created =
-          Deployment.create(directory, inventory, application.jar, this::printNote);
-      for (int cell : runningCells) {
-        new CellPlacements(created, cell).sendPlacement();
+          Deployment.create(directory, inventory, application.jar, readTimeMillis, this::printNote);
+      for (Map.Entry<Integer, Placement> running : runningPlacements.entrySet()) {
+        int cell = running.getKey();
+        new CellPlacements(created, cell).publishAddresses(running.getValue());
         printLine(
             "cell=" + cell + " and its clients have the new addresses; restart the changed hosts");
       }
@@ -75,9 +76,13 @@ public final class InitCommand extends OperatorCommand {
     return 0;
   }
 
-  /** Returns the running cells whose addresses change. The directory may be an old copy. */
-  private List<Integer> fetchChangedCells(Path directory, Inventory inventory) throws IOException {
-    List<Integer> cells = new ArrayList<>();
+  /**
+   * Returns the placements of the running cells whose addresses change. The directory may be an old
+   * copy.
+   */
+  private Map<Integer, Placement> fetchChangedCells(Path directory, Inventory inventory)
+      throws IOException {
+    Map<Integer, Placement> cells = new TreeMap<>();
     if (!Deployment.isDeployment(directory)) {
       return cells;
     }
@@ -86,8 +91,7 @@ public final class InitCommand extends OperatorCommand {
       int cell = entry.getKey();
       if (!entry.getValue().hosts().equals(inventory.getCellAddresses(cell))) {
         try {
-          new CellPlacements(existing, cell).fetchPlacement();
-          cells.add(cell);
+          cells.put(cell, new CellPlacements(existing, cell).fetchPlacement());
         } catch (IOException e) {
           printNote(
               "cell=%s did not answer; if it runs, copy cells/%s/placement into the bundle of one of its unchanged hosts"

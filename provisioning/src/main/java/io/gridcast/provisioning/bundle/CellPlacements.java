@@ -42,6 +42,12 @@ public final class CellPlacements {
   private final int cell;
   private HostBundle cellBundle;
 
+  /**
+   * When the last read of the running placement began. A version takes this time, and not that of
+   * its signature, so that a delayed command supersedes no address change that it has not seen.
+   */
+  private long readTimeMillis = System.currentTimeMillis();
+
   public CellPlacements(Deployment deployment, int cell) throws IOException {
     this.deployment = deployment;
     this.cell = cell;
@@ -66,7 +72,7 @@ public final class CellPlacements {
 
   /** Returns a version, or the id of an assignment, above all earlier ones. */
   public long getNextVersion() {
-    return PlacementFile.getNextVersion(getPlacement());
+    return PlacementFile.getNextVersion(getPlacement(), System.currentTimeMillis());
   }
 
   /** Returns the running cell's placement, and stores it unless the directory's supersedes it. */
@@ -188,21 +194,33 @@ public final class CellPlacements {
   }
 
   /**
-   * Signs {@code content} as the next version, and returns once all shards have committed it, or
-   * its merge with the placement of a concurrent command.
+   * Applies what {@code content} changes to the running cell's placement, and returns once all
+   * shards have committed the result.
    */
   public void publishPlacement(Placement content) throws IOException {
     PlacementDifference difference = new PlacementDifference(getPlacement(), content);
-    if (!content.assignments().equals(getPlacement().assignments())) {
+    if (!content.assignments().equals(getPlacement().assignments())
+        || !content.substations().equals(getPlacement().substations())) {
       checkGroupsAreUnused(difference);
     }
-    storePlacement(signPlacement(content));
+    publishDifference(null, difference);
+  }
+
+  /**
+   * Returns once all shards have the addresses in which the directory's placement differs from
+   * {@code running}. Only the version orders addresses, so a second one follows the first commit,
+   * and exceeds that of every command that has read the old addresses.
+   */
+  public void publishAddresses(Placement running) throws IOException {
+    PlacementDifference difference = new PlacementDifference(running, getPlacement());
+    publishDifference(getPlacement(), difference);
+    publishDifference(null, difference);
+  }
+
+  private void publishDifference(@Nullable Placement firstOffer, PlacementDifference difference)
+      throws IOException {
     offerChange(
-        getPlacement(),
-        difference::applyTo,
-        cellBundle.getShardIds(),
-        PUBLISH_TIMEOUT,
-        () -> false);
+        firstOffer, difference::applyTo, cellBundle.getShardIds(), PUBLISH_TIMEOUT, () -> false);
   }
 
   /**
@@ -258,6 +276,8 @@ public final class CellPlacements {
         } else if (timeout.isNegative()) {
           throw createCommitFailure(shards, exchanges);
         } else if (parent != null) {
+          // A client or a host may have taken the refused offer.
+          readTimeMillis = Math.max(readTimeMillis, offered == null ? 0 : offered.version() + 1);
           if (!getPlacement().supersedes(parent)) {
             cellBundle = cellBundle.withPlacement(parent);
           }
@@ -330,6 +350,7 @@ public final class CellPlacements {
                 addresses ->
                     new GroupAccess(any.credential(), any.descriptor().withAddresses(addresses)))
             .toList();
+    readTimeMillis = System.currentTimeMillis();
     return PlacementCalls.exchangePlacements(administrator, accesses, offer, timeout, isDone);
   }
 
@@ -344,7 +365,8 @@ public final class CellPlacements {
         cellBundle.getShardDescriptor(content.shards().get(0)).withRotatedKeys(content.keys());
     Placement signed =
         content.signVersion(
-            Deployment.readAuthority(deployment.getDirectory(), keys), getNextVersion());
+            Deployment.readAuthority(deployment.getDirectory(), keys),
+            PlacementFile.getNextVersion(getPlacement(), readTimeMillis));
     if (signed.encode().length > Placement.MAX_ENCODED_BYTES
         || signed.substations().size() > SubstationAssignment.MAX_COUNT) {
       throw new ConfigurationException(

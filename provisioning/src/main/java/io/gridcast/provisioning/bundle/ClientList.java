@@ -269,7 +269,7 @@ public final class ClientList {
   }
 
   /** Returns the highest generation in any group, of a client or a marker. */
-  private long getRosterGeneration(ClientId client) {
+  long getRosterGeneration(ClientId client) {
     return getEntries(client).values().stream().mapToLong(RosterEntry::generation).max().orElse(0);
   }
 

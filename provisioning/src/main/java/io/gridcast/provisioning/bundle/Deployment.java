@@ -72,13 +72,25 @@ public final class Deployment {
   public static Deployment create(
       Path directory, Inventory inventory, @Nullable Path applicationJar, Consumer<String> log)
       throws IOException {
-    return writeDeployment(directory, inventory, applicationJar, false, log);
+    return create(directory, inventory, applicationJar, System.currentTimeMillis(), log);
+  }
+
+  /** The same, for a directory that began to fetch its placements at {@code readTimeMillis}. */
+  public static Deployment create(
+      Path directory,
+      Inventory inventory,
+      @Nullable Path applicationJar,
+      long readTimeMillis,
+      Consumer<String> log)
+      throws IOException {
+    return writeDeployment(directory, inventory, applicationJar, false, readTimeMillis, log);
   }
 
   /** Like {@link #create}, for one machine. An existing one gets the running version's image. */
   public static Deployment createDevelopment(
       Path directory, Inventory inventory, @Nullable Path applicationJar) throws IOException {
-    return writeDeployment(directory, inventory, applicationJar, true, line -> {});
+    return writeDeployment(
+        directory, inventory, applicationJar, true, System.currentTimeMillis(), line -> {});
   }
 
   public static boolean isDeployment(Path directory) {
@@ -112,7 +124,9 @@ public final class Deployment {
   public Deployment writePlacements() throws IOException {
     Identity authority = readAuthority(directory, getGroupDescriptor(0));
     for (Map.Entry<Integer, Placement> entry :
-        PlacementFile.signPlacements(inventory, authority).placements().entrySet()) {
+        PlacementFile.signPlacements(inventory, authority, System.currentTimeMillis())
+            .placements()
+            .entrySet()) {
       writePlacement(entry.getKey(), entry.getValue());
     }
     return open(directory);
@@ -498,11 +512,12 @@ public final class Deployment {
       Inventory inventory,
       @Nullable Path applicationJar,
       boolean development,
+      long readTimeMillis,
       Consumer<String> log)
       throws IOException {
     createDirectory(directory);
     new DeploymentWriter(directory.toRealPath(), inventory, development)
-        .writeDeployment(applicationJar, log);
+        .writeDeployment(applicationJar, readTimeMillis, log);
     Deployment deployment = open(directory);
     new InventoryClients(deployment, log).refreshBundles();
     deployment.writeRosters();

@@ -39,8 +39,8 @@ final class DeploymentWriter {
     this.existing = Deployment.isDeployment(directory) ? Deployment.open(directory) : null;
   }
 
-  void writeDeployment(@Nullable Path applicationJar, Consumer<String> log) throws IOException {
-
+  void writeDeployment(@Nullable Path applicationJar, long readTimeMillis, Consumer<String> log)
+      throws IOException {
     if (existing != null) {
       checkCompatible(existing, applicationJar);
     } else {
@@ -68,7 +68,7 @@ final class DeploymentWriter {
     // A bundle names the first authority key, from which its placement derives the later ones.
     VerificationKey initialKey =
         existing == null ? authority.getKey() : existing.getGroupDescriptor(0).authorityKey();
-    Inventory signed = PlacementFile.signPlacements(planned, authority);
+    Inventory signed = PlacementFile.signPlacements(planned, authority, readTimeMillis);
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     if (existing != null) {
       new InventoryClients(existing, log).applyChanges(signed);

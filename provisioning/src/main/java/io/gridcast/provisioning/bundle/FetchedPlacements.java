@@ -80,6 +80,17 @@ record FetchedPlacements(
     }
   }
 
+  /** Returns once all shards of one of {@link #listUnsentCells} have the directory's change. */
+  void sendPlacement(int cell) throws IOException {
+    CellPlacements placements = new CellPlacements(deployment, cell);
+    Placement running = Objects.requireNonNull(runningPlacements.get(cell));
+    if (running.hosts().equals(getStoredPlacement(cell).hosts())) {
+      placements.sendPlacement();
+    } else {
+      placements.publishAddresses(running);
+    }
+  }
+
   void recordFailure(int cell, IOException failure) {
     failureCauses.put(
         cell,

@@ -5,9 +5,14 @@ import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** The groups, substations and keys that {@code content} adds to {@code base}. */
+/**
+ * The groups, substations, addresses and keys in which {@code content} differs from {@code base}.
+ */
 record PlacementDifference(Placement base, Placement content) {
   /**
    * Returns a concurrent command's placement with this difference.
@@ -15,16 +20,13 @@ record PlacementDifference(Placement base, Placement content) {
    * @throws ConfigurationException if both commands have changed the same item
    */
   Placement applyTo(Placement other) {
-    Placement merged = applyAssignments(other);
-    for (SubstationAssignment added : content.substations()) {
-      if (base.substations().contains(added) || other.substations().contains(added)) {
-        continue;
-      } else if (other.substations().stream()
-          .anyMatch(held -> held.substation() == added.substation())) {
-        throw createConflict("substation=" + added.substation());
+    List<InetSocketAddress> hosts = new ArrayList<>(other.hosts());
+    for (int slot = 0; slot < hosts.size(); slot++) {
+      if (!content.hosts().get(slot).equals(base.hosts().get(slot))) {
+        hosts.set(slot, content.hosts().get(slot));
       }
-      merged = merged.withSubstation(added);
     }
+    Placement merged = applyAssignments(other).withHosts(hosts);
     if (hasKeys(content, base.keys()) || hasKeys(other, content.keys())) {
       return merged;
     } else if (!hasKeys(other, base.keys())) {
@@ -33,7 +35,7 @@ record PlacementDifference(Placement base, Placement content) {
     return merged.withKeys(content.keys());
   }
 
-  /** Like {@link #applyTo}, for the groups alone. */
+  /** Like {@link #applyTo}, for the groups and substations alone. */
   Placement applyAssignments(Placement other) {
     Placement merged = other;
     for (GroupAssignment added : content.assignments()) {
@@ -46,6 +48,15 @@ record PlacementDifference(Placement base, Placement content) {
       } else if (held.id() != added.id()) {
         throw createConflict("group=" + added.group());
       }
+    }
+    for (SubstationAssignment added : content.substations()) {
+      if (base.substations().contains(added) || other.substations().contains(added)) {
+        continue;
+      } else if (other.substations().stream()
+          .anyMatch(held -> held.substation() == added.substation())) {
+        throw createConflict("substation=" + added.substation());
+      }
+      merged = merged.withSubstation(added);
     }
     return merged;
   }

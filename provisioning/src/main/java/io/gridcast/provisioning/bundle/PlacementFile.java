@@ -75,7 +75,7 @@ public final class PlacementFile {
   }
 
   /** Returns {@code inventory} with a placement for each cell that has its current addresses. */
-  static Inventory signPlacements(Inventory inventory, Identity authority) {
+  static Inventory signPlacements(Inventory inventory, Identity authority, long readTimeMillis) {
     Map<Integer, Placement> placements = new HashMap<>();
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       Placement previous = inventory.placements().get(cell);
@@ -86,15 +86,18 @@ public final class PlacementFile {
         placements.put(cell, previous);
       } else {
         placements.put(
-            cell, previous.withHosts(hosts).signVersion(authority, getNextVersion(previous)));
+            cell,
+            previous
+                .withHosts(hosts)
+                .signVersion(authority, getNextVersion(previous, readTimeMillis)));
       }
     }
     return inventory.withPlacements(placements);
   }
 
   /** The time also exceeds the versions that a restored directory no longer knows. */
-  static long getNextVersion(Placement previous) {
-    return Math.max(previous.version() + 1, System.currentTimeMillis());
+  static long getNextVersion(Placement previous, long timeMillis) {
+    return Math.max(previous.version() + 1, timeMillis);
   }
 
   /** A cell that joins an existing deployment gets no group. */

@@ -78,7 +78,7 @@ public final class Provisioner {
           provisioner.checkAllCells(); // Another cell may have got the same numbers since.
         }
         placements.checkKeysArePublished(cell);
-        new CellPlacements(placements.deployment(), cell).sendPlacement();
+        placements.sendPlacement(cell);
       } catch (IOException e) {
         placements.recordFailure(cell, e);
       }
@@ -238,6 +238,16 @@ public final class Provisioner {
     Set<Integer> groups = new TreeSet<>();
     clients.forEach(client -> groups.addAll(list.listMarkedGroups(client)));
     announceRosters(groups);
+    // A revocation that commits after this fetch finds the generation, in `revokeClient`.
+    fetchRosters(groups);
+    ClientList fetched = new ClientList(deployment);
+    for (ClientId client : clients) {
+      if (fetched.getRosterGeneration(client) != list.getRosterGeneration(client)) {
+        throw new IOException(
+            "no bundle was issued, since the generation of %s has changed meanwhile; repeat the command"
+                .formatted(client));
+      }
+    }
     for (ClientId client : clients) {
       list.rotateBundle(client, generation);
     }
@@ -283,6 +293,9 @@ public final class Provisioner {
       fetchEntries(client);
       if (!listProvisionedGroups(client).isEmpty()) {
         throw new IOException("another administrator has added it again");
+      } else if (new ClientList(deployment).getRosterGeneration(RosterMarkers.ISSUED_GENERATION)
+          >= deployment.getClientRegistry().getMinimumGeneration(client)) {
+        throw new IOException("another administrator has rotated a client meanwhile");
       }
     } catch (IOException e) {
       throw new IOException(

@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +61,7 @@ class CellPlacementsTest {
     final List<Placement> offers = new CopyOnWriteArrayList<>();
     volatile Runnable beforeFirstOffer = () -> {};
     volatile Placement placement;
+    volatile Runnable beforeAnswer = () -> {};
 
     /** Until then each link is closed without an answer. */
     volatile long startNanos = System.nanoTime();
@@ -83,6 +85,7 @@ class CellPlacementsTest {
         offers.add(offer);
         placement = offer.supersedes(placement) ? offer : placement;
       }
+      beforeAnswer.run();
       link.send(new PlacementStatus(placement.version(), placement).encode());
     }
 
@@ -92,7 +95,6 @@ class CellPlacementsTest {
 
   @BeforeEach
   void startReplicas() throws IOException {
-    Inventory local = Inventory.createLocal(1, BASE_PORT);
     // Each process has its own loopback addresses.
     String prefix = "127.77." + ProcessHandle.current().pid() % 250 + ".";
     List<HostSpec> hosts =
@@ -100,11 +102,7 @@ class CellPlacementsTest {
             .mapToObj(
                 host -> new HostSpec("host-" + host, 0, prefix + host, prefix + host, BASE_PORT))
             .toList();
-    Deployment deployment =
-        Deployment.create(
-            directory,
-            new Inventory(1, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts),
-            null);
+    Deployment deployment = Deployment.create(directory, createInventory(hosts), null);
     authority = Deployment.readAuthority(directory, deployment.getGroupDescriptor(0));
     placements = new CellPlacements(deployment, 0);
     Placement first = placements.getPlacement();
@@ -143,14 +141,94 @@ class CellPlacementsTest {
 
   @Test
   void keepsEarlierChangeOfAnotherDirectory() throws IOException {
-    List<InetSocketAddress> hosts = new ArrayList<>(replicas.placement.hosts());
-    hosts.set(6, InetSocketAddress.createUnresolved(hosts.get(6).getHostString() + "0", BASE_PORT));
+    List<InetSocketAddress> hosts = changeAddress(replicas.placement.hosts(), 6);
     commitOtherChange(replicas.placement.withHosts(hosts));
 
     publishOwnAddition(() -> {});
 
     assertThat(replicas.placement.assignments()).containsExactly(OWN_ADDITION);
     assertThat(replicas.placement.hosts()).isEqualTo(hosts);
+  }
+
+  @Test
+  void delayedAssignmentOfASubstationKeepsAnAddressChange() throws IOException {
+    Placement base = placements.fetchPlacement();
+    SubstationAssignment substation = new SubstationAssignment(7, 0);
+    List<InetSocketAddress> hosts = changeAddress(base.hosts(), 6);
+    commitCurrentChange(base.withHosts(hosts));
+
+    placements.publishPlacement(base.withSubstation(substation));
+
+    assertThat(replicas.placement.substations()).containsExactly(substation);
+    assertThat(replicas.placement.hosts()).isEqualTo(hosts);
+  }
+
+  @Test
+  void changeThatIsDelayedAfterItsReadKeepsAnAddressChange() throws IOException {
+    List<InetSocketAddress> hosts = changeAddress(replicas.placement.hosts(), 6);
+
+    publishOwnAddition(() -> commitCurrentChange(replicas.placement.withHosts(hosts)));
+
+    assertThat(replicas.placement.assignments()).containsExactly(OWN_ADDITION);
+    assertThat(replicas.placement.hosts()).isEqualTo(hosts);
+  }
+
+  @Test
+  void delayedRotationSupersedesNoAddressChange() throws IOException {
+    Placement base = replicas.placement;
+    AtomicLong answerTimeMillis = new AtomicLong(Long.MAX_VALUE);
+    replicas.beforeAnswer = () -> answerTimeMillis.accumulateAndGet(waitForNextMilli(), Math::min);
+
+    Placement rotated = rotateKey(directory, "host-3").getPlacement();
+
+    Placement changed =
+        base.withHosts(changeAddress(base.hosts(), 6))
+            .signVersion(authority, answerTimeMillis.get());
+    assertThat(rotated.supersedes(changed)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedAddressChangeKeepsAnotherChange(boolean addsGroup) throws IOException {
+    Placement base = replicas.placement;
+    long readTimeMillis = System.currentTimeMillis();
+    Placement other =
+        addsGroup
+            ? base.withAssignment(OTHER_ADDITION)
+            : base.withHosts(changeAddress(base.hosts(), 5));
+    commitCurrentChange(other);
+
+    changeAddressInDirectory(readTimeMillis).publishAddresses(base);
+
+    assertThat(replicas.placement.hosts()).isEqualTo(changeAddress(other.hosts(), 6));
+    assertThat(replicas.placement.assignments()).isEqualTo(other.assignments());
+  }
+
+  @Test
+  void addressChangeExceedsAnOfferThatWasSignedBeforeItsCommit() throws IOException {
+    Placement base = replicas.placement;
+    placements = changeAddressInDirectory(System.currentTimeMillis());
+    Placement delayed =
+        base.withAssignment(OTHER_ADDITION).signVersion(authority, waitForNextMilli());
+
+    placements.publishAddresses(base);
+
+    assertThat(replicas.placement.hosts()).isEqualTo(changeAddress(base.hosts(), 6));
+    assertThat(delayed.supersedes(replicas.placement)).isFalse();
+  }
+
+  /** Does what {@code init} does before it sends the new address of slot 6. */
+  private CellPlacements changeAddressInDirectory(long readTimeMillis) throws IOException {
+    List<HostSpec> hosts = new ArrayList<>(Deployment.open(directory).getInventory().hosts());
+    HostSpec host = hosts.get(6);
+    hosts.set(6, new HostSpec(host.name(), 0, host.address() + "0", host.address(), BASE_PORT));
+    return new CellPlacements(
+        Deployment.create(directory, createInventory(hosts), null, readTimeMillis, line -> {}), 0);
+  }
+
+  private static Inventory createInventory(List<HostSpec> hosts) {
+    Inventory local = Inventory.createLocal(1, BASE_PORT);
+    return new Inventory(1, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts);
   }
 
   @Test
@@ -299,6 +377,27 @@ class CellPlacementsTest {
 
   private void commitOtherChange(Placement content) {
     replicas.placement = content.signVersion(authority, content.version() + 1);
+  }
+
+  /** Like {@link #commitOtherChange}, with a version from the clock. */
+  private void commitCurrentChange(Placement content) {
+    replicas.placement = content.signVersion(authority, waitForNextMilli());
+    waitForNextMilli();
+  }
+
+  private static long waitForNextMilli() {
+    long startMillis = System.currentTimeMillis();
+    while (System.currentTimeMillis() <= startMillis) {
+      Thread.onSpinWait();
+    }
+    return startMillis + 1;
+  }
+
+  private static List<InetSocketAddress> changeAddress(List<InetSocketAddress> hosts, int slot) {
+    List<InetSocketAddress> changed = new ArrayList<>(hosts);
+    changed.set(
+        slot, InetSocketAddress.createUnresolved(hosts.get(slot).getHostString() + "0", BASE_PORT));
+    return changed;
   }
 
   private static HostBundle rotateKey(Path fleet, String hostName) throws IOException {
