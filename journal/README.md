@@ -734,6 +734,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A replayed offer of an earlier move stalled the next one](bugs/replayed-offer-stalls-move.md)
 - [A concurrent `client rotate` made a revoked key's commands valid again](bugs/rotation-spans-revocation.md)
 - [A delayed `client rotate` undid another administrator's revocation](bugs/delayed-rotation-undoes-revocation.md)
+- [A restore with new keys hid the points and tags of an assigned substation](bugs/new-deployment-hides-assigned-substation.md)
 - [A delayed command undid another administrator's address change](bugs/delayed-command-undoes-address-change.md)
 - [After a restore into fewer cells, the administrator's commands refused](bugs/restore-keeps-lost-cell.md)
 - [`restore` advised loading new rows into the grid application of 0.4.0](bugs/restore-advises-downgrade.md)

@@ -10,7 +10,7 @@ Independent testers (models) reported these from reading, or saw them once.
 | `group add` publishes a wormhole's key before its host has it. | [Fixed](bugs/repeated-client-add-omits-assignment.md), also for [`group move`](bugs/move-publishes-wormhole-key.md). |
 | A revoked administrator's bundle can plant revocations on a host. | [Fixed](bugs/format-after-rotation-loses-revocations.md). |
 | `--finish` retires the administrator's key if the clock was behind at step 1. | [Fixed](bugs/finish-locks-out-current-bundle.md). Not run with such a clock. |
-| `restore` does not refuse a deployment without the substations' assignments. | The manual was wrong: they can follow the restore, and it now says so. |
+| `restore` does not refuse a deployment without the substations' assignments. | [Fixed](bugs/new-deployment-hides-assigned-substation.md). At first only the manual was changed, since they could follow the restore. |
 | A restore with new keys lowers `getCredentialGeneration`. | No bug in the grid application, from reading: all earlier commands have expired, and `CommandIssuers` compares for equality. The manual now tells applications to do the same. |
 | A cursor of 0.1.0 that is unused since the upgrade is refused after a restore. | It has no log index, so `GroupLog.isInherited` cannot tell whether the backup holds its event. Accepting it could skip events. |
 | `client rotate` of a console whose groups have different generations stops its waiting commands. | [Fixed](bugs/rotation-stops-console-commands.md). |

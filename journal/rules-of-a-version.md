@@ -17,4 +17,4 @@ The entry also holds the digest of the jar without it, which is the version that
 **Cost.** The old rules stay in the code, beside the new ones. A security fix among them takes effect only with the rollout.
 
 **Tests.** `ImageStoreTest`. `ReleasedDataIT` starts killed cells of 0.4.0, one of them in a move and one with an extension, rolls the present image out, and restores that release's backups.
-It does not open the fixture's spool or event id, and no test runs old and new replicas side by side under load.
+It continues the fixture's event id, and finds the spool's command and values. No test runs old and new replicas side by side under load.

@@ -3,16 +3,22 @@ package io.gridcast.cli;
 import static io.gridcast.cli.UpgradeIT.findBasePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
+import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.upgrade.ReleaseFixture;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,15 +37,19 @@ class ApplicationUpgradeIT {
 
   @ParameterizedTest
   @EnumSource
-  void devUpgradesACellWithAnOperatorsApplication(ReleaseFixture fixture) throws Exception {
+  void devRunsAnOperatorsApplicationOnlyAfterAnAcceptedReplay(ReleaseFixture fixture)
+      throws Exception {
     fixture.unpackInto(scratch, "permits");
     Object[] startDev = {"dev", "--dir", "permits", "--base-port", findBasePort(1)};
-    assertThat(startWithReplicasJvm(startDev).waitForExit().errors()).contains("--accept-replay");
-    assertThat(
-            startWithReplicasJvm("upgrade", "--dir", "permits", "--accept-replay")
-                .waitForExit()
-                .exitCode())
-        .isZero();
+    Map<Path, Digest> releasedState = computeStateDigests("permits");
+
+    Outcome refusal = startWithReplicasJvm(startDev).waitForExit();
+
+    assertThat(refusal.exitCode()).as(refusal.toString()).isEqualTo(2);
+    assertThat(refusal.errors()).contains("--accept-replay");
+    assertThat(refusal.output()).isEmpty();
+    assertThat(computeStateDigests("permits")).containsAllEntriesOf(releasedState);
+    upgradeWithReplay("permits");
     try (Run dev = startWithReplicasJvm(startDev);
         ClientRuntime runtime = ClientRuntime.start()) {
       dev.waitUntilReady();
@@ -59,10 +69,7 @@ class ApplicationUpgradeIT {
   @Test
   void eachGroupKeepsItsResultsInAnUnfinishedRollout() throws Exception {
     ReleaseFixture.V0_2_0.unpackInto(scratch, "rollout");
-    assertThat(
-            startWithReplicasJvm("upgrade", "--dir", "rollout", "--accept-replay")
-                .waitForExit()
-                .errors())
+    assertThat(upgradeWithReplay("rollout").errors())
         .contains("groups with different applications");
     try (Run dev =
             gridcast.startCommand("dev", "--dir", "rollout", "--base-port", findBasePort(2));
@@ -75,6 +82,27 @@ class ApplicationUpgradeIT {
           .map(value -> new String(value, StandardCharsets.UTF_8))
           .containsExactly("b:aabb", "b:aaaa");
     }
+  }
+
+  private Outcome upgradeWithReplay(String name) throws Exception {
+    Outcome outcome =
+        startWithReplicasJvm("upgrade", "--dir", name, "--accept-replay").waitForExit();
+    assertThat(outcome.exitCode()).as(outcome.toString()).isZero();
+    return outcome;
+  }
+
+  /** Returns the digest of each file in the hosts' state directories. */
+  private Map<Path, Digest> computeStateDigests(String name) throws IOException {
+    Map<Path, Digest> digests = new TreeMap<>();
+    for (Path host : FileTrees.listDirectory(scratch.resolve(name).resolve("hosts"))) {
+      for (Path path : FileTrees.listTree(host.resolve("state"))) {
+        if (Files.isRegularFile(path)) {
+          digests.put(path, Digest.compute(Files.readAllBytes(path)));
+        }
+      }
+    }
+    assertThat(digests).isNotEmpty();
+    return digests;
   }
 
   private Run startWithReplicasJvm(Object... arguments) throws IOException {

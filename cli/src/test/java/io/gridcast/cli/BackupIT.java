@@ -1,12 +1,21 @@
 package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.cli.CommandKiller.Breakpoint;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
+import io.gridcast.cli.grid.CommandRun;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.RevokedException;
 import io.gridcast.host.Ports;
+import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.storage.backup.ShardRestore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Backs 2 groups of one shard up, and restores them into 2 shards with new keys. */
 class BackupIT {
+  /** It is in group 1, and its default is group 0. */
+  private static final int ASSIGNED_SUBSTATION = 100;
+
   @TempDir Path scratch;
   private Installation gridcast;
   private Path backup;
@@ -45,11 +57,16 @@ class BackupIT {
       flipFirstBitOfGroup1();
       assertRefused("is damaged: file=state-1-", restore);
       flipFirstBitOfGroup1();
+      assignSubstationAfterRefusal(cell, restore);
+      CommandKiller.suspendCommand(
+              gridcast, new Breakpoint(ShardRestore.class, "findFile", 1), restore)
+          .close();
 
       assertThat(gridcast.getOutput(restore)).startsWith("restored groups=2 already_restored=0");
 
       assertThat(readPoint(cell, 0)).isEqualTo(10);
       assertThat(readPoint(cell, 1)).isEqualTo(12);
+      assertThat(readPoint(cell, ASSIGNED_SUBSTATION)).isEqualTo(13);
       gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 20);
       assertThat(gridcast.getOutput(restore)).startsWith("restored groups=0 already_restored=2");
       assertThat(readPoint(cell, 0)).isEqualTo(20);
@@ -57,10 +74,33 @@ class BackupIT {
     }
   }
 
+  /** The substation first has a bundle for its default group, as if the inventory included it. */
+  private void assignSubstationAfterRefusal(Path cell, Object[] restore) throws Exception {
+    runClientCommand(cell, "add --substation " + ASSIGNED_SUBSTATION);
+    ClientBundle earlier =
+        Deployment.open(cell).getClientBundle(ClientId.ofSubstation(ASSIGNED_SUBSTATION));
+    assertRefused("--substation " + ASSIGNED_SUBSTATION + " --groups 1", restore);
+
+    runClientCommand(cell, "add --groups 1 --substation " + ASSIGNED_SUBSTATION);
+
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      assertThatThrownBy(() -> runtime.connect(earlier, 0).query(new byte[1]).join())
+          .hasCauseInstanceOf(RevokedException.class);
+    }
+  }
+
+  private static void runClientCommand(Path cell, String command) throws Exception {
+    new CommandRun("client " + command, "--dir", cell.toString()).expectExitCode(0);
+  }
+
   /** Returns the digest. */
   private String writeBackup(Path cell) throws Exception {
     gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 10);
     gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", 11);
+    runClientCommand(cell, "add --groups 1 --substation " + ASSIGNED_SUBSTATION);
+    gridcast.getOutput("publish", "--dir", cell, "--substation", ASSIGNED_SUBSTATION, "point", 13);
+    assertRefused(
+        "holds its data", "client", "add", "--dir", cell, "--substation", 0, "--groups", 1);
     gridcast.getOutput("client", "revoke", "--dir", cell, "--substation", 0);
     assertRefused("neither a backup nor an empty", "backup", "--dir", cell, "--out", cell);
     gridcast.getOutput("backup", "--dir", cell, "--out", backup);

@@ -8,7 +8,6 @@ import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.storage.backup.BackupIndex;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,9 +42,9 @@ class LostCellIT {
         gridcast.startCommand(
             "dev", "--dir", fleet, "--groups", 2, "--shards", 1, "--rebuild-interval", 0);
     dev.waitUntilReady();
-    gridcast.getOutput("backup", "--dir", fleet, "--out", backup);
-    replaceHistoryIdOfGroup1();
     Provisioner.open(Deployment.open(fleet)).announceCell(1);
+    gridcast.getOutput("backup", "--dir", fleet, "--out", backup, "--groups", "0,1");
+    replaceHistoryIdOfGroup1();
     restoreBackup(
         Files.copy(
             fleet.resolve("clients/administrator-0.bundle"), scratch.resolve("copy.bundle")));
@@ -58,7 +57,6 @@ class LostCellIT {
 
   @Test
   @Order(1)
-  @ExpectedFailure("restore-keeps-lost-cell")
   void addsClientAfterRestoreWithCopiedBundle() throws Exception {
     assertClientIsAdded();
   }
@@ -69,6 +67,17 @@ class LostCellIT {
     restoreBackup(fleet);
 
     assertClientIsAdded();
+  }
+
+  @Test
+  @Order(3)
+  void repeatedRestoreKeepsTheMarkerOfACellThatWasAddedAgain() throws Exception {
+    Provisioner.open(Deployment.open(fleet)).announceCell(1);
+
+    restoreBackup(scratch.resolve("copy.bundle"));
+
+    assertThat(gridcast.runCommand("client", "list", "--dir", fleet).errors())
+        .contains("lacks cell=1");
   }
 
   private static void assertClientIsAdded() throws Exception {

@@ -12,6 +12,9 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.gateway.process.DirectorySpool;
+import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
 import io.gridcast.host.Ports;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.upgrade.ReleaseFixture;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ReleasedDataIT {
   /** Heartbeats are lines too, so this bounds the wait. */
   private static final int MAX_STREAM_LINES = 200;
+
+  /** The last values of points 100 and 111 in the bytes of the spool's log. */
+  private static final List<Double> SPOOLED_VALUES = List.of(109.71, 176.5);
 
   @TempDir Path scratch;
   private Installation gridcast;
@@ -94,13 +101,36 @@ class ReleasedDataIT {
     }
   }
 
-  /** The release's gateway was stopped while its group was paused. */
+  /** The release's gateway had executed a command, and was stopped while its group was paused. */
   private void assertSpoolOpens() throws Exception {
     Path directory = FileTrees.listDirectory(scratch.resolve("grid/spool")).get(0);
     DirectorySpool spool = new DirectorySpool(directory, line -> {});
     spool.reserveSpace(); // Verifies each entry of the journal of commands.
-    assertThat(spool.readLogs()).singleElement().matches(log -> !log.records().isEmpty());
+    assertThat(spool.readLogs()).singleElement().matches(log -> log.records().size() == 15);
 
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      GridClient console =
+          new GridClient(
+              runtime.connect(
+                  ClientBundle.read(scratch.resolve("grid/clients/console-0.bundle")), 1));
+      assertThat(spool.containsCommand(console.readCommand(5, 1).join().orElseThrow().issued()))
+          .isTrue();
+      assertThat(readSpooledPoints(console)).doesNotContainAnyElementsOf(SPOOLED_VALUES);
+
+      submitSpooledLog(spool);
+
+      assertThat(readSpooledPoints(console)).isEqualTo(SPOOLED_VALUES);
+    }
+  }
+
+  private static List<Double> readSpooledPoints(GridClient console) {
+    return IntStream.of(100, 111)
+        .mapToObj(point -> console.readPoint(5, PointId.ofNumber(point)).join().orElseThrow())
+        .map(PointState::value)
+        .toList();
+  }
+
+  private void submitSpooledLog(DirectorySpool spool) throws Exception {
     String outstation = "127.0.0.1:" + Ports.findFreeRange(1);
     String command = "gateway --dir grid --substation 5 --time-tagged-commands --outstation ";
     try (Run gateway = gridcast.startCommand((Object[]) (command + outstation).split(" ", -1))) {

@@ -6,7 +6,6 @@ import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.provisioning.backup.Restore;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
-import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,13 +88,11 @@ public final class RestoreCommand extends OperatorCommand {
       administrator = directory.renewAdministratorBundle(this::printNote);
     }
     int restoredCount = restore.restoreGroups(administrator, changesApplication, this::printNote);
-    if (restore.countSourceCells() > 1 && Deployment.isDeployment(directory.getDirectory())) {
-      DirectoryLock lock = directory.lockDeployment(this::printNote);
-      try (lock) {
-        Provisioner.open(directory.openDeployment())
-            .retireLostCells(groups, restore.countSourceCells());
-      }
-    }
+    restore.retireLostCells(
+        administrator,
+        Deployment.isDeployment(directory.getDirectory())
+            ? directory.openDeployment().getInventory()
+            : null);
     printFormatted(
         "restored groups=%d already_restored=%d digest=%s",
         restoredCount, groupCount - restoredCount, digest);

@@ -157,6 +157,10 @@ final class AdministratorSession implements TransferPort, AutoCloseable {
     workers.shutdown();
   }
 
+  CompletableFuture<TransferPort.Answer> callGroup(int group, TransferOrder order) {
+    return callGroup(group, order, MAX_ATTEMPTS);
+  }
+
   private CompletableFuture<TransferPort.Answer> callGroup(
       int group, TransferOrder order, int attemptCount) {
     CompletableFuture<TransferPort.Answer> first = new CompletableFuture<>();

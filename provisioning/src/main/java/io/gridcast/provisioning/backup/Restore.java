@@ -3,10 +3,13 @@ package io.gridcast.provisioning.backup;
 import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferPort;
+import io.gridcast.provisioning.bundle.RosterMarkers;
+import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.execution.SnapshotRows;
 import io.gridcast.replica.execution.SnapshotValidator;
 import io.gridcast.storage.FileSystemDisk;
@@ -17,12 +20,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Loads a backup into the empty groups of a running deployment. */
 public final class Restore {
@@ -53,9 +58,30 @@ public final class Restore {
     return snapshots.size();
   }
 
-  /** Returns at least how many cells the selected groups were in. Each has a history of its own. */
-  public int countSourceCells() {
-    return (int) snapshots.values().stream().map(GroupSnapshot::historyId).distinct().count();
+  /**
+   * Ends the commands' demand for cells that the deployment lacks, if the restored groups come from
+   * all cells of the backup. After a restore from fewer, another cell may still run.
+   *
+   * @param inventory null if {@code administrator} is a copied bundle
+   */
+  public void retireLostCells(ClientBundle administrator, @Nullable Inventory inventory)
+      throws IOException {
+    GroupSnapshot newest =
+        Collections.max(
+            snapshots.values(), Comparator.comparingLong(GroupSnapshot::timestampMicros));
+    int sourceCellCount = LostCells.countSourceCells(snapshots.values(), administrator);
+    if (sourceCellCount > 1 && hasSameAuthority(newest, administrator)) { // New keys void markers.
+      List<RosterEntry> roster = readRows(newest, SnapshotRows::listRoster);
+      if (RosterMarkers.listOccupiedCells(roster).size() <= sourceCellCount) {
+        LostCells.retireCells(roster, administrator, inventory);
+      }
+    }
+  }
+
+  private static boolean hasSameAuthority(GroupSnapshot snapshot, ClientBundle administrator) {
+    return snapshot
+        .authorityKey()
+        .equals(administrator.getGroup(snapshot.group()).descriptor().authorityKey());
   }
 
   public BackupIndex getIndex() {
@@ -112,16 +138,22 @@ public final class Restore {
       replies.values().removeIf(reply -> reply.result().isAdopted());
       checkVersions(replies, changesApplication, log);
       List<AdministratorSession.ShardGroups> shards = AdministratorSession.listShards(replies);
+      RestoredSubstations substations =
+          new RestoredSubstations(
+              index.groupCount(),
+              replies.values().stream().map(TransferPort.Reply::placement).toList());
       // Only one shard's files are open at a time. Opening the first one's verifies them.
       for (AdministratorSession.ShardGroups shard : shards.stream().skip(1).toList()) {
         log.accept("shard=" + shard.shard() + ": verifying the backup");
         for (int group : shard.groups()) {
-          openCheckedFiles(group, administrator).close();
+          try (OfflineCheckpoint files = openCheckedFiles(group, administrator)) {
+            substations.addSnapshot(group, files::forEachRow);
+          }
         }
       }
       for (AdministratorSession.ShardGroups shard : shards) {
         log.accept("shard=" + shard.shard() + ": reading the backup");
-        restoreShard(session, shard, administrator);
+        restoreShard(session, shard, administrator, substations);
       }
       return replies.size();
     }
@@ -193,7 +225,7 @@ public final class Restore {
     GroupSnapshot snapshot = getSnapshot(group);
     GroupAccess access = administrator.getGroup(group);
     OfflineCheckpoint files = directory.openFiles(snapshot);
-    if (snapshot.authorityKey().equals(access.descriptor().authorityKey())
+    if (hasSameAuthority(snapshot, administrator)
         && SnapshotRows.readGeneration(files::forEachRow, administrator.getClient())
             > access.credential().generation()) {
       files.close();
@@ -208,14 +240,17 @@ public final class Restore {
   private void restoreShard(
       AdministratorSession session,
       AdministratorSession.ShardGroups shard,
-      ClientBundle administrator)
+      ClientBundle administrator,
+      RestoredSubstations substations)
       throws IOException {
     List<ShardRestore.Source> sources = new ArrayList<>();
     try {
       for (int group : shard.groups()) {
-        sources.add(
-            new ShardRestore.Source(getSnapshot(group), openCheckedFiles(group, administrator)));
+        OfflineCheckpoint files = openCheckedFiles(group, administrator);
+        sources.add(new ShardRestore.Source(getSnapshot(group), files));
+        substations.addSnapshot(group, files::forEachRow);
       }
+      substations.checkGroups();
       session.runTransfer(
           shard,
           FileSystemDisk.openReadOnly(path),

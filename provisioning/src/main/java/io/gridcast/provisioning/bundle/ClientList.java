@@ -9,7 +9,6 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.ConfigurationException;
-import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +34,17 @@ public final class ClientList {
         entries.computeIfAbsent(entry.client(), client -> new TreeMap<>()).put(group, entry);
       }
     }
+    // An assigned substation may have been issued a bundle for its default group before.
+    deployment.getInventory().placements().values().stream()
+        .flatMap(placement -> placement.substations().stream())
+        .forEach(
+            assigned ->
+                entries.computeIfPresent(
+                    ClientId.ofSubstation(assigned.substation()),
+                    (client, byGroup) -> {
+                      byGroup.keySet().retainAll(Set.of(assigned.group()));
+                      return byGroup.isEmpty() ? null : byGroup;
+                    }));
   }
 
   /** Returns the substations and then the consoles, revoked ones included. */
@@ -234,31 +244,13 @@ public final class ClientList {
         entries.values().stream().flatMap(byGroup -> byGroup.values().stream()).toList());
   }
 
-  /**
-   * Returns the greatest marker of {@code cell} if that says {@code isOccupied}, or a greater one.
-   */
-  RosterEntry createCellMarker(int cell, boolean isOccupied) {
+  /** Returns the greatest marker of {@code cell} if that says it has groups, or a greater one. */
+  RosterEntry createCellMarker(int cell) {
     ClientId id = RosterMarkers.createCellMarker(cell).client();
     RosterEntry greatest = findMarker(id);
-    return greatest != null && greatest.isProvisioned() == isOccupied
+    return greatest != null && greatest.isProvisioned()
         ? greatest
-        : new RosterEntry(id, getRosterGeneration(id) + 1, isOccupied);
-  }
-
-  /**
-   * Returns markers for the occupied cells that have no groups here. A restore from fewer than all
-   * occupied cells gets none, since the directory may just be an old copy.
-   */
-  List<RosterEntry> listCellRetirements(int sourceCellCount) {
-    Inventory inventory = deployment.getInventory();
-    Set<Integer> cells = listOccupiedCells();
-    return cells.size() > sourceCellCount
-        ? List.of()
-        : cells.stream()
-            .filter(
-                cell -> cell >= inventory.getCellCount() || inventory.getCellGroups(cell).isEmpty())
-            .map(cell -> createCellMarker(cell, false))
-            .toList();
+        : new RosterEntry(id, getRosterGeneration(id) + 1, true);
   }
 
   private @Nullable RosterEntry findMarker(ClientId id) {

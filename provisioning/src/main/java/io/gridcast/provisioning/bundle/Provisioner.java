@@ -125,23 +125,7 @@ public final class Provisioner {
 
   /** Tells all groups that {@code cell} gets groups, so that a copy without it is refused. */
   public void announceCell(int cell) throws IOException {
-    announceMarkers(List.of(new ClientList(deployment).createCellMarker(cell, true)));
-  }
-
-  /**
-   * Withdraws the markers of cells that the deployment lacks, if {@code restoredGroups} have
-   * brought them from a backup of {@code sourceCellCount} cells, and so replace those cells.
-   */
-  public void retireLostCells(List<Integer> restoredGroups, int sourceCellCount)
-      throws IOException {
-    fetchRosters(restoredGroups);
-    List<RosterEntry> markers = new ClientList(deployment).listCellRetirements(sourceCellCount);
-    if (!markers.isEmpty()) {
-      announceMarkers(markers);
-    }
-  }
-
-  private void announceMarkers(List<RosterEntry> markers) throws IOException {
+    List<RosterEntry> markers = List.of(new ClientList(deployment).createCellMarker(cell));
     for (int group : listGroups()) {
       deployment.addRosterEntries(group, markers);
     }
@@ -167,6 +151,8 @@ public final class Provisioner {
           .findBundle(client)
           .ifPresent(bundle -> bundle.groups().forEach(access -> groups.add(access.getGroup())));
     }
+    // A substation may have been assigned another group since.
+    groups.retainAll(deployment.getInventory().listPossibleGroups(client));
     return groups;
   }
 
@@ -352,7 +338,7 @@ public final class Provisioner {
   /** Returns the client's entry for each group. Unlike its bundle, these are never given away. */
   private Map<Integer, RosterEntry> findEntries(ClientId client) throws IOException {
     Map<Integer, RosterEntry> entries = new TreeMap<>();
-    for (int group = 0; group < deployment.getInventory().groupCount(); group++) {
+    for (int group : deployment.getInventory().listPossibleGroups(client)) {
       RosterEntry entry = deployment.getRosterStore(group).readEntries().get(client);
       if (entry != null) {
         entries.put(group, entry);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * Roster entries that record what every copy of the administrator's directory must know. Like
@@ -90,6 +91,20 @@ public final class RosterMarkers {
                     move.group(), move.phase() == GroupAssignment.Phase.COMPLETE ? 1 : 2));
     return Collections.min(
         groups, Comparator.comparing(group -> pauseRisks.getOrDefault(group, 0)));
+  }
+
+  /** Returns the markers that withdraw those of one roster's cells that no longer have groups. */
+  public static List<RosterEntry> listCellRetirements(
+      Collection<RosterEntry> roster, IntPredicate hasGroups) {
+    List<ClientId> lostIds =
+        listOccupiedCells(roster).stream()
+            .filter(cell -> !hasGroups.test(cell))
+            .map(cell -> createCellMarker(cell).client())
+            .toList();
+    return roster.stream()
+        .filter(entry -> lostIds.contains(entry.client()))
+        .map(entry -> new RosterEntry(entry.client(), entry.generation() + 1, false))
+        .toList();
   }
 
   /** Returns whether {@code client} is a console with a read-only marker of its own. */

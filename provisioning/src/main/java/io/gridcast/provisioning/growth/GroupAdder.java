@@ -2,9 +2,11 @@ package io.gridcast.provisioning.growth;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
+import io.gridcast.provisioning.backup.EmptyGroups;
 import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
@@ -104,8 +106,7 @@ public final class GroupAdder {
   }
 
   /**
-   * Gives a substation that never had a bundle its one requested group, if any, and reopens the
-   * deployment.
+   * Gives a substation without data its one requested group, if any, and reopens the deployment.
    */
   public static Deployment assignSubstation(
       Deployment stored, ClientId substation, List<Integer> groups) throws IOException {
@@ -126,16 +127,7 @@ public final class GroupAdder {
     if (presentGroup == group) {
       return deployment;
     }
-    Provisioner.open(deployment).fetchEntries(substation);
-    if (presentGroup != substation.index() % deployment.getInventory().initialGroupCount()
-        || deployment.getRosterStore(presentGroup).readEntries().containsKey(substation)) {
-      throw new ConfigurationException(
-          substation
-              + " is in group="
-              + presentGroup
-              + ", which holds its data, and cannot change to group="
-              + group);
-    }
+    withdrawFromPresentGroup(deployment, substation, presentGroup, group);
     GroupCounts.publishGroupCount(deployment); // The group's addition may have been interrupted.
     CellPlacements placements =
         new CellPlacements(Deployment.open(deployment.getDirectory()), cell);
@@ -144,6 +136,29 @@ public final class GroupAdder {
             .getPlacement()
             .withSubstation(new SubstationAssignment(substation.index(), group)));
     return Deployment.open(deployment.getDirectory());
+  }
+
+  /** Before a restore, {@code init} may have given the substation a bundle for an empty group. */
+  private static void withdrawFromPresentGroup(
+      Deployment deployment, ClientId substation, int presentGroup, int group) throws IOException {
+    String refusal =
+        "%s is in group=%s, which holds its data, and cannot change to group=%s"
+            .formatted(substation, presentGroup, group);
+    if (presentGroup != substation.index() % deployment.getInventory().initialGroupCount()) {
+      throw new ConfigurationException(refusal);
+    }
+    Provisioner provisioner = Provisioner.open(deployment);
+    provisioner.fetchEntries(substation);
+    if (deployment.getRosterStore(presentGroup).readEntries().containsKey(substation)) {
+      ClientBundle administrator = deployment.getClientBundle(Provisioner.ADMINISTRATOR);
+      if (!EmptyGroups.isEmpty(administrator, presentGroup)) {
+        throw new ConfigurationException(refusal);
+      }
+      provisioner.revokeClient(substation);
+      if (!EmptyGroups.isEmpty(administrator, presentGroup)) {
+        throw new ConfigurationException(refusal + "; its bundle is revoked, so add it again");
+      }
+    }
   }
 
   /** A host would not start again with a placement whose rebuilds miss their deadline. */

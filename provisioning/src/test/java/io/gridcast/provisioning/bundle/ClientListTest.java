@@ -248,12 +248,13 @@ class ClientListTest {
   @Test
   void restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell() throws IOException {
     deployment.addRosterEntries(0, List.of(RosterMarkers.createCellMarker(1)));
-    assertThat(new ClientList(deployment).listCellRetirements(1)).isEmpty();
+    List<RosterEntry> roster = List.copyOf(deployment.getRosterStore(0).readEntries().values());
+    assertThat(RosterMarkers.listCellRetirements(roster, cell -> cell < 2)).isEmpty();
 
-    deployment.addRosterEntries(1, new ClientList(deployment).listCellRetirements(2));
+    deployment.addRosterEntries(1, RosterMarkers.listCellRetirements(roster, cell -> cell < 1));
     assertThat(new ClientList(deployment).listOccupiedCells()).containsExactly(0);
 
-    deployment.addRosterEntries(2, List.of(new ClientList(deployment).createCellMarker(1, true)));
+    deployment.addRosterEntries(2, List.of(new ClientList(deployment).createCellMarker(1)));
     assertThat(new ClientList(deployment).listOccupiedCells()).containsExactly(0, 1);
   }
 

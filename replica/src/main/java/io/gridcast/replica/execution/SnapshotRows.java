@@ -2,7 +2,10 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
+import io.gridcast.protocol.RosterEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,14 +34,32 @@ public final class SnapshotRows {
     return generation.get();
   }
 
+  public static List<RosterEntry> listRoster(SnapshotValidator.Rows rows) {
+    List<RosterEntry> entries = new ArrayList<>();
+    byte[] firstKey = {StateKeys.ROSTER};
+    rows.forEachRow(
+        firstKey,
+        StateKeys.getSectionEnd(firstKey),
+        (key, value) ->
+            entries.add(Roster.readEntry(new Decoder(value), AdoptedRows.decodeClient(key))));
+    return entries;
+  }
+
+  /** Returns whether a call of {@code client} has ever changed the size of the state. */
+  public static boolean hasUsage(SnapshotValidator.Rows rows, ClientId client) {
+    byte[] key = StateKeys.getUsageKey(client);
+    return hasRow(rows, key, Arrays.copyOf(key, key.length + 1));
+  }
+
   /** Returns whether the application has a row with {@code fromKey <= key < toKey}. */
   public static boolean hasApplicationRow(
       SnapshotValidator.Rows rows, byte[] fromKey, byte[] toKey) {
+    return hasRow(rows, StateKeys.getApplicationKey(fromKey), StateKeys.getApplicationKey(toKey));
+  }
+
+  private static boolean hasRow(SnapshotValidator.Rows rows, byte[] fromKey, byte[] toKey) {
     AtomicBoolean hasRow = new AtomicBoolean();
-    rows.forEachRow(
-        StateKeys.getApplicationKey(fromKey),
-        StateKeys.getApplicationKey(toKey),
-        (key, value) -> hasRow.set(true));
+    rows.forEachRow(fromKey, toKey, (key, value) -> hasRow.set(true));
     return hasRow.get();
   }
 }
