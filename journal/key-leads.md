@@ -25,7 +25,7 @@ Independent testers (models) reported these from reading, or saw them once.
 | After a restore, a missing checkpoint cannot be recovered while the pinned image lacks the backup's version. | No fix is possible: the recovery applies entries, which needs that version's code. The refusal truncates nothing, and a pin ends it: `RolloutScenarioTest.backupOfADroppedVersionIsRecoveredOnceThePinnedImageKeepsIt`. |
 | A hostile replica can withhold its report, and block a truncation until its host is stopped. | No fix is possible: it looks like the only correct holder of the data, cut off. A timeout would [lose that data](log-truncation.md). The command names the host. |
 | After an upgrade from 0.1.0, an unused substation with a reissued and moved bundle has its commands refused until its first message. | No fix is possible: 0.1.0 left the same files as for a revoked one, and [the refusal is the safer error](bugs/upgrade-provisions-revoked-substation.md). |
-| A `Random` of 0.2.0 inside a `SealedObject` is unreadable. | [Open](bugs/serialized-random-of-0.2.0-is-refused.md) since 0.3.0. The row is encrypted, and the JDK creates the stream, so neither the upgrade nor the instrumentation reaches it. |
+| A `Random` of 0.2.0 inside a `SealedObject` is unreadable. | [Fixed](bugs/serialized-random-of-0.2.0-is-refused.md). |
 
 ## What `client add --groups` does to a console's key
 

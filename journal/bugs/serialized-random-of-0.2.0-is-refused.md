@@ -14,7 +14,11 @@ Adding a lenient stream only to the jar that the upgrade converts would have las
 **Fix.** Instrumentation replaces `ObjectInputStream`, also as a superclass, with `RowInputStream`. That accepts any `serialVersionUID` for this one class
 if the fields are equal. No row changes, and the worker knows no old number.
 
-**Cost.** One comparison for each class descriptor. A stream that is constructed by reflection, or inside the JDK as in `SealedObject`, is not replaced.
+`SealedObject`, `SignedObject` and `MarshalledObject` construct their streams inside the JDK. A second pass replaces each call that unwraps them with `WrappedRows.openStream` and `readObject`.
+The read stays in the application's code, since the JDK takes the class loader from the stack. The pass follows the digest of the code, so that the backups of 0.4.0 still match their application.
 
-**Test.** `SerializedRandomTest`. It now reads through instrumented code, as an application does; a plain stream cannot accept two numbers.
-`readsTheSealedRowOfRelease020` is expected to fail.
+**Cost.** One comparison for each class descriptor. `WrappedRows` repeats the JDK's set-up of a cipher. It applies from the next `image build`.
+
+**Limit.** No instrumentation reaches a plain `ObjectInputStream` that is constructed by reflection. The row is intact, and opens once the application constructs the stream with `new`.
+
+**Test.** `SerializedRandomTest`. It reads through instrumented code, as an application does; a plain stream cannot accept two numbers. `readsTheRowOfRelease020ByReflection` is expected to fail.

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.worker.VersionRules;
 import io.gridcast.worker.instrument.Jars;
+import io.gridcast.worker.instrument.WrappedRowCalls;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ public final class ImageRules {
   /** Adds the running release's rules to the jar of a new version. */
   static void addRules(Path jar, Digest codeVersion) throws IOException {
     Map<String, byte[]> entries = Jars.readEntries(jar);
+    WrappedRowCalls.replaceCalls(entries);
     entries.put(
         VersionRules.ENTRY, new VersionRules(VersionRules.LATEST_REVISION, codeVersion).encode());
     Jars.writeEntries(entries, jar);

@@ -1,0 +1,81 @@
+package io.gridcast.worker.instrument;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.gridcast.worker.budget.WrappedRows;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Redirects the calls that unwrap a serialized object to {@link WrappedRows}. It runs after the
+ * instrumentation, whose output identifies the code in the backups of release 0.4.0.
+ */
+public final class WrappedRowCalls {
+  /** The name of the unwrapping methods, by class. */
+  private static final Map<String, String> METHOD_NAMES =
+      Map.of(
+          "javax/crypto/SealedObject",
+          "getObject",
+          "java/security/SignedObject",
+          "getObject",
+          "java/rmi/MarshalledObject",
+          "get");
+
+  private WrappedRowCalls() {}
+
+  /** Changes only the classes in {@code entries} that have such a call. */
+  public static void replaceCalls(Map<String, byte[]> entries) {
+    List<Map.Entry<String, byte[]>> classFiles =
+        entries.entrySet().stream().filter(entry -> entry.getKey().endsWith(".class")).toList();
+    if (classFiles.stream()
+        .map(entry -> new String(entry.getValue(), ISO_8859_1))
+        .noneMatch(content -> METHOD_NAMES.keySet().stream().anyMatch(content::contains))) {
+      return;
+    }
+    JarClasses classes = new JarClasses();
+    classFiles.forEach(entry -> classes.addClass(entry.getValue()));
+    classFiles.forEach(entry -> entry.setValue(convertClass(entry.getValue(), classes)));
+  }
+
+  private static byte[] convertClass(byte[] classFile, JarClasses classes) {
+    ClassNode type = new ClassNode();
+    new ClassReader(classFile).accept(type, 0);
+    boolean isChanged = false;
+    for (MethodNode method : type.methods) {
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (instruction instanceof MethodInsnNode call && METHOD_NAMES.containsValue(call.name)) {
+          isChanged |= replaceCall(method, call, classes);
+        }
+      }
+    }
+    if (!isChanged) {
+      return classFile;
+    }
+    ClassWriter writer = new ClassWriter(0); // The stack's depth stays.
+    type.accept(writer);
+    return writer.toByteArray();
+  }
+
+  private static boolean replaceCall(MethodNode method, MethodInsnNode call, JarClasses classes) {
+    ExternalMethod target = classes.findExternalMethod(call.owner, call.name, call.desc);
+    if (target == null || !call.name.equals(METHOD_NAMES.get(target.owner()))) {
+      return false;
+    }
+    String stream = "java/io/ObjectInputStream";
+    String parameters = call.desc.substring(1, call.desc.indexOf(')'));
+    String descriptor = "(L" + target.owner() + ";" + parameters + ")L" + stream + ";";
+    method.instructions.insertBefore(
+        call, Instructions.callStatic(WrappedRows.class, "openStream", descriptor));
+    method.instructions.set(
+        call,
+        new MethodInsnNode(Opcodes.INVOKEVIRTUAL, stream, "readObject", "()Ljava/lang/Object;"));
+    return true;
+  }
+}
