@@ -16,6 +16,7 @@ marker is a register that only rises. It is signed, replicated, kept through a f
 | --- | --- | --- |
 | one for each cell with groups, but cell 0 | 1, or more after [a restore without the cell](bugs/restore-keeps-lost-cell.md) | has groups |
 | one for each group | the highest that a rotation has issued | |
+| one for each [changed client count](bugs/init-keeps-removed-console.md) of the inventory | the number of the change, and the count | |
 | one for each added console | that of the key which the last `client add` issued | read-only |
 | two for each rotated console | the range of generations that prove a new key. A revocation raises its start. | |
 

@@ -172,7 +172,6 @@ public final class ClientCommand {
       Set<Integer> announcedGroups = new TreeSet<>();
       if ((!provisionedGroups.isEmpty() && !keepsKey) || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
-        // The revocation has fetched the rosters again.
         isReadOnly |= requestedReadOnly == null && new ClientList(deployment).isReadOnly(client);
         printNote("the earlier bundle of " + client + " is revoked");
       } else if (provisionedGroups.isEmpty()) {

@@ -90,13 +90,18 @@ public final class InitCommand extends OperatorCommand {
     for (Map.Entry<Integer, Placement> entry : existing.getInventory().placements().entrySet()) {
       int cell = entry.getKey();
       if (!entry.getValue().hosts().equals(inventory.getCellAddresses(cell))) {
+        CellPlacements placements = new CellPlacements(existing, cell);
+        Placement running;
         try {
-          cells.put(cell, new CellPlacements(existing, cell).fetchPlacement());
+          running = placements.fetchPlacement();
         } catch (IOException e) {
           printNote(
               "cell=%s did not answer; if it runs, copy cells/%s/placement into the bundle of one of its unchanged hosts"
                   .formatted(cell, cell));
+          continue;
         }
+        placements.checkKeysBeforeAddressChange(running, inventory.getCellAddresses(cell));
+        cells.put(cell, running);
       }
     }
     return cells;

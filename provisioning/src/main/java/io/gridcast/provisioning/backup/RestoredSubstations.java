@@ -27,7 +27,7 @@ final class RestoredSubstations {
   RestoredSubstations(int initialGroupCount, Collection<Placement> placements) {
     this.initialGroupCount = initialGroupCount;
     placements.stream()
-        .flatMap(placement -> placement.substations().stream())
+        .flatMap(placement -> placement.listAssignedSubstations().stream())
         .forEach(assigned -> assignedGroups.put(assigned.substation(), assigned.group()));
   }
 

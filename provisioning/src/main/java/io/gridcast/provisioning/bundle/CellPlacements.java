@@ -12,6 +12,7 @@ import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -158,6 +159,22 @@ public final class CellPlacements {
       }
       LockSupport.parkNanos(KEY_POLL_NANOS); // The files may have been copied a moment ago.
       running = fetchPlacement();
+    }
+  }
+
+  /**
+   * Like {@link #checkKeysArePublished}, before a change to {@code nextHosts}. A host that gets a
+   * new address is restarted, as the replacement of a dead one is, so its key may go with that.
+   */
+  public void checkKeysBeforeAddressChange(Placement running, List<InetSocketAddress> nextHosts)
+      throws IOException {
+    for (int slot = 0; slot < nextHosts.size(); slot++) {
+      if (nextHosts.get(slot).equals(running.hosts().get(slot))
+          && !listWormholeKeys(running)
+              .get(slot)
+              .equals(listWormholeKeys(getPlacement()).get(slot))) {
+        checkKeysArePublished(running);
+      }
     }
   }
 

@@ -36,7 +36,7 @@ public final class ClientList {
     }
     // An assigned substation may have been issued a bundle for its default group before.
     deployment.getInventory().placements().values().stream()
-        .flatMap(placement -> placement.substations().stream())
+        .flatMap(placement -> placement.listAssignedSubstations().stream())
         .forEach(
             assigned ->
                 entries.computeIfPresent(

@@ -46,7 +46,8 @@ final class InventoryClients {
    * gain. Call it before the inventory is replaced, so that an interrupted attempt is repeated.
    */
   void applyChanges(Inventory next) throws IOException {
-    Inventory previous = deployment.getInventory();
+    InventoryCounts counts = new InventoryCounts(deployment, clients, next);
+    Inventory previous = counts.getAppliedInventory();
     Set<ClientId> nextClients = Set.copyOf(next.getClients());
     for (ClientId client : previous.getClients()) {
       if (!nextClients.contains(client)) {
@@ -55,6 +56,7 @@ final class InventoryClients {
         changeGroups(client, previous.getClientGroups(client), next.getClientGroups(client));
       }
     }
+    counts.writeMarkers();
   }
 
   /** Replaces outdated bundles, and creates those of new clients. */

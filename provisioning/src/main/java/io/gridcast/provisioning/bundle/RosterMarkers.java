@@ -125,6 +125,11 @@ public final class RosterMarkers {
     return List.of(new RosterEntry(markerId, revocation.generation() + 1, true), revocation);
   }
 
+  /** See {@link InventoryCounts}. */
+  static ClientId getCountId(int index) {
+    return new ClientId(Role.ADMINISTRATOR, FIRST_CELL_INDEX - 10 - index);
+  }
+
   static ClientId getReadOnlyId(ClientId console) {
     return ConsoleMarkers.getReadOnlyId(console);
   }

@@ -291,6 +291,20 @@ class CellPlacementsTest {
   }
 
   @Test
+  void addressChangePublishesOnlyTheKeyOfItsOwnHost() throws IOException {
+    int slot = rotateKey(directory, "host-3").getSlot();
+    placements = new CellPlacements(Deployment.open(directory), 0);
+    Placement running = placements.fetchPlacement();
+
+    placements.checkKeysBeforeAddressChange(running, changeAddress(running.hosts(), slot));
+
+    assertThatThrownBy(
+            () ->
+                placements.checkKeysBeforeAddressChange(running, changeAddress(running.hosts(), 6)))
+        .hasMessageContaining("first copy");
+  }
+
+  @Test
   void takesALaterKeyOfTheSameHostFromAnotherDirectory(@TempDir Path parent) throws IOException {
     Path copy = parent.resolve("copy");
     FileTrees.copyTree(directory, copy);

@@ -166,6 +166,38 @@ class ClientListTest {
   }
 
   @Test
+  void initInAnOlderCopyRemovesAConsoleThatAnotherCopyHasAdded() throws IOException {
+    Deployment copy = copyDeployment();
+    Inventory raised = INVENTORY.withClients(2, 3, 2);
+    Inventory lowered = INVENTORY.withClients(2, 2, 2);
+    deployment = Deployment.create(directory, raised, null);
+    copyRosters(copy);
+
+    for (Inventory outdated : List.of(INVENTORY, lowered)) {
+      assertThatThrownBy(() -> Deployment.create(copy.getDirectory(), outdated, null))
+          .hasMessageContaining("has applied consoles=3");
+    }
+    Deployment.create(copy.getDirectory(), raised, null);
+    Deployment.create(copy.getDirectory(), lowered, null);
+
+    assertThat(new ClientList(copy).getGenerations(ClientId.ofConsole(1))).isNotEmpty();
+    assertThat(new ClientList(copy).getGenerations(ClientId.ofConsole(2))).isEmpty();
+  }
+
+  @Test
+  void initInAnOlderCopyKeepsAConsoleThatWasRemovedAndAddedAgain() throws IOException {
+    Deployment copy = copyDeployment();
+    Inventory lowered = INVENTORY.withClients(2, 0, 2);
+    deployment = Deployment.create(directory, lowered, null);
+    deployment.issueClientBundle(CONSOLE, List.of(0));
+    copyRosters(copy);
+
+    Deployment.create(copy.getDirectory(), lowered, null);
+
+    assertThat(new ClientList(copy).getGenerations(CONSOLE)).containsOnlyKeys(0);
+  }
+
+  @Test
   void rotationStartRisesOnlyAfterAReplacement() throws IOException {
     ClientId startId = ConsoleMarkers.getRotationStartId(CONSOLE, 1);
     deployment.addRosterEntries(0, List.of(new RosterEntry(CONSOLE, rotateConsole(), true)));
