@@ -737,6 +737,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A restore with new keys hid the points and tags of an assigned substation](bugs/new-deployment-hides-assigned-substation.md)
 - [`init` from an older copy left a removed console valid](bugs/init-keeps-removed-console.md)
 - [An address change published another host's wormhole key](bugs/address-change-publishes-wormhole-key.md)
+- [A new `base_port` for a cell left `fleet` without access to it](bugs/base-port-change-strands-fleet.md)
 - [A delayed command undid another administrator's address change](bugs/delayed-command-undoes-address-change.md)
 - [After a restore into fewer cells, the administrator's commands refused](bugs/restore-keeps-lost-cell.md)
 - [`restore` advised loading new rows into the grid application of 0.4.0](bugs/restore-advises-downgrade.md)

@@ -17,6 +17,8 @@ Independent testers (models) reported these from reading, or saw them once.
 | A rotation that is concurrent with a revocation makes the revoked key's commands valid again. | [Fixed](bugs/rotation-spans-revocation.md). |
 | A delayed `client add --groups` undoes an address change. | [Fixed](bugs/delayed-command-undoes-address-change.md) for every command that signs a placement, and [in the rosters](bugs/delayed-rotation-undoes-revocation.md). |
 | Two administrators add one new client at the same moment, with different options. | Open, from reading. The later bundle counts, as if its command had run alone, so it can lack `--read-only`. If it assigns a substation's group, the other bundle stays valid in the default group. |
+| After one host's `base_port` has changed, the others cannot start until they have the new `inventory.toml`. | [Open](bugs/base-port-change-strands-fleet.md), from reading. |
+| A `restore` that is killed midway cannot be repeated. | No bug. `experiments/finds/operator/killed-restore` killed it 5 times on real hosts, also between two shards, and the repeat restored the rest. `BackupIT` kills it in a transfer. |
 | The refusal of a new backup by groups of 0.4.0 recommends `--change-application`. | [Fixed](bugs/restore-advises-downgrade.md). |
 | A restored cell marker makes a copy of `fleet` from before that cell refuse. | [Fixed](bugs/restore-keeps-lost-cell.md). |
 | The first restart after `key rotate --cell` counts as a reboot. | [Fixed](bugs/restart-after-rotation-counts-as-reboot.md). |

@@ -14,7 +14,7 @@ The assignment of a substation now also asks the other cells again, like [that o
 **Rejected.** Raising the version of the cell's keys with each address: two offline changes would supersede another copy's new wormhole key.
 A version of one above the parent: after a format, clients hold higher ones. A rule in the replicas: hosts and clients of 0.4.0 also adopt placements.
 
-**Cost.** One more exchange for each publication, and two for an address. An `init` that readdresses 4 running hosts of a cell can time out at the second commit, and has to be repeated.
+**Cost.** One more exchange for each publication, and two for an address.
 
 **Limit.** The order relies on the administrators' clocks: a command whose clock is ahead can still undo a change that commits between its read and its offer.
 

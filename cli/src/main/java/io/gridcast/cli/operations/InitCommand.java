@@ -100,6 +100,7 @@ public final class InitCommand extends OperatorCommand {
                   .formatted(cell, cell));
           continue;
         }
+        placements.checkQuorumKeepsAddresses(running, inventory.getCellAddresses(cell));
         placements.checkKeysBeforeAddressChange(running, inventory.getCellAddresses(cell));
         cells.put(cell, running);
       }

@@ -10,6 +10,7 @@ import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -175,6 +176,20 @@ public final class CellPlacements {
               .equals(listWormholeKeys(getPlacement()).get(slot))) {
         checkKeysArePublished(running);
       }
+    }
+  }
+
+  /** Throws unless a quorum keeps its addresses, since the others listen only after a restart. */
+  public void checkQuorumKeepsAddresses(Placement running, List<InetSocketAddress> nextHosts) {
+    long keptCount =
+        IntStream.range(0, nextHosts.size())
+            .filter(slot -> nextHosts.get(slot).equals(running.hosts().get(slot)))
+            .count();
+    if (keptCount < Thresholds.QUORUM) {
+      throw new ConfigurationException(
+          ("nothing was changed, because only hostCount=%s of the running cell=%s would keep their address"
+                  + " and base_port, and it needs %s; change one host at a time")
+              .formatted(keptCount, cell, Thresholds.QUORUM));
     }
   }
 

@@ -305,6 +305,18 @@ class CellPlacementsTest {
   }
 
   @Test
+  void addressChangeLeavesAQuorumItsAddresses() {
+    Placement running = replicas.placement;
+    List<InetSocketAddress> hosts =
+        changeAddress(changeAddress(changeAddress(running.hosts(), 0), 1), 2);
+
+    placements.checkQuorumKeepsAddresses(running, hosts);
+
+    assertThatThrownBy(() -> placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 3)))
+        .hasMessageContaining("change one host at a time");
+  }
+
+  @Test
   void takesALaterKeyOfTheSameHostFromAnotherDirectory(@TempDir Path parent) throws IOException {
     Path copy = parent.resolve("copy");
     FileTrees.copyTree(directory, copy);

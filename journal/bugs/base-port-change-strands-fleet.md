@@ -1,0 +1,17 @@
+# A new `base_port` for a cell left `fleet` without access to it
+
+**Found by** an independent tester (a model): `experiments/finds/operator/base-port-change-strands-fleet`.
+
+**How it showed.** `init` changed the port of all 7 running hosts. It rewrote `fleet` and its bundles, and then failed. `client revoke` no longer reached the cell, and a host with the new inventory did not start.
+
+**Cause.** `init` offers the placement at the new addresses, where a host listens only after its restart.
+
+**Fix.** If the cell answers, `init` refuses before any change unless a quorum keeps its addresses and ports.
+
+**Rejected.** Sending to the old addresses: replicas and clients would follow the placement at once, and the cell would stop until 4 hosts had restarted.
+
+**Cost.** Exactly 4 hosts could be changed at once before. That now takes two runs.
+
+**Lead.** The tester saw once that unchanged hosts print no `status` between one host's new `base_port` and their new `inventory.toml`. From reading, they cannot start in that interval either. Copying that file ends it.
+
+**Test.** `CellPlacementsTest.addressChangeLeavesAQuorumItsAddresses`.
