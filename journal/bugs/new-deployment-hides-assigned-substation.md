@@ -14,4 +14,4 @@ Clients then found none of its points, and a command to its tagged breaker was a
 
 **Cost.** The assignments must precede the restore. One scan of each roster.
 
-**Tests.** The script, and `BackupIT`.
+**Tests.** The script, and `BackupIT`. `GrowthIT` had assigned its substation after the restore, and expected the refusal of one in an empty group. It now assigns before, and writes first.

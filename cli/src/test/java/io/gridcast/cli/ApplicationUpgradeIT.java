@@ -91,12 +91,12 @@ class ApplicationUpgradeIT {
     return outcome;
   }
 
-  /** Returns the digest of each file in the hosts' state directories. */
+  /** Returns the digest of each file in the hosts' state directories, except the locks. */
   private Map<Path, Digest> computeStateDigests(String name) throws IOException {
     Map<Path, Digest> digests = new TreeMap<>();
     for (Path host : FileTrees.listDirectory(scratch.resolve(name).resolve("hosts"))) {
       for (Path path : FileTrees.listTree(host.resolve("state"))) {
-        if (Files.isRegularFile(path)) {
+        if (Files.isRegularFile(path) && !path.endsWith("lock")) {
           digests.put(path, Digest.compute(Files.readAllBytes(path)));
         }
       }

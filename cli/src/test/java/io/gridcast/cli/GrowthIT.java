@@ -211,6 +211,7 @@ class GrowthIT {
   private void addSubstations() throws Exception {
     gridcast.getOutput("client", "add", "--dir", fleet, "--substation", 8, "--groups", 3);
     gridcast.getOutput("client", "add", "--dir", fleet, "--console", 1, "--groups", "1,3");
+    gridcast.getOutput("publish", "--dir", fleet, "--substation", 3, "point", 0);
     assertRefused(
         "is in group=1", "client", "add", "--dir", fleet, "--substation", 3, "--groups", 3);
     for (int substation : List.of(3, 8)) {
@@ -256,8 +257,9 @@ class GrowthIT {
       Object[] restore = {"restore", "--dir", cell, "--from", backup, "--accept-unverified"};
       assertRefused("gridcast group add", restore);
       gridcast.getOutput("group", "add", "--dir", cell, "--count", 2);
-      gridcast.getOutput(restore);
+      assertRefused("--substation 8 --groups 3", restore);
       gridcast.getOutput("client", "add", "--dir", cell, "--substation", 8, "--groups", 3);
+      gridcast.getOutput(restore);
       for (int substation : List.of(3, 8)) {
         assertThat(gridcast.getOutput("read", "--dir", cell, "--substation", substation, "point"))
             .isEqualTo(Integer.toString(substation));
