@@ -20,17 +20,21 @@ def read_records(directory):
     return [row for row in rows if row[0].isdigit()], [json.loads(line) for line in (directory / "faults.jsonl").read_text().splitlines()]
 
 
+def list_fallback_times(group, output):
+    """After two fallbacks of group's own shard, the runbook gives up all that follows the checkpoint, from the printed agreed time."""
+    checkpoint_indexes = set()
+    for groups, step in re.findall(r"(?:group=|\(groups=\[)([\d, ]*\d)(?:\]\))? ((?:tries an older|gives up) [^\\'\"]*)", output):
+        if group in groups.split(", "):
+            checkpoint_indexes.update(re.findall(r"checkpointIndex=(\d+)", step))
+            if len(checkpoint_indexes) >= 2 and (match := re.search(r" since (\S+Z)", step)):
+                yield datetime.fromisoformat(match[1]).timestamp() * 1e6 - 1
+
+
 def check_group(group, rows, faults, notes):
     periods = [fault for fault in faults if fault["name"] == "withdrawn_period"]
     periods = [item for item in periods if not item["parameters"] or group in item["parameters"].removeprefix("groups=").split(",")]
     losses = [(fault["start_s"] * 1e6, fault["end_s"] * 1e6) for fault in periods]
-    # After two fallbacks the runbook gives up all that follows the checkpoint, from the agreed time that the command prints.
-    fallbacks = [
-        (datetime.fromisoformat(match).timestamp() * 1e6 - 1, fault["end_s"] * 1e6)
-        for fault in faults
-        for match in re.findall(r"checkpointIndex=\d+\\n[^\\]*gives up [^\\]* since (\S+Z)", fault["parameters"])
-        if fault["parameters"].count("ointIndex=") >= 2
-    ]
+    fallbacks = [(since_us, fault["end_s"] * 1e6) for fault in faults for since_us in list_fallback_times(group, fault["parameters"])]
     withdrawals = [(fault["start_s"] * 1e6, fault["end_s"] * 1e6) for fault in faults if fault["name"] in WITHDRAWALS]
     withdrawals = [(start_us, end_us) for start_us, end_us in withdrawals if any(start_us < loss[1] <= end_us for loss in losses)]
     fallbacks = [(since_us, end_us) for since_us, end_us in fallbacks if any(end_us == item[1] for item in withdrawals)]

@@ -94,7 +94,7 @@ class GroupAnalysis:
         self.messages = [event for event in self.list_events("GROUP") if event.kind != "view"]
         self.events_by_identity: dict[MessageIdentity, list[Event]] = {}
         self.calls_by_identity: dict[MessageIdentity, list[Call]] = {}
-        self.model = GridModel(self.may_span_epochs, history.is_verified)
+        self.model = GridModel(self.may_span_epochs, self.must_name_command, history.is_verified)
         self._log_indexes = [event.log_index for event in self.messages]
         for event in self.messages:
             if event.kind not in ("stop_result", "hostile"):
@@ -151,6 +151,14 @@ class GroupAnalysis:
         reboots = (fault for fault in self.faults if fault.name.startswith("power_off_cell"))
         return earlier.outcome == "ok" and any(earlier.complete_us < item.start_us and item.end_us < later.invoke_us for item in reboots)
 
+    def may_use_released_rules(self, call: Call) -> bool:
+        """Returns whether run-upgrade may still have run the application of release 0.4.0 for call."""
+        return any(fault.name == "released_rules" and call.invoke_us < fault.end_us for fault in self.faults)
+
+    def must_name_command(self, command: Call, tag: Call) -> bool:
+        """Returns whether the receipt of tag must name the open, unclaimed command, since an epoch has certainly begun."""
+        return self.spans_reboot(command, tag) and not self.may_use_released_rules(tag)
+
     def get_log_range(self, log_index: int) -> PositionRange:
         """Returns the positions between the last event of an earlier log entry and the first of a later one."""
         first = bisect.bisect_left(self._log_indexes, log_index)
@@ -194,7 +202,7 @@ class GroupAnalysis:
         if "has claimed it" in call.error:
             return bool(is_claimed)
         # Release 0.4.0 answers `expired` for each unclaimed command of an earlier epoch.
-        if call.operation == "claim" and not any(item.name == "released_rules" and call.invoke_us < item.end_us for item in self.faults):
+        if call.operation == "claim" and not self.may_use_released_rules(call):
             command = self.model.commands[call.substation, call.key]
             return not is_claimed and call.agreed_us >= command.expiry_us and not self.spans_reboot(command.call, call)
         return not is_claimed and self._has_expired(self.model.commands[call.substation, call.key], call)

@@ -381,6 +381,12 @@ def omit_claimed_command_from_tag(analysis: GroupAnalysis) -> None:
 
 
 @register_mutation("replies")
+def reboot_before_each_tag(analysis: GroupAnalysis) -> None:
+    """The receipts then omit the unclaimed commands of an earlier epoch."""
+    analysis.faults.extend(Fault("power_off_cell", "", call.invoke_us - 2, call.invoke_us - 1) for call in list_calls(analysis, "set_tag"))
+
+
+@register_mutation("replies")
 def hide_later_occurrence(analysis: GroupAnalysis) -> None:
     call = choose_middle(read for read in list_calls(analysis, "read_alarm") if read.reply and read.reply[3] < read.reply[0])
     call.reply = (*call.reply[:3], call.reply[0] + 1, *call.reply[4:])
