@@ -53,6 +53,35 @@ class LateCountScenarioTest {
   /** As in {@code publish}, an input waits outside the client while 16 messages are in flight. */
   @Test
   void countIncludesInputsThatWaitedForTheSendersWindow() {
+    runPauseWithWindow();
+
+    // The estimate omits the inputs that became late only while the backlog drained.
+    long lateAtResumptionCount =
+        (6 * Nanos.SECOND - Scenario.DEADLINE_NANOS) / MESSAGE_INTERVAL_NANOS;
+    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .as("the third-highest of %s", listLateCounts())
+        .isCloseTo(lateAtResumptionCount, within(5L))
+        .isLessThanOrEqualTo(clientLateCount);
+  }
+
+  @Test
+  @ExpectedFailure("late-count-misses-late-messages")
+  void countIncludesInputsThatBecameLateWhileTheBacklogDrained() {
+    runPauseWithWindow();
+
+    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .isCloseTo(clientLateCount, within(5L));
+  }
+
+  @Test
+  void pausedReplicasCountNothingWhileOthersServe() {
+    runPause(2, 1500);
+
+    assertThat(clientLateCount).isZero();
+    assertThat(listLateCounts()).containsOnly(0L);
+  }
+
+  private void runPauseWithWindow() {
     SimulatedClient client = scenario.workload.getClients().get(0);
     sendMessages(client, 1000);
     Fault pause = pauseReplicas(4);
@@ -71,22 +100,6 @@ class LateCountScenarioTest {
       }
       scenario.cell.runFor(Nanos.MILLISECOND);
     }
-
-    // The estimate omits the inputs that became late only while the backlog drained.
-    long lateAtResumptionCount =
-        (6 * Nanos.SECOND - Scenario.DEADLINE_NANOS) / MESSAGE_INTERVAL_NANOS;
-    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
-        .as("the third-highest of %s", listLateCounts())
-        .isCloseTo(lateAtResumptionCount, within(5L))
-        .isLessThanOrEqualTo(clientLateCount);
-  }
-
-  @Test
-  void pausedReplicasCountNothingWhileOthersServe() {
-    runPause(2, 1500);
-
-    assertThat(clientLateCount).isZero();
-    assertThat(listLateCounts()).containsOnly(0L);
   }
 
   private void runPause(int pausedCount, long pauseMillis) {

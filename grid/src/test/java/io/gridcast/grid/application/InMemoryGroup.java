@@ -37,7 +37,7 @@ public final class InMemoryGroup implements Transaction {
   private long timestampMicros = 1_800_000_000_000_000L;
   private byte[] streamPayload;
   private ClientId currentSender;
-  private boolean keepsEffectsOnRejection;
+  boolean keepsEffectsOnRejection;
   final Map<ClientId, Long> usedBytes = new HashMap<>();
   final Set<ClientId> revokedClients = new HashSet<>();
   final Map<ClientId, Long> credentialGenerations = new HashMap<>();

@@ -3,10 +3,15 @@ package io.gridcast.replica.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Any epoch but a group's first may follow a truncation, or a restore of the hosts' disks. */
@@ -29,15 +34,31 @@ class RollbackTimeTest {
   void isTheSameInAWorker() {
     beginEpoch();
     long epochMicros = beginEpoch();
-    Origin origin = new Origin(9, fixture.nowMicros, epochMicros, ClientId.ofConsole(0));
-    AtomicLong rollbackMicros = new AtomicLong();
-    fixture.updateHandler =
-        (message, transaction) -> rollbackMicros.set(transaction.getRollbackMicros());
 
-    new OverlayState(fixture.executor.getRowServer()::answerRead, new WorkMeter())
-        .runCall(fixture, Call.createUnqueued(Call.Kind.UPDATE, origin, new byte[0]));
+    assertThat(readInWorker(epochMicros, Transaction::getRollbackMicros)).isEqualTo(epochMicros);
+  }
 
-    assertThat(rollbackMicros).hasValue(epochMicros);
+  @Test
+  void replayedCallSeesItsOwnEpoch() {
+    long firstEpochMicros = beginEpoch();
+    long secondEpochMicros = beginEpoch();
+    beginEpoch();
+
+    assertThat(readInWorker(firstEpochMicros, Transaction::getRollbackMicros)).isZero();
+    assertThat(readInWorker(secondEpochMicros, Transaction::getRollbackMicros))
+        .isEqualTo(secondEpochMicros);
+  }
+
+  @Test
+  void includesARestoreFromABackup() {
+    long firstEpochMicros = beginEpoch();
+    Fork arrival = new Fork(1, firstEpochMicros + 50);
+    GroupOrigin.EarlierHistory history = new GroupOrigin.EarlierHistory(new HistoryId(1), arrival);
+    fixture.store.put(
+        StateKeys.ORIGIN, new GroupOrigin(0, 0, 0, List.of(arrival), List.of(history)).encode());
+
+    assertThat(readInWorker(firstEpochMicros, Transaction::getRollbackMicros))
+        .isEqualTo(arrival.startMicros());
   }
 
   @Test
@@ -89,15 +110,18 @@ class RollbackTimeTest {
     return fixture.nowMicros;
   }
 
-  /** Returns what a worker's call of the epoch {@code epochMicros} reads. */
   private long readRestoreMicros(long epochMicros) {
+    return readInWorker(epochMicros, Transaction::getRestoreMicros);
+  }
+
+  /** Returns what a worker's call of the epoch {@code epochMicros} reads with {@code getter}. */
+  private long readInWorker(long epochMicros, ToLongFunction<Transaction> getter) {
     Origin origin = new Origin(9, fixture.nowMicros, epochMicros, ClientId.ofConsole(0));
-    AtomicLong restoreMicros = new AtomicLong(-1);
-    fixture.updateHandler =
-        (message, transaction) -> restoreMicros.set(transaction.getRestoreMicros());
+    AtomicLong micros = new AtomicLong(-1);
+    fixture.updateHandler = (message, transaction) -> micros.set(getter.applyAsLong(transaction));
     new OverlayState(fixture.executor.getRowServer()::answerRead, new WorkMeter())
         .runCall(fixture, Call.createUnqueued(Call.Kind.UPDATE, origin, new byte[0]));
-    return restoreMicros.get();
+    return micros.get();
   }
 
   private void commitView(long epochMicros) {

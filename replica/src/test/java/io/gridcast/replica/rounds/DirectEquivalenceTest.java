@@ -37,6 +37,9 @@ class DirectEquivalenceTest {
   private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
   private static final int SENDER_COUNT = 3;
 
+  /** Only a rejected call writes it. The random keys end below it. */
+  private static final byte[] KEPT_REJECTION_KEY = {(byte) 200};
+
   /** Each payload seeds a random use of the transaction. The result lists what the call saw. */
   private static final class RandomApplication implements StateMachine {
     @Override
@@ -69,6 +72,9 @@ class DirectEquivalenceTest {
       if (random.nextInt(10) == 0) {
         if (random.nextBoolean()) {
           transaction.keepEffectsOnRejection();
+          if (random.nextBoolean()) { // Some kept rejections must have no effects.
+            transaction.put(KEPT_REJECTION_KEY, new byte[1]);
+          }
         }
         throw new RejectedMessageException("rejected " + seen);
       }
@@ -183,6 +189,9 @@ class DirectEquivalenceTest {
         .anyMatch(outcome -> outcome.startsWith("state quota exceeded"))
         .anyMatch(outcome -> outcome.endsWith("FF"));
     assertThat(describeState(verified)).isEqualTo(describeState(direct));
+    assertThat(verified.store.scan(new byte[] {5}, new byte[] {10}, 1000))
+        .as("the row of a kept rejection")
+        .anyMatch(row -> row.getKey().length == 2 && row.getKey()[1] == KEPT_REJECTION_KEY[0]);
   }
 
   private static void commitRandomRequest(
