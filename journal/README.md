@@ -165,6 +165,7 @@ The [bug entries](#bugs) follow the design entries.
 - [A benchmark that notices more](stricter-benchmark.md)
 - [Tracing slow messages](latency-trace.md)
 - [An independent audit](independent-audit.md)
+- [Second readings of changed tests](second-readings.md)
 
 ### Measurements for release 0.4.0
 

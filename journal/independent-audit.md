@@ -443,8 +443,8 @@ Another model compared each change with the promises and the first review.
 | A change of history needs a recent withdrawal in its group. | Stricter, except between a withdrawal's start and its first loss. Both the old and the new condition now apply. |
 | `false_expiry`, `false_refusal`, membership, losses for each group, and the new attacks and faults | They only add requirements. `false_refusal` and membership have no mutation. |
 
-The reader relaxed one rule, which no second reader has checked: across a cold start a tag's receipt [may name unclaimed commands](bugs/tag-omits-command-of-earlier-epoch.md).
-Clients cannot see an epoch, so the checker does not require it; a unit test does.
+The reader relaxed one rule, which [a later reader](second-readings.md) made stricter: across a cold start a tag's receipt [may name unclaimed commands](bugs/tag-omits-command-of-earlier-epoch.md).
+Clients cannot see an epoch, so the checker did not require it; a unit test does.
 
 The merged check then ran on the fixes of transient read errors and of that receipt. Seed 209, with hostile clients, moves, a revocation and 5 power failures, passed with 25,149 calls, 14 faults and 0.32 M lies.
 Its self-test first detected 62 of 63 mutations: `corrupt_payload` had chosen a hostile client's event, and now skips those.

@@ -24,4 +24,4 @@ That [omitted the queue of `publish`](late-count-omits-queue-of-publish.md), whi
 Most of the queue of a client that its window of bytes holds back is unknown too.
 A replica notices its own stop by a missed deadline, which can be 1 s away, so a shorter stop of 5 or more replicas can still be missed.
 
-**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its case with those never sent is expected to fail. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.
+**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its cases with those never sent, and with inputs that become late while a backlog drains, are expected to fail. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.

@@ -13,7 +13,7 @@ That alone counted 20 of 199 and 152 of 166 on a real cell on an overloaded mach
 So a late request of the queue now extends the stall. Two more stalls then counted 147 of 161 and 135 of 158.
 
 **Cost.** It remains an estimate. A sender that falls silent during a stall with more than 4 requests pending, and sends a burst in the second after it, looks like `publish`, and is overcounted.
-Lines that become late only while the backlog drains are omitted: the simulator counts 146 of 160. A first version of the scenario expected all 160.
+Lines that become late only while the backlog drains are omitted: the simulator counts 146 of 160. A case that requires all 160 is expected to fail.
 
 **Tests.** `LateMessageCounterTest.countsBacklogOfSenderThatLimitsItsMessagesInFlight` (15 before), `countsBacklogWhoseFirstRequestIsSlowToo` and `countsNoBurstThatFollowsTheQueueOfASteadySender`,
 `LateCountScenarioTest.countIncludesInputsThatWaitedForTheSendersWindow`, and the script `fixes-of-clients/late-count-omits-queue-of-publish`.

@@ -9,4 +9,4 @@ Found by an independent tester (a model). Fixed.
 **Fix.** A link replaces the earlier one, and asks for a lease, only at its first frame, which a joiner sends after it has checked the source's key. An endpoint
 may have 8 links that have sent nothing. `Peers.adoptLink` is not affected: it acts on a hello, which is likewise sent after the check.
 
-**Test.** `NodeServerTest.forwardedConnectionsReplaceNoWorkingLinkAndAreBounded`, which failed before. In `keepsOneLinkPerSlot` each link now sends a request.
+**Test.** `TransferServerTest.forwardedConnectionsReplaceNoWorkingLinkAndAreBounded`, which failed before. In `keepsOneLinkPerSlot` each link now sends a request.

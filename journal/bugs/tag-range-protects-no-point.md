@@ -10,4 +10,4 @@
 
 **Cost.** One more read for such a name. A point named `1-2` that is only commanded must be published once before it can be tagged. A Java program's `TagSet` is not checked, since nobody types it.
 
-**Test.** `ValuesTest`, and `ControlRoomIT.checkStoppedCommand`.
+**Test.** `ValuesTest`, `HttpTagTest` and `ControlRoomIT.checkStoppedCommand`.

@@ -15,4 +15,4 @@ the cell starts with a halted rollout.
 
 **Cost.** A rollout that no group has activated is dropped, and has to be built and pinned again.
 
-**Tests.** `ReleasedApplicationsTest`, and `UpgradeIT.eachGroupKeepsItsResultsInAnUnfinishedRollout`.
+**Tests.** `ReleasedApplicationsTest`, and `ApplicationUpgradeIT.eachGroupKeepsItsResultsInAnUnfinishedRollout`.

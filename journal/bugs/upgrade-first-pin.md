@@ -13,4 +13,4 @@ know what a cell runs, so it gives each bundle one image for each application in
 **Cost.** A replaced host trains each of those images at its first start. If the groups ran different applications, it lacks their common
 image, and raises `image_refused` until that is copied.
 
-**Tests.** `InitialGroupTest`, and `ReleasedBundlesTest.bundlesGetTheHostsImageWhicheverJarWasBuiltLast` for both releases.
+**Tests.** `InitialShardTest`, and `ReleasedBundlesTest.bundlesGetTheHostsImageWhicheverJarWasBuiltLast` for both releases.

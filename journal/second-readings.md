@@ -1,0 +1,83 @@
+# Second readings of changed tests
+
+A model that wrote none of these tests asked of each whether it is as strict as what it replaced, and whether it can fail.
+Earlier readings are in [the audit](independent-audit.md#the-second-reading-of-the-changed-rules) and under [loosened fault tests](bugs/weakened-fault-tests.md).
+
+## The history check
+
+| rule | verdict |
+| --- | --- |
+| Across a cold start, a tag's receipt may name unclaimed commands. | **Too lax.** It required none, and allowed any age. After a reboot of all hosts the receipt must now name them, and never 10 minutes past their expiry. |
+| `run-upgrade` accepts `expired`. | Accepted. It applies only before the recorded end of the rollout's wait, which precedes the last power failure. It was not run. |
+| A fallback over 2 checkpoints loses everything since the printed time. | The runbook says so. **Too lax:** it added up the fallbacks of all shards, and exempted all groups. It now counts those of the group's own shard. This ran only on sample output. The time is still the product's own statement. |
+| `number_bases` | It only adds requirements, and both its mutations are detected. The value of an acknowledgement is still compared without its base. |
+
+Seed 211, with 36,889 calls, 2 power failures and no hostile host, passes the stricter check, and the self-test detects 66 of 66 mutations. With the unclaimed commands removed from 7 of its receipts, the check finds 7 violations; it found none before.
+In a history from before [this fix](bugs/tag-names-long-expired-command.md), which had passed, it finds that bug 5 times.
+
+## Tests
+
+| test | verdict |
+| --- | --- |
+| `LateCountScenarioTest`, from 160 to 145 | **Weaker:** it required the estimate's omission. The comparison with the client's count is back, as an expected failure. |
+| `RollbackTimeTest` | Its helper is right. It missed two mutations below, and has two more cases. |
+| `DirectEquivalenceTest` | It passed if no rejection kept its effects. It now requires a row that only such a rejection writes. |
+| `SerializedRandomTest`, `HostPlacementTest` | Their old cases keep their data and assertions. |
+| `ThreatModelTest` | Each case fails at its last assertion. The third's precondition could also satisfy `@ExpectedFailure`, but holds today. |
+| `CommandKiller`, `OutdatedDirectoryIT`, `CellPlacementsTest` | Stricter: they assert that the fault hit its window. A kill of `group add` now follows its stored placement, and no longer precedes its first rename. |
+| `RevokedConsoleTest` | Its expected failure required a removal from the outbox. The fix delivers the command as expired instead, which `RevokedDeliveryTest` requires. Accepted. |
+| `MoveRecoveryScenarioTest`, `RebuildTest`, `ValuesTest` | Stricter. `ValuesTest` now takes `52-1` for a possible range, which `--exact-name` overrides. |
+| `CompactionScenarioTest` | The move is asserted at 600 ms, since the joiner needs none at 400. All admissions are still required. Accepted. |
+| `NumberOnlyClaimTest`, `GroupProbeTest`, `FileStorageTest`, `BackupContinuityTest`, `ReadErrorScenarioTest`, two scripts | They follow a changed interface, or add cases. |
+| `GrowthIT`, `NumberCursorTest`, `ExpensiveClientScenarioTest` | They only lost `@ExpectedFailure`. |
+
+## Mutations
+
+The simulator's application calls neither `getRollbackMicros` nor `keepEffectsOnRejection`, so no seed covers them.
+
+| mutation | fails |
+| --- | --- |
+| `getRollbackMicros` ignores epochs, or a worker cannot read the first epoch | `RollbackTimeTest` |
+| It counts the first epoch for a replayed call, or ignores a restore | **only its new cases** |
+| `keepEffectsOnRejection` does nothing, or the sender gets a success | `StreamPayloadTest` |
+| A worker's record drops that flag | `DirectEquivalenceTest` |
+| `ObservedTransaction` does not forward either method | **only the new `ObservedTransactionTest`** |
+| A silent shard causes no read; no ping is sent; 3 answers suffice | `GroupProbeTest`; `MemberPingTest` |
+| The heap allows a 16th for indexes | `ResourceLimitsTest` |
+| A range is no list | `ValuesTest` |
+| HTTP does not refuse a range, or ignores `exact_name` | **the new `HttpTagTest`**; no test had sent one |
+
+**Not covered.** From reading, no test in the build notices if `FleetSubscription` gives its probes no pings. Only the script `fixes-of-clients/unreachable-comes-late` does.
+
+## Replacements for older scripts
+
+These 27 reproductions of bugs of 0.2.0 gave no valid verdict on 0.4.0. Each test was read against its bug. A star means that it also failed with the fix removed.
+
+| script | replacement | requires |
+| --- | --- | --- |
+| `forged-padding-stalls-group`, `forged-obsolete-proposals-are-free` | `OrderingAttackTest.proposerThatPadsWithForgedRequestsIsAccusedAndCommitsNothing` | no commit, and 4 accusations |
+| `key-updates-stall-replicas`, `-exclude-correct-member`, `-stall-clients` | `TransportLimitsTest.closesLinkOnlyIfOneRecordHoldsManyKeyUpdates` \* | a closed link; clients use the same class |
+| `heartbeat-flood-is-free` | `TransportLimitsTest.closesLinkThatFloodsHeartbeats` \* | a closed link |
+| `relayed-handshakes-starve-joiner` | `TransferServerTest.forwardedConnectionsReplaceNoWorkingLinkAndAreBounded` | an answer beside 100 forwarded links |
+| `hello-reuses-key` | `JoinerKeyTest` | that a removed key and a member's are refused |
+| `passed-socket-outlives-rebuild`, `listener-survives-rebuild` | `SandboxEscapeTest.commandSendsNoDescriptor` | that each such system call is refused |
+| `eraser-follows-links-as-root` | that test, `parentOfTheSandboxRootShowsNoFileOfTheHost` and `TreeEraserTest.keepsTargetOfALinkThatIsExchangedWithAnEntryDuringTheErasure` | each of the three fixes; the last is a race |
+| `upgrade-after-postponement` | `HostUpgradeTest.convertsTheLiveLogsIfTheReleaseHasServedSinceAnInterruptedUpgrade` | the state of an uninterrupted upgrade |
+| `upgrade-during-rollout` | `ApplicationUpgradeIT.eachGroupKeepsItsResultsInAnUnfinishedRollout` | each group's confirmed values |
+| `upgrade-first-pin` | `InitialShardTest`, `ReleasedBundlesTest.bundlesGetTheHostsImageWhicheverJarWasBuiltLast` | the converted image |
+| `upgrade-moved-bundles` | `ReleasedBundlesTest.rostersListClientsWhoseBundlesWereMoved` | their roster entries |
+| `upgrade-forgets-revocation` | `ReleasedBundlesTest.rostersKeepRevocationsWhoseBundlesWereDeleted` | the revoked generations |
+| `thin-link-never-connects` | its copy in `experiments/finds/thin-link`; `RetryLoadTest.pacesDialsThatTimeOutAndConnectsSoonAfterwards` \* | 5 of 5 clients; they were ready within 45 s |
+| `thin-link-large-alarms-stall` | its copy there; `RetryLoadTest.fetchesNoEventAgainWhenLeaseReturnsOverTheSameLinks` | all alarms; they took 27 to 29 s |
+| `d12-repeated-order-wipes-successor` | `RebuildTest.repeatedOrderFollowsTheRebuildThatIsUnderWay`; `quorum/repeated-order-follows-rebuild` | one rebuild for 6 orders |
+| `one-client-fills-group` | `StateQuotaTest.keepsTheReservesOnTopOfTheOtherSendersRoom` | another sender's write |
+| `step-count-loses-confirmed-writes` | `RoundsTest.answersOnlyAtTheDecisionAndWithItsPosition`, `VerifiedScenarioTest.acceptedRandomResultsSurviveRebuildsAndAPowerFailure`, `VerifiedExecutionIT` | no answer before the members agree, and no loss if they differ. None splits them by a step count. |
+| `b8-replay-shifts-events` | `DivergenceScenarioTest.replayIsAChangeOfHistoryForTheGroupsRunningClient` | a change of history |
+| `command-wait-other-history` | `HistoryChangeIT.numberNeverNamesAnotherCommand` | exit code 2 |
+| `init-reissues-missing-bundle` | `DeploymentTest.issuesNoBundleAgainThatWasMovedOrRevoked` | no new bundle |
+| `returning-host-fills-disk` | `OutageTest.returningHostStartsAsManyRebuildsAsItsLimitAndDiskAllow` | the count of rebuilds |
+| `full-disk-truncates-snapshot` | `FileStorageTest.failedWriteKeepsTheReplacedFile` | an exit, and the old file |
+| `image-build-keeps-wrong-jar` | `DeploymentTest.inheritsNoApplicationThatMayNeverHaveBeenPinned` | a refusal. **No test covers its second half,** a full disk that truncates the kept jar. |
+
+**Why no client connected in the thin-link scripts.** They wrote a relay's addresses into a copy of the bundle, and `ShardRoute.followPlacement` replaces an address that the placement lacks.
+So a port forwarding works only at an address that the placement lists. The copies give the relay the cell's own addresses, and change no limit. They were not run on 0.2.0.
