@@ -22,14 +22,18 @@ In a history from before [this fix](bugs/tag-names-long-expired-command.md), whi
 | `LateCountScenarioTest`, from 160 to 145 | **Weaker:** it required the estimate's omission. The comparison with the client's count is back, as an expected failure. |
 | `RollbackTimeTest` | Its helper is right. It missed two mutations below, and has two more cases. |
 | `DirectEquivalenceTest` | It passed if no rejection kept its effects. It now requires a row that only such a rejection writes. |
-| `SerializedRandomTest`, `HostPlacementTest` | Their old cases keep their data and assertions. |
+| `SerializedRandomTest`, `HostPlacementTest` | Their old cases keep their data and assertions. The sealed row is now read by instrumented code, and its value is compared. |
+| `ApplicationUpgradeIT`, `ReleasedDataIT` | Stricter: they compare the data. |
+| `LostCellIT` | It lost `@ExpectedFailure`, and sets the marker before the backup. Accepted: a real backup of two cells has that marker. |
+| `GrowthIT` | It now requires the restore's refusal, and assigns the substation first. It compares the same values. Accepted. |
+| `TransportLimitsTest` | Unchanged, but it [failed now and then](bugs/intermittent-tests.md). That is fixed. |
 | `ThreatModelTest` | Each case fails at its last assertion. The third's precondition could also satisfy `@ExpectedFailure`, but holds today. |
 | `CommandKiller`, `OutdatedDirectoryIT`, `CellPlacementsTest` | Stricter: they assert that the fault hit its window. A kill of `group add` now follows its stored placement, and no longer precedes its first rename. |
 | `RevokedConsoleTest` | Its expected failure required a removal from the outbox. The fix delivers the command as expired instead, which `RevokedDeliveryTest` requires. Accepted. |
 | `MoveRecoveryScenarioTest`, `RebuildTest`, `ValuesTest` | Stricter. `ValuesTest` now takes `52-1` for a possible range, which `--exact-name` overrides. |
 | `CompactionScenarioTest` | The move is asserted at 600 ms, since the joiner needs none at 400. All admissions are still required. Accepted. |
-| `NumberOnlyClaimTest`, `GroupProbeTest`, `FileStorageTest`, `BackupContinuityTest`, `ReadErrorScenarioTest`, two scripts | They follow a changed interface, or add cases. |
-| `GrowthIT`, `NumberCursorTest`, `ExpensiveClientScenarioTest` | They only lost `@ExpectedFailure`. |
+| `NumberOnlyClaimTest`, `GroupProbeTest`, `FileStorageTest`, `BackupContinuityTest`, `ReadErrorScenarioTest`, `ClientListTest`, two scripts | They follow a changed interface, or add cases. |
+| `NumberCursorTest`, `ExpensiveClientScenarioTest` | They only lost `@ExpectedFailure`. |
 
 ## Mutations
 
@@ -48,6 +52,7 @@ The simulator's application calls neither `getRollbackMicros` nor `keepEffectsOn
 | HTTP does not refuse a range, or ignores `exact_name` | **the new `HttpTagTest`**; no test had sent one |
 
 **Not covered.** From reading, no test in the build notices if `FleetSubscription` gives its probes no pings. Only the script `fixes-of-clients/unreachable-comes-late` does.
+Nor does one notice if `ImageRules` omits `WrappedRowCalls`, which `SerializedRandomTest` calls itself.
 
 ## Replacements for older scripts
 
@@ -77,7 +82,7 @@ These 27 reproductions of bugs of 0.2.0 gave no valid verdict on 0.4.0. Each tes
 | `init-reissues-missing-bundle` | `DeploymentTest.issuesNoBundleAgainThatWasMovedOrRevoked` | no new bundle |
 | `returning-host-fills-disk` | `OutageTest.returningHostStartsAsManyRebuildsAsItsLimitAndDiskAllow` | the count of rebuilds |
 | `full-disk-truncates-snapshot` | `FileStorageTest.failedWriteKeepsTheReplacedFile` | an exit, and the old file |
-| `image-build-keeps-wrong-jar` | `DeploymentTest.inheritsNoApplicationThatMayNeverHaveBeenPinned` | a refusal. **No test covers its second half,** a full disk that truncates the kept jar. |
+| `image-build-keeps-wrong-jar` | `DeploymentTest.inheritsNoApplicationThatMayNeverHaveBeenPinned`, and the new `replacesTheKeptJarByARename` \* | a refusal, and no write in place |
 
 **Why no client connected in the thin-link scripts.** They wrote a relay's addresses into a copy of the bundle, and `ShardRoute.followPlacement` replaces an address that the placement lacks.
 So a port forwarding works only at an address that the placement lists. The copies give the relay the cell's own addresses, and change no limit. They were not run on 0.2.0.

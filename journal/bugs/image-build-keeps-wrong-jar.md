@@ -6,7 +6,7 @@ Found by an independent tester (a model). Fixed.
 
 **Fix.** The file is replaced by a rename. The administrator's directory is offline and cannot know what was pinned, so with several versions `image build` refuses to guess, and asks for `--application`.
 
-**Test.** `DeploymentTest.inheritsNoApplicationThatMayNeverHaveBeenPinned`, which failed before. The full disk is covered only by the original script, which was
+**Test.** `DeploymentTest.inheritsNoApplicationThatMayNeverHaveBeenPinned`, which failed before. `replacesTheKeptJarByARename` fails for a write in place. The original script fills a disk, and was
 repeated with that refusal accepted, and with the kept jar compared byte for byte.
 
 **Cost.** After its first change of application, a deployment must name the jar in every `image build`.

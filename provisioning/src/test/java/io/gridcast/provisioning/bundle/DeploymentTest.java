@@ -214,6 +214,21 @@ class DeploymentTest {
         .hasMessageContaining("--application");
   }
 
+  /** A write in place would truncate it on a full disk. The hard link shows such a write. */
+  @Test
+  void replacesTheKeptJarByARename(@TempDir Path sources) throws IOException {
+    Deployment deployment =
+        Deployment.create(directory, INVENTORY, writeApplicationJar(sources, "first"));
+    Path keptJar = directory.resolve("application.jar");
+    byte[] firstBytes = Files.readAllBytes(keptJar);
+    Path link = Files.createLink(directory.resolve("link.jar"), keptJar);
+
+    deployment.buildImage(writeApplicationJar(sources, "second"), List.of());
+
+    assertThat(Files.readAllBytes(keptJar)).isNotEqualTo(firstBytes);
+    assertThat(link).hasBinaryContent(firstBytes);
+  }
+
   @Test
   void recordsVersionBeforeItKeepsTheJar(@TempDir Path sources) throws Exception {
     Deployment deployment =
