@@ -1,6 +1,7 @@
 package io.gridcast.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.gridcast.base.Encoder;
 import io.gridcast.monitoring.metrics.HostMonitor;
@@ -20,10 +21,14 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.replica.process.GroupCountersFile;
+import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.tools.AdminDecoder;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -153,10 +158,27 @@ class SharedShardTest {
 
     GroupReport paused = status.findGroup(3).orElseThrow();
     assertThat(paused.getHealth()).isEqualTo(isUnavailable ? Health.UNAVAILABLE : Health.DEGRADED);
+    assertThat(paused.isShardStoppedOrDiverged()).isFalse();
     assertThat(paused.alarms())
         .hasSize(pausedCount)
         .allMatch(alarm -> alarm.message().contains("gridcast group move --group 3 --shard 0"));
     assertThat(status.findGroup(2).orElseThrow().getHealth()).isEqualTo(Health.HEALTHY);
+  }
+
+  @Test
+  void reportsStalledAndDivergedShardsForAReplay() {
+    HostReport report = StatusFixtures.createReport(createBundle(), 7);
+    DeploymentStatus diverged =
+        mergeReport(report, List.of(new Alarm(AlarmType.DIVERGED, 1, -1, "")));
+    HostBundle host =
+        StatusFixtures.createBundle(
+            StatusFixtures.createInventory(301, 1).withShardsPerCell(301), 0, directory);
+
+    assertThat(diverged.groups())
+        .map(GroupReport::isShardStoppedOrDiverged)
+        .containsExactly(false, false, true, true);
+    assertThat(StatusFixtures.createStatus(host, 0).findGroup(StatusFixtures.STALLED_GROUP))
+        .hasValueSatisfying(group -> assertThat(group.isShardStoppedOrDiverged()).isTrue());
   }
 
   @ParameterizedTest
@@ -190,12 +212,49 @@ class SharedShardTest {
   }
 
   @Test
+  void readsTheFileOfALauncherOf040() throws IOException {
+    HostBundle bundle = createBundle();
+    Encoder body = new Encoder(256).putByte(3).putInt(1).putLong(1).putLong(0).putInt(1).putInt(2);
+    for (int group : List.of(2, 3)) {
+      LongStream.of(group, group, 0, 0, 0, 0).forEach(body::putLong);
+      body.putBytes(new byte[0]);
+    }
+    Files.write(
+        Files.createDirectories(bundle.getRunDirectory()).resolve("counters"),
+        new Encoder(256).putBytes(body.toBytes()).toBytes());
+
+    assertThat(HostCounters.readCounters(bundle).countersByEndpoint())
+        .containsExactly(
+            Map.entry(
+                new ReplicaEndpoint(1, 0),
+                Stream.of(2, 3)
+                    .map(
+                        id ->
+                            new GroupCounters(
+                                id, id, 0, 0, 0, 0, "", Ownership.State.ABSENT, false))
+                    .toList()));
+
+    HostCounters counters = StatusFixtures.createReport(bundle, 7).counters();
+    counters.publishCounters(bundle);
+    assertThat(HostCounters.readCounters(bundle)).isEqualTo(counters);
+  }
+
+  @Test
+  void rejectsAdminMessageWithTrailingBytes() {
+    byte[] body = new Encoder(16).putByte(AdminCodec.VERSION).putLong(1).putByte(0).toBytes();
+    DataInputStream input =
+        new DataInputStream(new ByteArrayInputStream(new Encoder(16).putBytes(body).toBytes()));
+
+    assertThatIOException().isThrownBy(() -> AdminDecoder.readMessage(input, Long.class));
+  }
+
+  @Test
   void readsCountersOfVersion1() {
     Encoder file = new Encoder(64).putByte(1).putInt(1).putInt(3);
     LongStream.rangeClosed(1, 5).forEach(file::putLong);
 
     assertThat(GroupCountersFile.decodeCounters(file.putBytes(new byte[0]).toBytes()))
-        .containsExactly(new GroupCounters(3, 1, 2, 3, 4, 5, ""));
+        .containsExactly(new GroupCounters(3, 1, 2, 3, 4, 5, "", Ownership.State.ABSENT, false));
   }
 
   private DeploymentStatus mergeReport(HostReport report, List<Alarm> alarms) {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
  * values.
  *
  * @param failure the location of the group's last rejected call in the last 5 minutes, or empty
+ * @param ownership {@code ABSENT} from release 0.4.0, which makes no claim to have the rows
  * @param isPaused whether the placement has routed the group here for seconds without its serving
  */
 public record GroupCounters(
@@ -57,7 +58,7 @@ public record GroupCounters(
         new String(
             decoder.getBytes(WormholeCall.FailureReport.MAX_LOCATION_BYTES),
             StandardCharsets.US_ASCII),
-        hasOwnership ? decoder.getEnum(Ownership.State.values()) : Ownership.State.SERVING,
+        hasOwnership ? decoder.getEnum(Ownership.State.values()) : Ownership.State.ABSENT,
         hasOwnership && decoder.getBoolean());
   }
 

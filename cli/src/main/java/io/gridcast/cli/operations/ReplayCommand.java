@@ -4,13 +4,11 @@ import io.gridcast.base.Digest;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
-import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.ShardLayout;
-import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
@@ -73,7 +71,7 @@ public final class ReplayCommand extends OperatorCommand {
     DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);
     AdminClient wormhole = selectWormhole(status, cell);
     GroupReport stopped = status.findGroup(group).orElseThrow();
-    if (!isStopped(stopped)) {
+    if (!stopped.isShardStoppedOrDiverged()) {
       throw new RefusedException(
           name + " serves clients and has not diverged; a rollout changes its application");
     }
@@ -86,7 +84,7 @@ public final class ReplayCommand extends OperatorCommand {
     while (System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
       GroupReport report = StatusCollector.collectStatus(hosts).findGroup(group).orElse(stopped);
-      if (!isStopped(report)
+      if (!report.isShardStoppedOrDiverged()
           && report.getApplication().equals(version)
           && hasOnlyNewMembers(report, stopped)) {
         printLine(name + " serves clients again");
@@ -113,11 +111,6 @@ public final class ReplayCommand extends OperatorCommand {
               .formatted(namedGroup, shard.groups(), shard.id()));
     }
     return shard;
-  }
-
-  private static boolean isStopped(GroupReport report) {
-    return report.getHealth() == Health.UNAVAILABLE
-        || report.alarms().stream().anyMatch(alarm -> alarm.type() == AlarmType.DIVERGED);
   }
 
   private static boolean hasOnlyNewMembers(GroupReport report, GroupReport stopped) {

@@ -133,6 +133,13 @@ public record GroupReport(
     return getMemberCount() < Thresholds.QUORUM || committed.stalled() || committed.throttled();
   }
 
+  /** Unlike {@link #getHealth}, it describes the whole shard, and so ignores this group's pause. */
+  public boolean isShardStoppedOrDiverged() {
+    return logState == CellLogState.STOPPED
+        || (isCurrent() && isShardStopped())
+        || alarms.stream().anyMatch(alarm -> alarm.type() == CellStatus.AlarmType.DIVERGED);
+  }
+
   public Health getHealth() {
     if (logState == CellLogState.UNKNOWN) {
       return Health.UNKNOWN;

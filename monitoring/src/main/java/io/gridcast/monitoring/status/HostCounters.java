@@ -19,15 +19,13 @@ import java.util.Optional;
 /** What each replica of a host claims about its groups. A wormhole has only a shard's sums. */
 public record HostCounters(Map<ReplicaEndpoint, List<GroupCounters>> countersByEndpoint) {
   public static final HostCounters EMPTY = new HostCounters(Map.of());
-  private static final StatusFile<HostCounters> FILE =
-      new StatusFile<>("counters", HostCounters.class, EMPTY);
 
   public void publishCounters(HostBundle bundle) throws IOException {
-    FILE.writeValue(bundle, this);
+    HostCountersFile.writeCounters(bundle, this);
   }
 
   public static HostCounters readCounters(HostBundle bundle) {
-    return FILE.readValue(bundle);
+    return HostCountersFile.readCounters(bundle);
   }
 
   /** Returns the application alarms that {@code status} lacks, since it has one for each shard. */

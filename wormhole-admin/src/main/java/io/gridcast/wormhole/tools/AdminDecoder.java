@@ -31,9 +31,12 @@ public final class AdminDecoder {
           "admin messageLength=" + length + " is outside 0.." + MAX_MESSAGE_BYTES);
     }
     try {
-      Decoder decoder = new Decoder(input.readNBytes(length));
-      decoder.expectVersion("admin protocol", AdminCodec.VERSION);
-      return type.cast(readValue(decoder, type));
+      return Decoder.decode(
+          input.readNBytes(length),
+          decoder -> {
+            decoder.expectVersion("admin protocol", AdminCodec.VERSION);
+            return type.cast(readValue(decoder, type));
+          });
     } catch (MalformedDataException e) {
       throw new IOException("malformed admin message: " + e.getMessage(), e);
     }
