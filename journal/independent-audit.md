@@ -449,3 +449,14 @@ Clients cannot see an epoch, so the checker did not require it; a unit test does
 The merged check then ran on the fixes of transient read errors and of that receipt. Seed 209, with hostile clients, moves, a revocation and 5 power failures, passed with 25,149 calls, 14 faults and 0.32 M lies.
 Its self-test first detected 62 of 63 mutations: `corrupt_payload` had chosen a hostile client's event, and now skips those.
 It then detected all 63. `run-branches` passed seed 210, without a hostile host, with 9,152 calls and a truncation of a move's source.
+
+## The reproductions of 0.4.0, repeated
+
+All 67 scripts that show a bug of 0.4.0 ran once at `6a14ed06`, on real cells of one machine with a load average of 70 to 170. 64 held. The other three hold at `7c720f2e` as copies in `experiments/finds`:
+
+| script | why it failed | change |
+| --- | --- | --- |
+| `verified/backup-during-rollout-unrestorable`, `quorum/forged-request-applies-after-restore` | `restore` refuses another deployment's backup by default. | `--accept-unverified` |
+| `fixes-of-disks/deleted-directory-ends-replicas` | A replica created a file while `rm` ran. | `rm` is repeated once. |
+
+A simulator run at `6a14ed06` passed seeds 1,000,000 to 1,000,399.
