@@ -293,6 +293,7 @@ class TransportLimitsTest {
     return startTls(openSocket(address));
   }
 
+  @SuppressWarnings("ReachabilityFenceUsage") // The fence runs when the test closes its resources.
   private SSLSocket startTls(Socket plainSocket) throws IOException {
     SSLSocket socket = new TlsContext(Identity.generate()).wrapSocket(plainSocket, true);
     track(() -> Reference.reachabilityFence(socket)); // JDK 17 closes it in its finalizer.
