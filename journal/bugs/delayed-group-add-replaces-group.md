@@ -31,7 +31,15 @@ An id without the clock makes two additions equal, and has the same problem afte
 
 ## Two commands in two cells
 
-**Open.** Found by reading. With different `--cell`, both cells get the group for good, and each later command chooses one of them at random. `AdditionsInTwoCellsTest` is expected to fail.
+**How it showed.** Found by reading, and reproduced with fake replicas. With different `--cell`, both cells got the group for good, and each later command chose one of them at random. The assignment of a substation had the same race.
 
-**Built, and not yet merged.** Before each offer, the command has every other cell commit an unchanged placement with at least the offer's version. The offer with the lower version is then refused, or the other command finds it.
-That passed this test, `GrowthIT` and `OutdatedDirectoryIT`. The assignment of a substation has the same race.
+**Fix.** Before each offer, the command has every other cell commit an unchanged placement with at least the offer's version. Of two commands, the offer with the lower version is then refused, or the other command finds it. No clock need be right.
+
+**What failed.** That version also replaces the unsent placement of a killed command in another copy of `fleet`, whose administrator's bundle then kept naming the wrong cell. Any other change of the cell did so too. The bundle is now issued again whenever a fetch drops a group.
+
+The first version also did this in an address change that carried a killed command's addition, so that change failed while another cell was down. It now asks no other cell.
+From reading, such a change can therefore still race with a third command that gives the same group to another cell. It first sends the addition with its original version if all cells answer.
+
+**Cost.** With several cells, `group add` and the assignment of a substation need every shard of every cell, and make one more checkpoint in each shard of the other cells. Revocations, moves and address changes need no more cells than before.
+
+**Tests.** `AdditionsInTwoCellsTest`.

@@ -9,6 +9,7 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -50,6 +52,10 @@ public final class CellPlacements {
    */
   private long readTimeMillis = System.currentTimeMillis();
 
+  private interface OfferSigner {
+    Placement signOffer(Placement parent) throws IOException;
+  }
+
   public CellPlacements(Deployment deployment, int cell) throws IOException {
     this.deployment = deployment;
     this.cell = cell;
@@ -66,6 +72,24 @@ public final class CellPlacements {
     Provisioner provisioner = Provisioner.connect(deployment);
     provisioner.checkAllCells();
     return provisioner.getDeployment();
+  }
+
+  /**
+   * Opens the directory again after its placements were replaced. If that has dropped an unsent
+   * group, the administrator's credential for it must go too, since another cell may get the group.
+   */
+  public static Deployment reopenDeployment(Deployment stored) throws IOException {
+    Deployment current = Deployment.open(stored.getDirectory());
+    Inventory inventory = current.getInventory();
+    if (!IntStream.range(0, stored.getInventory().getCellCount())
+        .allMatch(
+            cell ->
+                Set.copyOf(inventory.getCellGroups(cell))
+                    .containsAll(stored.getInventory().getCellGroups(cell)))) {
+      current.issueClientBundle(
+          Provisioner.ADMINISTRATOR, inventory.getClientGroups(Provisioner.ADMINISTRATOR));
+    }
+    return current;
   }
 
   public Placement getPlacement() {
@@ -235,7 +259,15 @@ public final class CellPlacements {
         || !content.substations().equals(getPlacement().substations())) {
       checkGroupsAreUnused(difference);
     }
-    publishDifference(null, difference);
+    OfferSigner signer =
+        parent -> {
+          Placement offer = signPlacement(difference.applyTo(parent));
+          if (!difference.listAdditions().isEmpty()) {
+            fenceOtherCells(difference, offer.version());
+          }
+          return offer;
+        };
+    offerToAllShards(null, signer);
   }
 
   /**
@@ -245,14 +277,33 @@ public final class CellPlacements {
    */
   public void publishAddresses(Placement running) throws IOException {
     PlacementDifference difference = new PlacementDifference(running, getPlacement());
-    publishDifference(getPlacement(), difference);
-    publishDifference(null, difference);
+    OfferSigner signer = parent -> signPlacement(difference.applyTo(parent));
+    offerToAllShards(getPlacement(), signer);
+    offerToAllShards(null, signer);
   }
 
-  private void publishDifference(@Nullable Placement firstOffer, PlacementDifference difference)
+  private void offerToAllShards(@Nullable Placement firstOffer, OfferSigner signer)
       throws IOException {
-    offerChange(
-        firstOffer, difference::applyTo, cellBundle.getShardIds(), PUBLISH_TIMEOUT, () -> false);
+    offerChange(firstOffer, signer, cellBundle.getShardIds(), PUBLISH_TIMEOUT, () -> false);
+  }
+
+  /**
+   * Has every other cell commit at least {@code version}, without the additions. Of two commands
+   * that give one group or substation to different cells, the offer with the lower version is then
+   * refused, or the other command finds it.
+   */
+  private void fenceOtherCells(PlacementDifference difference, long version) throws IOException {
+    for (int index = 0; index < deployment.getInventory().getCellCount(); index++) {
+      if (index != cell) {
+        CellPlacements other = new CellPlacements(deployment, index);
+        OfferSigner signer =
+            parent -> {
+              other.readTimeMillis = Math.max(other.readTimeMillis, version);
+              return other.signPlacement(difference.checkAdditionsAreAbsent(parent));
+            };
+        other.offerToAllShards(null, signer);
+      }
+    }
   }
 
   /**
@@ -277,12 +328,13 @@ public final class CellPlacements {
   public void publishChange(
       UnaryOperator<Placement> change, List<Integer> shards, BooleanSupplier isCancelled)
       throws IOException {
-    offerChange(null, change, shards, CHANGE_TIMEOUT, isCancelled);
+    offerChange(
+        null, parent -> signPlacement(change.apply(parent)), shards, CHANGE_TIMEOUT, isCancelled);
   }
 
   private void offerChange(
       @Nullable Placement firstOffer,
-      UnaryOperator<Placement> change,
+      OfferSigner signer,
       List<Integer> shards,
       Duration totalTimeout,
       BooleanSupplier isCancelled)
@@ -313,7 +365,7 @@ public final class CellPlacements {
           if (!getPlacement().supersedes(parent)) {
             cellBundle = cellBundle.withPlacement(parent);
           }
-          offer = signPlacement(change.apply(getPlacement()));
+          offer = signer.signOffer(getPlacement());
           storePlacement(offer);
         } else {
           LockSupport.parkNanos(RETRY_NANOS);

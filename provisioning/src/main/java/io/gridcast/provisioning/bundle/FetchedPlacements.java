@@ -1,5 +1,7 @@
 package io.gridcast.provisioning.bundle;
 
+import static io.gridcast.provisioning.bundle.PlacementDifference.listMembers;
+
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
@@ -44,8 +46,8 @@ record FetchedPlacements(
     }
     FetchedPlacements fetched =
         new FetchedPlacements(
-                Deployment.open(stored.getDirectory()), runningPlacements, failureCauses)
-            .discardConflictingPlacements(stored.getInventory());
+                CellPlacements.reopenDeployment(stored), runningPlacements, failureCauses)
+            .discardConflictingPlacements();
     fetched.checkAuthority();
     fetched.checkGroupNumbers();
     return fetched;
@@ -129,7 +131,7 @@ record FetchedPlacements(
   }
 
   /** Drops an unsent placement if another copy has given its additions to another cell. */
-  private FetchedPlacements discardConflictingPlacements(Inventory previous) throws IOException {
+  private FetchedPlacements discardConflictingPlacements() throws IOException {
     Set<String> runningMembers = new HashSet<>();
     runningPlacements.values().forEach(placement -> runningMembers.addAll(listMembers(placement)));
     Deployment current = deployment;
@@ -138,38 +140,14 @@ record FetchedPlacements(
       additions.removeAll(listMembers(running.getValue()));
       if (!Collections.disjoint(additions, runningMembers)) {
         deployment.writePlacement(running.getKey(), running.getValue());
-        current = Deployment.open(deployment.getDirectory());
+        current = CellPlacements.reopenDeployment(current);
       }
-    }
-    // The fetch itself drops an unsent placement if the running one has a higher version.
-    Inventory inventory = current.getInventory();
-    boolean hasDroppedGroups =
-        runningPlacements.keySet().stream()
-            .anyMatch(
-                cell -> !inventory.getCellGroups(cell).containsAll(previous.getCellGroups(cell)));
-    if (hasDroppedGroups || !current.equals(deployment)) {
-      // Its credentials may name the wrong cell.
-      current.issueClientBundle(
-          Provisioner.ADMINISTRATOR,
-          current.getInventory().getClientGroups(Provisioner.ADMINISTRATOR));
     }
     return new FetchedPlacements(current, runningPlacements, failureCauses);
   }
 
   private Placement getStoredPlacement(int cell) {
     return Objects.requireNonNull(deployment.getInventory().placements().get(cell));
-  }
-
-  /** Names the groups and the assigned substations, each of which only one cell may have. */
-  private static Set<String> listMembers(Placement placement) {
-    Set<String> members = new HashSet<>();
-    placement
-        .shards()
-        .forEach(shard -> shard.groups().forEach(group -> members.add("group-" + group)));
-    placement
-        .listAssignedSubstations()
-        .forEach(assigned -> members.add("substation-" + assigned.substation()));
-    return members;
   }
 
   private void checkAuthority() throws IOException {

@@ -9,6 +9,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The groups, substations, addresses and keys in which {@code content} differs from {@code base}.
@@ -59,6 +61,37 @@ record PlacementDifference(Placement base, Placement content) {
       merged = merged.withSubstation(added);
     }
     return merged;
+  }
+
+  /** Names the added groups and substations, each of which only one cell may have. */
+  Set<String> listAdditions() {
+    Set<String> additions = listMembers(content);
+    additions.removeAll(listMembers(base));
+    return additions;
+  }
+
+  /**
+   * Returns {@code otherCell}, and throws if it has one of the additions, even with the same id.
+   */
+  Placement checkAdditionsAreAbsent(Placement otherCell) {
+    Set<String> conflicts = listAdditions();
+    conflicts.retainAll(listMembers(otherCell));
+    if (!conflicts.isEmpty()) {
+      throw createConflict(String.join(", ", conflicts));
+    }
+    return otherCell;
+  }
+
+  /** Names the groups and the assigned substations. */
+  static Set<String> listMembers(Placement placement) {
+    Set<String> members = new TreeSet<>();
+    placement
+        .shards()
+        .forEach(shard -> shard.groups().forEach(group -> members.add("group=" + group)));
+    placement
+        .listAssignedSubstations()
+        .forEach(assigned -> members.add("substation=" + assigned.substation()));
+    return members;
   }
 
   private static boolean hasKeys(Placement placement, CellKeys keys) {

@@ -4,24 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two copies of the administrator's directory give the same group to different cells. */
+/**
+ * Two copies of the administrator's directory give the same group or substation to different cells.
+ */
 @Timeout(100)
 class AdditionsInTwoCellsTest {
   private static final int BASE_PORT = 20_480;
@@ -57,24 +62,58 @@ class AdditionsInTwoCellsTest {
 
   /** With an offset, the delayed offer has a version that is ahead of the other command's clock. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 3_600_000})
-  @ExpectedFailure("delayed-group-add-replaces-group")
-  void delayedOfferAddsNoGroupThatAnotherCellHasTaken(long clockOffsetMillis) throws Exception {
+  @CsvSource({"group=2, 0", "group=2, 3600000", "substation=7, 0"})
+  void delayedOfferAddsNothingThatAnotherCellHasTaken(String member, long clockOffsetMillis)
+      throws Exception {
     cells.get(0).placement =
         signPlacement(cells.get(0).placement, System.currentTimeMillis() + clockOffsetMillis);
-    cells.get(0).dropCondition = offer -> offer.findAssignment(GROUP) != null;
-    FutureTask<Placement> delayed = new FutureTask<>(() -> addGroup(directory, 0));
+    cells.get(0).dropCondition = offer -> hasMember(offer, member);
+    FutureTask<Placement> delayed = new FutureTask<>(() -> addMember(directory, 0, member));
     new Thread(delayed).start();
     cells.get(0).dropLatch.await();
 
-    addGroup(copy, 1);
+    addMember(copy, 1, member);
     cells.get(0).blockedKey = null;
 
     assertThat(delayed)
         .failsWithin(Duration.ofSeconds(80))
         .withThrowableThat()
-        .withMessageContaining("another command has changed group=2");
-    assertThat(cells.get(0).placement.findAssignment(GROUP)).isNull();
+        .withMessageContaining("another command has changed " + member);
+    assertThat(hasMember(cells.get(0).placement, member)).isFalse();
+  }
+
+  @Test
+  void administratorsBundleNamesTheCellThatHasTakenAnUnsentGroup() throws IOException {
+    Placement unsent = cells.get(0).placement.withAssignment(createAddition(0));
+    PlacementFile.writePlacement(
+        Deployment.getCellDirectory(directory, 0), signPlacement(unsent, unsent.version() + 1));
+    addMember(copy, 1, "group=" + GROUP);
+
+    Deployment fetched = FetchedPlacements.fetchPlacements(Deployment.open(directory)).deployment();
+
+    assertThat(
+            fetched
+                .getClientBundle(Provisioner.ADMINISTRATOR)
+                .getGroup(GROUP)
+                .descriptor()
+                .wormholeKeys())
+        .isEqualTo(fetched.getGroupDescriptor(1).wormholeKeys());
+  }
+
+  /** An interrupted command has left the addition in the directory. */
+  @Test
+  void addressChangeWithAnUnsentAdditionNeedsNoOtherCell() throws IOException {
+    Placement running = cells.get(0).placement;
+    List<InetSocketAddress> hosts = new ArrayList<>(running.hosts());
+    hosts.set(6, InetSocketAddress.createUnresolved(hosts.get(6).getHostString() + "0", BASE_PORT));
+    Placement unsent = running.withAssignment(createAddition(0)).withHosts(hosts);
+    PlacementFile.writePlacement(
+        Deployment.getCellDirectory(directory, 0), signPlacement(unsent, running.version() + 1));
+    cells.get(1).startNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+
+    new CellPlacements(Deployment.open(directory), 0).publishAddresses(running);
+
+    assertThat(cells.get(0).placement.hosts()).isEqualTo(hosts);
   }
 
   private Placement signPlacement(Placement content, long version) throws IOException {
@@ -83,9 +122,17 @@ class AdditionsInTwoCellsTest {
         version);
   }
 
-  private static Placement addGroup(Path fleet, int cell) throws IOException {
+  private static boolean hasMember(Placement placement, String member) {
+    return PlacementDifference.listMembers(placement).contains(member);
+  }
+
+  private static Placement addMember(Path fleet, int cell, String member) throws IOException {
     CellPlacements placements = new CellPlacements(Deployment.open(fleet), cell);
-    placements.publishPlacement(placements.fetchPlacement().withAssignment(createAddition(cell)));
+    Placement base = placements.fetchPlacement();
+    placements.publishPlacement(
+        member.startsWith("group")
+            ? base.withAssignment(createAddition(cell))
+            : base.withSubstation(new SubstationAssignment(7, cell)));
     return placements.getPlacement();
   }
 

@@ -3,20 +3,13 @@ package io.gridcast.provisioning.bundle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.base.Decoder;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
-import io.gridcast.protocol.PlacementStatus;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.protocol.crypto.Identity;
-import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.protocol.link.Link;
-import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.provisioning.config.HostSpec;
-import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.growth.GroupMover;
 import io.gridcast.wormhole.api.Thresholds;
@@ -27,12 +20,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,61 +45,12 @@ class CellPlacementsTest {
   private CellPlacements placements;
   private Identity authority;
 
-  private static final class FakeReplicas implements LinkListener {
-    private final Set<Link> queriedLinks = new HashSet<>();
-    final List<Placement> offers = new CopyOnWriteArrayList<>();
-    volatile Runnable beforeFirstOffer = () -> {};
-    volatile Placement placement;
-    volatile Runnable beforeAnswer = () -> {};
-
-    /** Until then each link is closed without an answer. */
-    volatile long startNanos = System.nanoTime();
-
-    @Override
-    public void onOpen(Link link, long nowNanos) {
-      link.setMaxFrameBytes(Placement.MAX_ENCODED_BYTES);
-    }
-
-    @Override
-    public void onFrame(Link link, byte[] frame, long nowNanos) {
-      if (System.nanoTime() - startNanos < 0) {
-        link.close();
-        return;
-      }
-      if (!queriedLinks.add(link)) {
-        Placement offer = Decoder.decode(frame, Placement::readFrom);
-        if (offers.isEmpty()) {
-          beforeFirstOffer.run();
-        }
-        offers.add(offer);
-        placement = offer.supersedes(placement) ? offer : placement;
-      }
-      beforeAnswer.run();
-      link.send(new PlacementStatus(placement.version(), placement).encode());
-    }
-
-    @Override
-    public void onClose(Link link, long nowNanos) {}
-  }
-
   @BeforeEach
   void startReplicas() throws IOException {
-    // Each process has its own loopback addresses.
-    String prefix = "127.77." + ProcessHandle.current().pid() % 250 + ".";
-    List<HostSpec> hosts =
-        IntStream.rangeClosed(1, Thresholds.SLOT_COUNT)
-            .mapToObj(
-                host -> new HostSpec("host-" + host, 0, prefix + host, prefix + host, BASE_PORT))
-            .toList();
-    Deployment deployment = Deployment.create(directory, createInventory(hosts), null);
+    Deployment deployment = FakeReplicas.createDeployment(directory, 1, BASE_PORT);
     authority = Deployment.readAuthority(directory, deployment.getGroupDescriptor(0));
     placements = new CellPlacements(deployment, 0);
-    Placement first = placements.getPlacement();
-    replicas.placement = first;
-    TlsNetwork network = new TlsNetwork(handle, new TlsContext(Identity.generate()), List.of());
-    for (InetSocketAddress address : first.listAddresses(first.getShard(0))) {
-      network.listen(address, replicas);
-    }
+    replicas.startListening(handle, placements.getPlacement());
     handle.start(nowNanos -> Long.MAX_VALUE);
   }
 
@@ -223,12 +163,9 @@ class CellPlacementsTest {
     HostSpec host = hosts.get(6);
     hosts.set(6, new HostSpec(host.name(), 0, host.address() + "0", host.address(), BASE_PORT));
     return new CellPlacements(
-        Deployment.create(directory, createInventory(hosts), null, readTimeMillis, line -> {}), 0);
-  }
-
-  private static Inventory createInventory(List<HostSpec> hosts) {
-    Inventory local = Inventory.createLocal(1, BASE_PORT);
-    return new Inventory(1, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts);
+        Deployment.create(
+            directory, FakeReplicas.createInventory(hosts), null, readTimeMillis, line -> {}),
+        0);
   }
 
   @Test

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class FakeReplicas implements LinkListener {
   final List<Placement> offers = new CopyOnWriteArrayList<>();
   volatile Placement placement;
+  volatile Runnable beforeFirstOffer = () -> {};
+  volatile Runnable beforeAnswer = () -> {};
 
   /** Until then each link is closed without an answer. */
   volatile long startNanos = System.nanoTime();
@@ -46,7 +48,6 @@ final class FakeReplicas implements LinkListener {
   /** Creates a deployment with one group in each cell. */
   static Deployment createDeployment(Path directory, int cellCount, int basePort)
       throws IOException {
-    Inventory local = Inventory.createLocal(1, basePort);
     // Each process has its own loopback addresses.
     String prefix = "127.77." + ProcessHandle.current().pid() % 250 + ".";
     List<HostSpec> hosts = new ArrayList<>();
@@ -54,10 +55,13 @@ final class FakeReplicas implements LinkListener {
       int cell = (host - 1) / Thresholds.SLOT_COUNT;
       hosts.add(new HostSpec("host-" + host, cell, prefix + host, prefix + host, basePort));
     }
-    return Deployment.create(
-        directory,
-        new Inventory(cellCount, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts),
-        null);
+    return Deployment.create(directory, createInventory(hosts), null);
+  }
+
+  static Inventory createInventory(List<HostSpec> hosts) {
+    Inventory local = Inventory.createLocal(1, hosts.get(0).basePort());
+    int cellCount = hosts.size() / Thresholds.SLOT_COUNT;
+    return new Inventory(cellCount, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts);
   }
 
   void startListening(CoreHandle handle, Placement first) throws IOException {
@@ -81,6 +85,9 @@ final class FakeReplicas implements LinkListener {
     }
     if (!queriedLinks.add(link)) {
       Placement offer = Decoder.decode(frame, Placement::readFrom);
+      if (offers.isEmpty()) {
+        beforeFirstOffer.run();
+      }
       offers.add(offer);
       if (dropLatch.getCount() > 0 && dropCondition.test(offer)) {
         blockedKey = link.getRemoteKey();
@@ -90,6 +97,7 @@ final class FakeReplicas implements LinkListener {
       }
       placement = offer.supersedes(placement) ? offer : placement;
     }
+    beforeAnswer.run();
     link.send(new PlacementStatus(placement.version(), placement).encode());
   }
 
