@@ -12,6 +12,16 @@
 
 **Cost.** Exactly 4 hosts could be changed at once before. That now takes two runs.
 
-**Lead.** The tester saw once that unchanged hosts print no `status` between one host's new `base_port` and their new `inventory.toml`. From reading, they cannot start in that interval either. Copying that file ends it.
-
 **Test.** `CellPlacementsTest.addressChangeLeavesAQuorumItsAddresses`.
+
+## One host's new port
+
+**How it showed.** The tester saw once that unchanged hosts print no `status` between one host's new `base_port` and their new `inventory.toml`. A unit test showed that their bundle is refused, so they could not start either.
+
+**Cause.** A bundle or a copy of `fleet` took the addresses from a newer placement, but not the ports, and then found the placement to contradict its inventory.
+
+**Fix.** It takes both. Each host still needs a restart, since the wormholes' control port is the `base_port`.
+
+**Cost.** As with an address, a `base_port` that is edited by hand in a host's inventory is ignored once the placement has changed.
+
+**Test.** `PlacementFileTest.newBasePortInThePlacementOverridesTheInventory`. Not run on real hosts.

@@ -175,17 +175,23 @@ public record Inventory(
         .reduce(initialGroupCount, Math::max);
   }
 
-  /** Returns this inventory with the addresses of its changed placements, which may be newer. */
+  /** Returns this inventory with the addresses and base ports of its changed placements. */
   public Inventory withPlacementAddresses() {
     List<HostSpec> newHosts = new ArrayList<>();
     for (HostSpec host : hosts) {
       Placement placement = placements.get(host.cell());
-      String address =
-          placement == null || placement.version() == Placement.FIRST_VERSION
-              ? host.address()
-              : placement.hosts().get(getSlot(host)).getHostString();
+      if (placement == null || placement.version() == Placement.FIRST_VERSION) {
+        newHosts.add(host);
+        continue;
+      }
+      InetSocketAddress address = placement.hosts().get(getSlot(host));
       newHosts.add(
-          new HostSpec(host.name(), host.cell(), address, host.controlAddress(), host.basePort()));
+          new HostSpec(
+              host.name(),
+              host.cell(),
+              address.getHostString(),
+              host.controlAddress(),
+              address.getPort()));
     }
     return new Inventory(
         initialGroupCount,

@@ -7,8 +7,10 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +60,20 @@ class PlacementFileTest {
       assertThatThrownBy(openHost()::getPlacement)
           .hasMessageContaining("other addresses, groups or shards");
     }
+  }
+
+  /** A running host and a copy of the directory both learn the placement before the inventory. */
+  @Test
+  void newBasePortInThePlacementOverridesTheInventory() throws IOException {
+    Deployment deployment = Deployment.createDevelopment(directory, INVENTORY, null);
+    Placement first = openHost().getPlacement();
+    List<InetSocketAddress> hosts = new ArrayList<>(first.hosts());
+    hosts.set(6, InetSocketAddress.createUnresolved(hosts.get(6).getHostString(), 9900));
+    new CellPlacements(deployment, 0).writePlacement(first.withHosts(hosts));
+
+    assertThat(openHost().getPlacement().hosts()).isEqualTo(hosts);
+    assertThat(openHost().inventory().getHost("host-6").basePort()).isEqualTo(9900);
+    assertThat(Deployment.open(directory).getInventory().getCellAddresses(0)).isEqualTo(hosts);
   }
 
   private HostBundle openHost() throws IOException {
