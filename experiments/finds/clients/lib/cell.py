@@ -168,18 +168,18 @@ class Cell:
             self.install_bundle(host)
         self.format_hosts(hosts)
 
-    def format_hosts(self, hosts):
+    def format_hosts(self, hosts, *options):
         """Formats and starts `hosts`, which have no `state` directory."""
-        map_parallel(lambda host: self.run("format", "--dir", self.get_host(host)), hosts)
+        map_parallel(lambda host: self.run("format", "--dir", self.get_host(host), *options), hosts)
         self.start_hosts(hosts)
         self.require_ready(hosts)
 
-    def reformat_cell(self):
+    def reformat_cell(self, *format_options):
         """Steps 1 and 2 of the restore in docs/tasks/backup.md."""
         self.stop_hosts(ALL_HOSTS)
         for host in ALL_HOSTS:
             shutil.rmtree(self.get_host(host) / "state")
-        self.format_hosts(ALL_HOSTS)
+        self.format_hosts(ALL_HOSTS, *format_options)
 
     def copy_fleet(self, name):
         copy_tree(self.fleet, self.directory / name)

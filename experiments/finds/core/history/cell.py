@@ -297,7 +297,14 @@ class Cell:
 
     def format_hosts(self) -> None:
         with ThreadPoolExecutor(2) as executor:  # `format` measures the disk, which the hosts share.
-            list(executor.map(lambda host: run_command(self.launcher, "format", "--dir", self.get_host_directory(host)), ALL_HOSTS))
+            list(executor.map(self._format_host, ALL_HOSTS))
+
+    def _format_host(self, host: int) -> None:
+        """Returns to the image of `init`, which `format` needs named after a rollout."""
+        directory = self.get_host_directory(host)
+        image = (directory / "host.toml").read_text().split('image = "')[1][:64]
+        has_rollout = sum(path.is_dir() and len(path.name) == 64 for path in (directory / "images").iterdir()) > 1
+        run_command(self.launcher, "format", "--dir", directory, *(["--image", image] if has_rollout else []))
 
     def _get_disk_file(self, host: int) -> Path:
         return self.directory / f"disk-{host}.img"

@@ -2,18 +2,23 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.worker.ExecutionMode;
+import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -66,6 +71,27 @@ class GridcastCommandTest {
         .contains(expectedCause)
         .doesNotContain("Exception");
     assertThat(outcome.output()).isEmpty();
+  }
+
+  @Test
+  void formatRefusesToGuessBetweenApplications() throws IOException {
+    Deployment deployment =
+        Deployment.create(directory, Inventory.createLocal(1, 9000), writeApplicationJar("first"));
+    Digest laterImage = deployment.buildImage(writeApplicationJar("second"), List.of());
+    HostBundle host = deployment.getHostBundle("host-0");
+
+    Installation.Outcome outcome = runCommand("format --dir " + host.directory());
+
+    assertThat(outcome.exitCode()).isEqualTo(GridcastCommand.EXIT_ERROR);
+    assertThat(outcome.errors()).contains("--image", laterImage.toString());
+    assertThat(host.getWormholeDataDirectory()).doesNotExist();
+  }
+
+  private Path writeApplicationJar(String name) throws IOException {
+    Path jar = directory.resolve(name + ".jar");
+    Jars.writeEntries(
+        Map.of(ExecutionMode.SERVICE_ENTRY, name.getBytes(StandardCharsets.UTF_8)), jar);
+    return jar;
   }
 
   @ParameterizedTest

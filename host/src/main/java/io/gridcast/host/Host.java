@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.base.BootClock;
+import io.gridcast.base.Digest;
 import io.gridcast.host.capacity.CapacityMonitor;
 import io.gridcast.monitoring.status.HostAlarms;
 import io.gridcast.provisioning.bundle.HostBundle;
@@ -130,8 +131,13 @@ public final class Host implements AutoCloseable {
   }
 
   /** Like {@link #initialize}, for a host that is not open. */
-  @SuppressWarnings("try") // The lock is only held.
   public static void formatHost(HostBundle bundle) throws IOException {
+    formatHost(bundle, bundle.image());
+  }
+
+  /** The same, for a cell that starts with {@code image}, which the bundle names from then on. */
+  @SuppressWarnings("try") // The lock is only held.
+  public static void formatHost(HostBundle bundle, Digest image) throws IOException {
     try (DirectoryLock lock = lockHost(bundle)) {
       if (hasCellLog(bundle)) {
         throw new ConfigurationException(
@@ -147,9 +153,11 @@ public final class Host implements AutoCloseable {
       }
       CapacityMonitor.checkDisk(bundle);
       HostPlacement.selectPlacement(bundle);
+      // Before the cell log exists, so that no interruption leaves it with another image.
+      HostBundle configured = bundle.writeImage(image);
       DataDirectories.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
-              bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
+              configured, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
       syncBundle(bundle);
     }
   }

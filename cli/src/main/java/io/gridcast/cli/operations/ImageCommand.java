@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 public final class ImageCommand {
   private ImageCommand() {}
 
-  private static Digest parseDigest(String name, String argument) {
+  static Digest parseDigest(String name, String argument) {
     String text = InputText.normalizeText(argument);
     if (!text.matches("\\p{XDigit}{64}")) {
       throw new ConfigurationException(name + "=" + text + ": expected 64 hexadecimal digits");

@@ -1,11 +1,14 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.protocol.Placement;
+import io.gridcast.provisioning.backup.GroupApplications;
 import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.InitialImages;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,13 +57,21 @@ public final class InitCommand extends OperatorCommand {
     try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
       long readTimeMillis = System.currentTimeMillis();
+      Digest addedCellImage = null;
       if (!isOffline && Deployment.isDeployment(directory)) {
         fetchChanges(Deployment.open(directory), inventory);
+        addedCellImage = selectAddedCellImage(Deployment.open(directory), inventory);
       }
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
       Map<Integer, Placement> runningPlacements = fetchChangedCells(directory, inventory);
       Deployment created =
-          Deployment.create(directory, inventory, application.jar, readTimeMillis, this::printNote);
+          Deployment.create(
+              directory,
+              inventory,
+              application.jar,
+              readTimeMillis,
+              addedCellImage,
+              this::printNote);
       for (Map.Entry<Integer, Placement> running : runningPlacements.entrySet()) {
         int cell = running.getKey();
         new CellPlacements(created, cell).publishAddresses(running.getValue());
@@ -117,6 +129,23 @@ public final class InitCommand extends OperatorCommand {
     provisioner.fetchAvailableRosters(
         cause -> printNote("assuming that the directory is current, since " + cause));
     fetchNewClients(provisioner, inventory);
+  }
+
+  /** Returns the image of the running groups if {@code inventory} adds a cell, or null. */
+  private @Nullable Digest selectAddedCellImage(Deployment stored, Inventory inventory)
+      throws IOException {
+    if (stored.isDevelopment()
+        || inventory.getCellCount() <= stored.getInventory().getCellCount()) {
+      return null;
+    }
+    Set<Digest> applications;
+    try {
+      applications = GroupApplications.fetchApplications(stored);
+    } catch (IOException e) {
+      printNote("not all groups have named their application, so `format` may need --image");
+      return null;
+    }
+    return InitialImages.selectImage(stored, applications);
   }
 
   /**

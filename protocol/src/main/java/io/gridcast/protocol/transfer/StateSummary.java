@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group must offer to run a state.
@@ -27,6 +28,14 @@ public record StateSummary(int stateVersion, Digest application, long applicatio
     byte[] bytes = extensionDigest.encode();
     Arrays.fill(bytes, 0, Long.BYTES, (byte) 0);
     return Decoder.decode(bytes, Digest::readFrom);
+  }
+
+  /** Returns the digest of the grid application, with the extension of {@code extensionDigest}. */
+  public static Digest identifyGrid(boolean hasRevisedRules, @Nullable Digest extensionDigest) {
+    if (!hasRevisedRules) {
+      return GRID_APPLICATION;
+    }
+    return extensionDigest == null ? PLAIN_GRID_APPLICATION : identifyExtension(extensionDigest);
   }
 
   public static StateSummary readFrom(Decoder decoder) {

@@ -72,25 +72,31 @@ public final class Deployment {
   public static Deployment create(
       Path directory, Inventory inventory, @Nullable Path applicationJar, Consumer<String> log)
       throws IOException {
-    return create(directory, inventory, applicationJar, System.currentTimeMillis(), log);
+    return create(directory, inventory, applicationJar, System.currentTimeMillis(), null, log);
   }
 
-  /** The same, for a directory that began to fetch its placements at {@code readTimeMillis}. */
+  /**
+   * The same, for a directory that began to fetch its placements at {@code readTimeMillis}.
+   *
+   * @param addedCellImage the image of added cells, or null for that of the first cell's bundles
+   */
   public static Deployment create(
       Path directory,
       Inventory inventory,
       @Nullable Path applicationJar,
       long readTimeMillis,
+      @Nullable Digest addedCellImage,
       Consumer<String> log)
       throws IOException {
-    return writeDeployment(directory, inventory, applicationJar, false, readTimeMillis, log);
+    return writeDeployment(
+        directory, inventory, applicationJar, false, readTimeMillis, addedCellImage, log);
   }
 
   /** Like {@link #create}, for one machine. An existing one gets the running version's image. */
   public static Deployment createDevelopment(
       Path directory, Inventory inventory, @Nullable Path applicationJar) throws IOException {
     return writeDeployment(
-        directory, inventory, applicationJar, true, System.currentTimeMillis(), line -> {});
+        directory, inventory, applicationJar, true, System.currentTimeMillis(), null, line -> {});
   }
 
   public static boolean isDeployment(Path directory) {
@@ -462,7 +468,7 @@ public final class Deployment {
     return versions;
   }
 
-  private Digest getLatestImage() throws IOException {
+  Digest getLatestImage() throws IOException {
     Path file = directory.resolve(LATEST_IMAGE_FILE);
     return Files.exists(file)
         ? Digest.parseHex(Files.readString(file).strip())
@@ -513,11 +519,12 @@ public final class Deployment {
       @Nullable Path applicationJar,
       boolean development,
       long readTimeMillis,
+      @Nullable Digest addedCellImage,
       Consumer<String> log)
       throws IOException {
     createDirectory(directory);
     new DeploymentWriter(directory.toRealPath(), inventory, development)
-        .writeDeployment(applicationJar, readTimeMillis, log);
+        .writeDeployment(applicationJar, readTimeMillis, addedCellImage, log);
     Deployment deployment = open(directory);
     new InventoryClients(deployment, log).refreshBundles();
     deployment.writeRosters();

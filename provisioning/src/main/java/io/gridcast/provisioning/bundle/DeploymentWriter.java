@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,11 @@ final class DeploymentWriter {
     this.existing = Deployment.isDeployment(directory) ? Deployment.open(directory) : null;
   }
 
-  void writeDeployment(@Nullable Path applicationJar, long readTimeMillis, Consumer<String> log)
+  void writeDeployment(
+      @Nullable Path applicationJar,
+      long readTimeMillis,
+      @Nullable Digest addedCellImage,
+      Consumer<String> log)
       throws IOException {
     if (existing != null) {
       checkCompatible(existing, applicationJar);
@@ -60,7 +65,7 @@ final class DeploymentWriter {
       RecoveryPlan.compute(planned, cell).checkFeasible();
     }
     ImageStore images = new ImageStore(directory.resolve("images"));
-    Digest image = selectImage(images, applicationJar);
+    Digest defaultImage = selectImage(images, applicationJar);
     Identity authority =
         existing == null
             ? generateAuthority()
@@ -76,6 +81,7 @@ final class DeploymentWriter {
     FileTrees.createPrivateDirectory(directory.resolve("hosts"));
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       List<HostSpec> hosts = inventory.getCellHosts(cell);
+      Digest image = selectCellImage(cell, defaultImage, addedCellImage);
       List<VerificationKey> keys =
           existing == null || cell >= existing.getInventory().getCellCount()
               ? generateKeys(hosts)
@@ -153,10 +159,27 @@ final class DeploymentWriter {
         : existing.getConfiguredImage();
   }
 
+  private Digest selectCellImage(int cell, Digest defaultImage, @Nullable Digest addedCellImage)
+      throws IOException {
+    if (existing == null || development) {
+      return defaultImage;
+    }
+    return cell < existing.getInventory().getCellCount()
+        ? existing.getAnyHostBundle(cell).image()
+        : Objects.requireNonNullElse(addedCellImage, defaultImage);
+  }
+
   private void addImage(Path bundle, ImageStore images, Digest image) throws IOException {
     Path bundleImages = bundle.resolve("images");
     if (!development) {
-      new ImageStore(bundleImages).copyImage(image, images);
+      ImageStore store = new ImageStore(bundleImages);
+      store.copyImage(image, images);
+      // A new bundle has missed the earlier builds, of which the cell may pin any.
+      if (existing != null && !HostBundle.isBundle(bundle)) {
+        for (Digest successor : InitialImages.listPossibleSuccessors(images, image)) {
+          store.copyImage(successor, images);
+        }
+      }
     } else if (!Files.isSymbolicLink(bundleImages)) {
       Files.createSymbolicLink(bundleImages, Path.of("..", "..", "images"));
     }

@@ -361,7 +361,30 @@ public record HostBundle(
     return new AdminClient(runDirectory.resolve("admin").resolve("socket"), timeout);
   }
 
+  /** Makes {@code initialImage} the image of an empty cell, and returns the changed bundle. */
+  public HostBundle writeImage(Digest initialImage) throws IOException {
+    HostBundle bundle = withImage(initialImage);
+    if (!initialImage.equals(image)) {
+      ImageStore store = getImageStore();
+      if (store.listApplications(initialImage).isEmpty()) {
+        throw new ConfigurationException(
+            "directory=%s has no image=%s of this release".formatted(directory, initialImage));
+      }
+      store.verifyImage(initialImage);
+      ImageRules.checkVersions(store.getImageDirectory(initialImage));
+      bundle.writeHostFile();
+    }
+    return bundle;
+  }
+
   void writeFiles() throws IOException {
+    PlacementFile.writePlacement(directory, getPlacement());
+    InheritedOwnership.writeFile(
+        directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
+    writeHostFile();
+  }
+
+  private void writeHostFile() throws IOException {
     StringBuilder text =
         new StringBuilder(
             """
@@ -374,9 +397,6 @@ public record HostBundle(
     for (int slot = 0; slot < wormholeKeys.size(); slot++) {
       text.append("wormhole_key_" + slot + " = \"" + wormholeKeys.get(slot) + "\"\n");
     }
-    PlacementFile.writePlacement(directory, getPlacement());
-    InheritedOwnership.writeFile(
-        directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
     InheritedOwnership.writeFile(directory.resolve(HOST_FILE), text.toString());
   }
 

@@ -164,7 +164,7 @@ class CellPlacementsTest {
     hosts.set(6, new HostSpec(host.name(), 0, host.address() + "0", host.address(), BASE_PORT));
     return new CellPlacements(
         Deployment.create(
-            directory, FakeReplicas.createInventory(hosts), null, readTimeMillis, line -> {}),
+            directory, FakeReplicas.createInventory(hosts), null, readTimeMillis, null, line -> {}),
         0);
   }
 

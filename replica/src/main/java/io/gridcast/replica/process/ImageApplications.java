@@ -70,12 +70,8 @@ final class ImageApplications implements Applications {
   @Override
   public Digest getGridDigest(Digest version) {
     VersionRules versionRules = getRules(version);
-    if (!versionRules.isRevised()) {
-      return StateSummary.GRID_APPLICATION;
-    }
-    return isExtended(version)
-        ? StateSummary.identifyExtension(versionRules.codeVersion())
-        : StateSummary.PLAIN_GRID_APPLICATION;
+    return StateSummary.identifyGrid(
+        versionRules.isRevised(), isExtended(version) ? versionRules.codeVersion() : null);
   }
 
   @Override
