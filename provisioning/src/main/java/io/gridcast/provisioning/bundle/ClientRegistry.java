@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** The client bundles of a deployment, and the credential generation that each client is at. */
 public final class ClientRegistry {
   private static final String BUNDLE_SUFFIX = ".bundle";
+  private static final Pattern BUNDLE_FILE =
+      Pattern.compile("(substation|console|administrator)-\\d+" + Pattern.quote(BUNDLE_SUFFIX));
   private static final String REVOCATION_SUFFIX = ".revoked";
   private static final Pattern REVOCATION_FILE =
       Pattern.compile("(substation|console)-(\\d{1,10})" + Pattern.quote(REVOCATION_SUFFIX));
@@ -141,7 +143,7 @@ public final class ClientRegistry {
   public List<ClientBundle> listBundles() throws IOException {
     List<ClientBundle> bundles = new ArrayList<>();
     for (Path file : FileTrees.listDirectory(directory)) {
-      if (file.toString().endsWith(BUNDLE_SUFFIX)) {
+      if (BUNDLE_FILE.matcher(String.valueOf(file.getFileName())).matches()) {
         bundles.add(ClientBundle.read(file));
       }
     }

@@ -278,6 +278,17 @@ class ClientListTest {
   }
 
   @Test
+  void strayFilesWithTheSuffixAreNoBundles() throws IOException {
+    ClientRegistry registry = deployment.getClientRegistry();
+    int bundleCount = registry.listBundles().size();
+    Path bundle = registry.getBundleFile(CONSOLE);
+    Files.write(bundle.resolveSibling("._console-0.bundle"), new byte[] {0, 5, 22, 7});
+    Files.copy(bundle, bundle.resolveSibling("console-0.old.bundle"));
+
+    assertThat(registry.listBundles()).hasSize(bundleCount);
+  }
+
+  @Test
   void restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell() throws IOException {
     deployment.addRosterEntries(0, List.of(RosterMarkers.createCellMarker(1)));
     List<RosterEntry> roster = List.copyOf(deployment.getRosterStore(0).readEntries().values());
