@@ -18,3 +18,15 @@ So a late repeat also leaves a marker that `group add` has raised since. Cells f
 `restore` loads the groups, exits with 2, and asks for a repeat in `fleet`. A bundle or a `fleet` that precedes a live cell still takes that cell for a lost one of the same number.
 
 **Tests.** The script, `LostCellIT`, and `ClientListTest.restoreOfAllCellsGroupsRetiresTheMarkerOfALostCell`. No test has two cells from 0.1.0.
+`BackupDirectoryTest.restoreRetiresCellsOnlyIfItsGroupsComeFromAllOfThem` covers the restore from fewer cells.
+
+## One cell with two histories
+
+**How it showed.** An independent tester (a model) found it by reading. A `backup --groups` after a restore keeps the other groups' snapshots from the earlier history. One cell then counted as two, so a restore from an old `fleet` could retire a live cell.
+
+**Fix.** Initial groups count by their cells' keys alone. An added group does not count if the newest snapshot lists its history as an earlier one.
+
+**Limit.** From reading, an added group still counts twice if no initial group has its history, and the newest snapshot is of a group that was added after the restore. Closing that would read the files of every group again.
+
+**Tests.** `BackupDirectoryTest.initialGroupsOfOneCellCountOnceAcrossHistories` and `historyBeforeARestoreCountsAsNoCell`.
+`LostCellIT` used two initial groups of one cell with different histories to stand in for two cells, which is this bug. Its second group is now an added one.

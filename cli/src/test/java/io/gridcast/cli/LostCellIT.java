@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * One cell stands in for the two of a backup: its rosters get the marker of cell 1, and the
- * backup's group 1 gets another history id. The restore uses a copied administrator's bundle.
+ * backup's added group 1 gets another history id. The restore uses a copied bundle.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LostCellIT {
@@ -40,8 +40,9 @@ class LostCellIT {
     backup = scratch.resolve("backup");
     dev =
         gridcast.startCommand(
-            "dev", "--dir", fleet, "--groups", 2, "--shards", 1, "--rebuild-interval", 0);
+            "dev", "--dir", fleet, "--groups", 1, "--shards", 1, "--rebuild-interval", 0);
     dev.waitUntilReady();
+    gridcast.getOutput("group", "add", "--dir", fleet);
     Provisioner.open(Deployment.open(fleet)).announceCell(1);
     gridcast.getOutput("backup", "--dir", fleet, "--out", backup, "--groups", "0,1");
     replaceHistoryIdOfGroup1();

@@ -24,9 +24,9 @@ final class LostCells {
   private LostCells() {}
 
   /**
-   * Returns at least how many cells {@code snapshots} of this deployment were in. Each has a
-   * history of its own, except those from release 0.1.0. They have initial groups, which keep their
-   * cells.
+   * Returns how many cells {@code snapshots} of this deployment were in. Initial groups keep their
+   * cells, whose histories may have changed between partial backups, or be equal since release
+   * 0.1.0. Each other cell is known only by its history.
    */
   static int countSourceCells(Collection<GroupSnapshot> snapshots, ClientBundle administrator) {
     Set<Object> initialCells = new HashSet<>();
@@ -39,7 +39,8 @@ final class LostCells {
         initialHistories.add(snapshot.historyId());
       }
     }
-    return histories.size() + Math.max(0, initialCells.size() - initialHistories.size());
+    histories.removeAll(initialHistories);
+    return initialCells.size() + histories.size();
   }
 
   /**

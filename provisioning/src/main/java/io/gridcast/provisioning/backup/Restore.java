@@ -16,6 +16,7 @@ import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.backup.BackupIndex;
 import io.gridcast.storage.backup.ShardRestore;
 import io.gridcast.storage.lsm.OfflineCheckpoint;
+import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,12 +70,28 @@ public final class Restore {
     GroupSnapshot newest =
         Collections.max(
             snapshots.values(), Comparator.comparingLong(GroupSnapshot::timestampMicros));
-    int sourceCellCount = LostCells.countSourceCells(snapshots.values(), administrator);
-    if (sourceCellCount > 1 && hasSameAuthority(newest, administrator)) { // New keys void markers.
-      List<RosterEntry> roster = readRows(newest, SnapshotRows::listRoster);
-      if (RosterMarkers.listOccupiedCells(roster).size() <= sourceCellCount) {
-        LostCells.retireCells(roster, administrator, inventory);
-      }
+    if (LostCells.countSourceCells(snapshots.values(), administrator) == 1
+        || !hasSameAuthority(newest, administrator)) { // New keys void markers.
+      return;
+    }
+    List<RosterEntry> roster;
+    List<HistoryId> endedHistories;
+    try (OfflineCheckpoint files = directory.openFiles(newest)) {
+      roster = SnapshotRows.listRoster(files::forEachRow);
+      endedHistories = SnapshotRows.listEarlierHistories(files::forEachRow);
+    }
+    // A partial backup keeps the snapshots from before a restore, which prove no further cell.
+    List<GroupSnapshot> current =
+        snapshots.values().stream()
+            .filter(
+                snapshot ->
+                    snapshot.group() < administrator.groupCount()
+                        || snapshot.historyId().equals(newest.historyId())
+                        || !endedHistories.contains(snapshot.historyId()))
+            .toList();
+    if (RosterMarkers.listOccupiedCells(roster).size()
+        <= LostCells.countSourceCells(current, administrator)) {
+      LostCells.retireCells(roster, administrator, inventory);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.gridcast.provisioning.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,11 +14,13 @@ import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.bundle.RosterMarkers;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
@@ -28,6 +31,7 @@ import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableWriter;
 import io.gridcast.storage.table.ValueReference;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupDirectoryTest {
   private static final byte[] APPLICATION_KEY = {5, 1};
+  private static final byte ROSTER_SECTION = 6;
+  private static final byte[] ORIGIN_KEY = {13};
 
   private final Identity authority = Identity.generate();
   private final ClientBundle administrator = issueBundle(authority, Provisioner.ADMINISTRATOR, 0);
@@ -224,6 +230,82 @@ class BackupDirectoryTest {
         .toList();
   }
 
+  @Test
+  void restoreRetiresCellsOnlyIfItsGroupsComeFromAllOfThem() throws IOException {
+    Restore restore = writeBackupOfThreeCells(GroupOrigin.INITIAL, 1, 1, 2, 3);
+    assertThatThrownBy(() -> restore.retireLostCells(issueBundleWithAddedCell(), null))
+        .hasMessageContaining("does not tell which added cells are lost");
+
+    restore.selectGroups(List.of(0, 1, 2));
+    assertRetiresNoCell(restore);
+  }
+
+  @Test
+  void initialGroupsOfOneCellCountOnceAcrossHistories() throws IOException {
+    assertRetiresNoCell(writeBackupOfThreeCells(GroupOrigin.INITIAL, 1, 2, 3));
+  }
+
+  @Test
+  void historyBeforeARestoreCountsAsNoCell() throws IOException {
+    GroupOrigin restored = GroupOrigin.INITIAL.withEarlierHistory(new HistoryId(2));
+    assertRetiresNoCell(writeBackupOfThreeCells(restored, 1, 1, 3, 2));
+  }
+
+  /** With this bundle, an attempt to retire a cell throws before it uses the network. */
+  private void assertRetiresNoCell(Restore restore) {
+    assertThatCode(() -> restore.retireLostCells(issueBundleWithAddedCell(), null))
+        .doesNotThrowAnyException();
+  }
+
+  /** Has the initial groups 0 and 1 in one cell, and groups 2 and 3 in an added one. */
+  private ClientBundle issueBundleWithAddedCell() {
+    GroupAccess first = administrator.getGroup(0);
+    List<GroupAccess> groups = new ArrayList<>();
+    VerificationKey addedCellKey = Identity.generate().getKey();
+    for (int group = 0; group < 4; group++) {
+      groups.add(
+          new GroupAccess(
+              Credential.issue(
+                  authority,
+                  group,
+                  Provisioner.ADMINISTRATOR,
+                  0,
+                  Identity.parsePrivateKey(administrator.privateKey()).getKey()),
+              new GroupDescriptor(
+                  group,
+                  Collections.nCopies(7, InetSocketAddress.createUnresolved("127.0.0.1", 1)),
+                  Collections.nCopies(7, group < 2 ? authority.getKey() : addedCellKey),
+                  first.descriptor().authorityKey(),
+                  CellKeys.INITIAL)));
+    }
+    return new ClientBundle(administrator.privateKey(), 2, 1, groups);
+  }
+
+  /** Writes one group for each of {@code historyIds}, whose rosters mark cells 1 and 2. */
+  private Restore writeBackupOfThreeCells(GroupOrigin origin, int... historyIds)
+      throws IOException {
+    BackupDirectory directory = new BackupDirectory(path);
+    directory.lockForWriting(2, line -> {}).close();
+    List<GroupSnapshot> snapshots = new ArrayList<>();
+    for (int historyId : historyIds) {
+      snapshots.add(
+          writeSnapshot(
+              snapshots.size(),
+              new HistoryId(historyId),
+              writer -> {
+                for (int cell = 1; cell <= 2; cell++) {
+                  ClientId marker = RosterMarkers.createCellMarker(cell).client();
+                  writer.addValue(
+                      ClientIds.write(new Encoder(6).putByte(ROSTER_SECTION), marker).toBytes(),
+                      new Encoder(9).putLong(1).putBoolean(true).toBytes());
+                }
+                writer.addValue(ORIGIN_KEY, origin.encode());
+              }));
+    }
+    directory.commitIndex(new BackupIndex(2, snapshots), snapshots);
+    return new Restore(path);
+  }
+
   private void writeBackup(ClientBundle signer, int... groups) throws IOException {
     BackupDirectory directory = new BackupDirectory(path);
     directory.lockForWriting(2, line -> {}).close();
@@ -256,6 +338,11 @@ class BackupDirectoryTest {
   }
 
   private GroupSnapshot writeSnapshot(int group, Consumer<TableWriter> rowWriter) {
+    return writeSnapshot(group, new HistoryId(1), rowWriter);
+  }
+
+  private GroupSnapshot writeSnapshot(
+      int group, HistoryId historyId, Consumer<TableWriter> rowWriter) {
     try (FileCatalog catalog =
         new FileCatalog(FileSystemDisk.openWritable(path), group, LsmOptions.DEFAULT)) {
       TableWriter writer = new TableWriter(catalog, true, () -> false);
@@ -272,7 +359,7 @@ class BackupDirectoryTest {
           root,
           1,
           1,
-          new HistoryId(1),
+          historyId,
           List.of(),
           authority.getKey(),
           new StateSummary(Limits.STATE_VERSION, Digest.ZERO, 0));

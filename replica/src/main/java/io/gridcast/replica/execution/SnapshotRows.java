@@ -2,7 +2,9 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.RosterEntry;
+import io.gridcast.wormhole.api.HistoryId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +34,19 @@ public final class SnapshotRows {
         Arrays.copyOf(rosterKey, rosterKey.length + 1),
         (key, value) -> generation.set(Roster.readEntry(new Decoder(value), client).generation()));
     return generation.get();
+  }
+
+  /** Returns the histories from which restores have brought the group. */
+  public static List<HistoryId> listEarlierHistories(SnapshotValidator.Rows rows) {
+    List<HistoryId> histories = new ArrayList<>();
+    rows.forEachRow(
+        StateKeys.ORIGIN,
+        Arrays.copyOf(StateKeys.ORIGIN, StateKeys.ORIGIN.length + 1),
+        (key, value) ->
+            Decoder.decode(value, GroupOrigin::readFrom)
+                .earlierHistories()
+                .forEach(history -> histories.add(history.historyId())));
+    return histories;
   }
 
   public static List<RosterEntry> listRoster(SnapshotValidator.Rows rows) {
