@@ -765,6 +765,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`status` called a serving group paused on a host of 0.4.0](bugs/status-misreads-released-host.md)
 - [`replay` accepted a serving shard whose first group was paused](bugs/replay-accepts-serving-shard.md)
 - [A delayed `group add` replaced another administrator's group with an empty one](bugs/delayed-group-add-replaces-group.md)
+- [Two administrators added one new client, and both commands succeeded](bugs/simultaneous-client-additions.md)
+- [A stray file in `fleet/clients` was read as a bundle](bugs/stray-file-is-read-as-bundle.md)
 - [`restore` accepted a backup that a retired authority key vouched for](bugs/retired-authority-signs-backup.md)
 - [A restore with an older `fleet` locked the administrator out](bugs/restore-locks-out-administrator.md)
 - [The first restart after `key rotate --cell` counted as a reboot](bugs/restart-after-rotation-counts-as-reboot.md)

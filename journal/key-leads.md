@@ -16,8 +16,11 @@ Independent testers (models) reported these from reading, or saw them once.
 | `client rotate` of a console whose groups have different generations stops its waiting commands. | [Fixed](bugs/rotation-stops-console-commands.md). |
 | A rotation that is concurrent with a revocation makes the revoked key's commands valid again. | [Fixed](bugs/rotation-spans-revocation.md). |
 | A delayed `client add --groups` undoes an address change. | [Fixed](bugs/delayed-command-undoes-address-change.md) for every command that signs a placement, and [in the rosters](bugs/delayed-rotation-undoes-revocation.md). |
-| Two administrators add one new client at the same moment, with different options. | Open, from reading. The later bundle counts, as if its command had run alone, so it can lack `--read-only`. If it assigns a substation's group, the other bundle stays valid in the default group. |
-| After one host's `base_port` has changed, the others cannot start until they have the new `inventory.toml`. | [Open](bugs/base-port-change-strands-fleet.md), from reading. |
+| Two administrators add one new client at the same moment, with different options. | [Fixed](bugs/simultaneous-client-additions.md). |
+| After one host's `base_port` has changed, the others cannot start until they have the new `inventory.toml`. | [Fixed](bugs/base-port-change-strands-fleet.md#one-hosts-new-port). |
+| A `group add --cell C` that fails after it has marked an empty cell blocks backups with a copied bundle, and the advice does not help. | True, from reading, and not run. The refusal stays, since the command's offer may still commit, so withdrawing the marker could hide a group from a backup. The message now says to repeat `group add`, or to use `--groups`. |
+| Partial backups from before and after a restore make one cell count as two, so an old `fleet` retires a live cell's marker. | [Fixed](bugs/restore-keeps-lost-cell.md#one-cell-with-two-histories), with one case left. |
+| A stray file such as `._console-0.bundle` in `fleet/clients` is read as a bundle. | [Fixed](bugs/stray-file-is-read-as-bundle.md). |
 | A `restore` that is killed midway cannot be repeated. | No bug. `experiments/finds/operator/killed-restore` killed it 5 times on real hosts, also between two shards, and the repeat restored the rest. `BackupIT` kills it in a transfer. |
 | The refusal of a new backup by groups of 0.4.0 recommends `--change-application`. | [Fixed](bugs/restore-advises-downgrade.md). |
 | A restored cell marker makes a copy of `fleet` from before that cell refuse. | [Fixed](bugs/restore-keeps-lost-cell.md). |

@@ -11,8 +11,10 @@ import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.bundle.CellPlacements;
 import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
@@ -252,6 +254,66 @@ class RevocationIT {
     assertThat(replacement.exitCode()).as(replacement.toString()).isZero();
     assertThat(ClientBundle.read(getBundleFile(copy, 32)).getGroup(0).credential().isReadOnly())
         .isTrue();
+  }
+
+  @Test
+  void delayedFirstBundleKeepsAConsoleReadOnly() throws Exception {
+    Path copy = copyAdministratorFiles("copy-33");
+
+    Outcome addition =
+        delayClientCommand(
+            copy, "add", 33, "supersedeUnknownBundles", "add --console 33 --read-only");
+
+    assertThat(addition.exitCode()).as(addition.toString()).isZero();
+    assertThat(ClientBundle.read(getBundleFile(copy, 33)).groups())
+        .allMatch(access -> access.credential().isReadOnly());
+  }
+
+  @Test
+  void delayedAdditionReportsNoBundleThatAnotherHasRevoked() throws Exception {
+    Path copy = copyAdministratorFiles("copy-34");
+
+    Outcome addition = delayClientCommand(copy, "add", 34, "recordReadOnly", "add --console 34");
+
+    assertThat(addition.errors()).contains("another administrator has changed console-34");
+    assertThat(addition.exitCode()).isEqualTo(2);
+  }
+
+  /** The default group of each substation is 0. */
+  @ParameterizedTest
+  @CsvSource({"40,0,1,supersedeUnknownBundles,2", "42,1,0,publishPlacement,0"})
+  void simultaneousAdditionsLeaveASubstationInOneGroup(
+      int substation, int delayedGroup, int otherGroup, String methodName, int expectedExitCode)
+      throws Exception {
+    Path copy = copyAdministratorFiles("copy-" + substation);
+    runInProcess(copy, "list");
+    Object[] arguments = {
+      "client", "add", "--dir", copy, "--substation", substation, "--groups", delayedGroup
+    };
+    Breakpoint breakpoint =
+        new Breakpoint(delayedGroup == 0 ? Provisioner.class : CellPlacements.class, methodName, 1);
+    Outcome outcome;
+    try (SuspendedCommand delayed = CommandKiller.suspendCommand(gridcast, breakpoint, arguments)) {
+      runInProcess(directory, "add --substation " + substation + " --groups " + otherGroup);
+      outcome = delayed.resumeUntilExit();
+    }
+
+    ClientId client = ClientId.ofSubstation(substation);
+    ClientBundle administrator =
+        Deployment.open(directory).getClientBundle(Provisioner.ADMINISTRATOR);
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      assertThat(List.of(0, 1))
+          .filteredOn(
+              group ->
+                  runtime
+                      .connect(administrator, group)
+                      .listRosterEntries(SendOptions.DEFAULT)
+                      .join()
+                      .stream()
+                      .anyMatch(entry -> entry.client().equals(client) && entry.isProvisioned()))
+          .containsExactly(1);
+    }
+    assertThat(outcome.exitCode()).as(outcome.toString()).isEqualTo(expectedExitCode);
   }
 
   /** Runs {@code otherCommand} in the cell's directory before a method of {@link Provisioner}. */

@@ -65,7 +65,8 @@ public final class BackupCommand extends OperatorCommand {
       }
       throw new IOException(
           ("bundle=%s lacks %s; run `gridcast client list` in the administrator's directory, and"
-                  + " copy clients/administrator-0.bundle again")
+                  + " copy clients/administrator-0.bundle again. If a `group add` has failed in an"
+                  + " empty cell, first repeat it, or list the groups with --groups")
               .formatted(directory.getDirectory(), missing.get()));
     } catch (IOException e) {
       // A directory can repair that, and also a group that an interrupted command has not sent.

@@ -3,6 +3,7 @@ package io.gridcast.cli.operations;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.client.ClientBundle;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
@@ -134,11 +135,7 @@ public final class ClientCommand {
       }
     }
 
-    private void addClient(Provisioner provisioner) throws IOException {
-      Deployment deployment = provisioner.getDeployment();
-      ClientRegistry registry = deployment.getClientRegistry();
-      ClientId client = clientOption.getClient();
-
+    private void checkOptions(Deployment deployment, ClientId client) throws IOException {
       if (Boolean.TRUE.equals(requestedReadOnly) && !RosterMarkers.canBeReadOnly(client)) {
         throw new ConfigurationException(
             "--read-only is for consoles with a number below " + RosterMarkers.CONSOLE_INDEX_LIMIT);
@@ -146,6 +143,35 @@ public final class ClientCommand {
       for (int group : requestedGroups) {
         deployment.getGroupDescriptor(group); // Refuses an unknown group before any change.
       }
+    }
+
+    /** Another administrator may have made a new console read-only since the first fetch. */
+    private boolean fetchReadOnly(Provisioner provisioner, ClientId client, Set<Integer> groups)
+        throws IOException {
+      if (isOffline || requestedReadOnly != null || !RosterMarkers.canBeReadOnly(client)) {
+        return false;
+      }
+      Deployment deployment = provisioner.getDeployment();
+      provisioner.announceGeneration(
+          client, deployment.getClientRegistry().getMinimumGeneration(client), groups);
+      return new ClientList(deployment).isReadOnly(client);
+    }
+
+    private static void announceNewKey(
+        Provisioner provisioner, ClientBundle bundle, Set<Integer> groups, boolean isNewSubstation)
+        throws IOException {
+      provisioner.announceGeneration(
+          bundle.getClient(), ClientList.getHighestGeneration(bundle), groups);
+      if (isNewSubstation) {
+        provisioner.confirmSubstationGroup(bundle.getClient());
+      }
+    }
+
+    private void addClient(Provisioner provisioner) throws IOException {
+      Deployment deployment = provisioner.getDeployment();
+      ClientRegistry registry = deployment.getClientRegistry();
+      ClientId client = clientOption.getClient();
+      checkOptions(deployment, client);
       Set<Integer> recordedGroups = provisioner.listLatestGroups(client);
       if (!isOffline) {
         fetchEntries(provisioner, client);
@@ -156,6 +182,9 @@ public final class ClientCommand {
                 + " has a bundle, and only its groups know whether that is valid; omit --offline");
       }
       Set<Integer> provisionedGroups = provisioner.listProvisionedGroups(client);
+      boolean isNewSubstation =
+          client.role() == Role.SUBSTATION
+              && !new ClientList(deployment).listClients().contains(client);
       Set<Integer> groups = new TreeSet<>(requestedGroups);
       if (!provisionedGroups.isEmpty() || groups.isEmpty()) {
         groups.addAll(provisioner.listLatestGroups(client));
@@ -176,6 +205,7 @@ public final class ClientCommand {
         printNote("the earlier bundle of " + client + " is revoked");
       } else if (provisionedGroups.isEmpty()) {
         announcedGroups.addAll(provisioner.supersedeUnknownBundles(client));
+        isReadOnly |= fetchReadOnly(provisioner, client, announcedGroups);
       } else if (!deployment.hasCurrentBundle(client)) {
         throw new ConfigurationException(
             ("--groups keeps the key, but file=%s is not the present bundle of %s; put that bundle"
@@ -191,13 +221,15 @@ public final class ClientCommand {
         addition.deleteFile();
         provisioner.recordReadOnly(client, isReadOnly, groups);
       }
-      deployment.issueClientBundle(client, List.copyOf(groups));
+      ClientBundle bundle = deployment.issueClientBundle(client, List.copyOf(groups));
       announcedGroups.addAll(groups);
       if (isOffline) {
         printNote(
             client + " is provisioned, and any earlier bundle revoked, from its first message on");
-      } else {
+      } else if (keepsKey) {
         provisioner.announceRosters(announcedGroups);
+      } else {
+        announceNewKey(provisioner, bundle, announcedGroups, isNewSubstation);
       }
       if (keepsKey) {
         addition.writeFile(/* isConfirmed= */ true);

@@ -278,7 +278,7 @@ public final class ClientList {
         .orElse(0L);
   }
 
-  static long getHighestGeneration(ClientBundle bundle) {
+  public static long getHighestGeneration(ClientBundle bundle) {
     return bundle.groups().stream()
         .mapToLong(access -> access.credential().generation())
         .max()

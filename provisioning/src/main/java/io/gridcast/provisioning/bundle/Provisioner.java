@@ -307,6 +307,51 @@ public final class Provisioner {
     return groups;
   }
 
+  /**
+   * Sends {@code groups} their rosters, and throws if they then have a generation of {@code client}
+   * above {@code generation}. Of two concurrent commands, at least one so sees the other's entries.
+   */
+  public void announceGeneration(ClientId client, long generation, Set<Integer> groups)
+      throws IOException {
+    announceRosters(groups);
+    fetchRosters(groups);
+    if (new ClientList(deployment).getRosterGeneration(client) > generation) {
+      throw new IOException(
+          "another administrator has changed %s at the same time, so this command has issued no valid bundle"
+              .formatted(client));
+    }
+  }
+
+  /**
+   * Revokes a new {@code substation} in its default group if it has been assigned another one. Both
+   * of two concurrent commands call this after their last change, so at least one sees both.
+   *
+   * @throws IOException if the bundle that this command has announced is for the wrong group
+   */
+  public void confirmSubstationGroup(ClientId substation) throws IOException {
+    Provisioner current = new Provisioner(FetchedPlacements.fetchPlacements(deployment));
+    Inventory inventory = current.deployment.getInventory();
+    List<Integer> groups = inventory.getClientGroups(substation);
+    int defaultGroup = substation.index() % inventory.initialGroupCount();
+    if (groups.contains(defaultGroup)) {
+      current.placements.checkCoverage();
+      return;
+    }
+    current.fetchRosters(List.of(defaultGroup));
+    RosterEntry entry =
+        current.deployment.getRosterStore(defaultGroup).readEntries().get(substation);
+    if (entry != null && entry.isProvisioned()) {
+      current.deployment.addRosterEntries(
+          defaultGroup, List.of(new RosterEntry(substation, entry.generation() + 1, false)));
+      current.announceRosters(Set.of(defaultGroup));
+    }
+    if (!groups.equals(deployment.getInventory().getClientGroups(substation))) {
+      throw new IOException(
+          "another administrator has assigned %s to groups=%s at the same time, so this command has issued no valid bundle"
+              .formatted(substation, groups));
+    }
+  }
+
   /** Claims {@code addedGroups}, and returns those that another command has claimed before. */
   public Set<Integer> claimGroups(Set<Integer> addedGroups) throws IOException {
     Set<Integer> foreignGroups = new TreeSet<>();
