@@ -6,11 +6,13 @@
 
 **Cause.** Until its connection has settled, a changed value may be a replay, so its update is `not_topical`. The example required good quality, and no later value shows a pulse.
 
-**Fix.** It ignores `not_topical` in a report. The manual now tells an extension's author of that.
+**Fix.** A fault that is reported as `not_topical` locks the feeder out, in the phase `fault_unconfirmed`. A fault of good quality then isolates it. The manual tells an extension's author of that quality.
 
-**Cost.** A replayed trip that an operator has already reset isolates the feeder again. Requiring no `possible_repeat` would avoid that, but miss every pulse without a time tag.
-Until the connection settles, the breaker is not known to be open either, so the example opens the upstream breaker too.
+**Failed first version.** It ignored `not_topical` in a report, and isolated at once. Another tester found two bugs in that. The breaker was not known to be open until the connection had settled, so
+the upstream breaker opened too (`feeder-opens-upstream-breaker-after-takeover`). The outstation's own NT flag also moved equipment (`feeder-trips-on-outstation-not-topical`), since an extension cannot tell the two flags apart.
+
+**Cost.** After a takeover, a lasting fault is isolated only once the connection has settled, and a pulse only locks out. A replayed trip needs another reset.
 
 **Not covered.** A `late_alarm` changes no point, and reaches the consoles but no extension. `onPointUpdate` has no way to say that a value is older than the last one.
 
-**Test.** `FeederExtensionTest.faultPulseCountsBeforeTheGatewaysConnectionHasSettled`, and the script in `fixes-of-clients`.
+**Test.** `FeederExtensionTest.faultPulseCountsBeforeTheGatewaysConnectionHasSettled`, and the three scripts in `fixes-of-clients`.

@@ -28,7 +28,8 @@ import java.util.Locale;
  * <p>A disconnector cannot switch a current, so it moves only while the breaker is open. After a
  * fault, the extension opens the breaker and then the disconnector, and keeps both from closing
  * until an operator resets the feeder. If the breaker does not open in time, it opens the upstream
- * breaker.
+ * breaker. A fault that is reported as not topical may be a replay, so it only locks the feeder
+ * out.
  */
 public final class FeederExtension implements GridExtension {
   static final Switch UPSTREAM_BREAKER = new Switch("upstream breaker", 501, 2001);
@@ -54,6 +55,7 @@ public final class FeederExtension implements GridExtension {
   /** It is stored by name. */
   private enum Phase {
     IN_SERVICE,
+    FAULT_UNCONFIRMED,
     OPENING_BREAKER,
     BREAKER_FAILED,
     OPENING_DISCONNECTOR,
@@ -82,7 +84,14 @@ public final class FeederExtension implements GridExtension {
 
   @Override
   public void onPointUpdate(int substation, PointUpdate update, GridContext grid) {
-    if (isFault(update) && readPhase(substation, grid) == Phase.IN_SERVICE) {
+    // A fault signal can be a short pulse, so the update counts, and not the point's present value.
+    boolean isFault = update.point().equals(FAULT_SIGNAL) && update.value() == 1;
+    Phase phase = readPhase(substation, grid);
+    if (isFault && phase == Phase.IN_SERVICE && isUnconfirmedReport(update)) {
+      writePhase(substation, Phase.FAULT_UNCONFIRMED, grid);
+    }
+    boolean awaitsFault = phase == Phase.IN_SERVICE || phase == Phase.FAULT_UNCONFIRMED;
+    if (isFault && awaitsFault && isGood(update.quality())) {
       writePhase(substation, Phase.OPENING_BREAKER, grid);
       grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
       openSwitch(substation, BREAKER, grid);
@@ -124,17 +133,12 @@ public final class FeederExtension implements GridExtension {
     return formatStatus(parseRequest("status", message, grid), grid);
   }
 
-  /**
-   * A fault signal can be a short pulse, so the update counts, and not the point's present value. A
-   * report is not topical until its connection has settled, and no later value will show the pulse.
-   */
-  private static boolean isFault(PointUpdate update) {
-    boolean isReport =
-        update.derivation() != null && update.derivation().evidence() == Evidence.REPORT;
-    Quality quality = update.quality();
-    return update.point().equals(FAULT_SIGNAL)
-        && update.value() == 1
-        && isGood(isReport ? quality.withoutFlag(Quality.Flag.NOT_TOPICAL) : quality);
+  /** After a takeover a report is not topical, and no later value will show a pulse. */
+  private static boolean isUnconfirmedReport(PointUpdate update) {
+    return update.derivation() != null
+        && update.derivation().evidence() == Evidence.REPORT
+        && update.quality().hasFlag(Quality.Flag.NOT_TOPICAL)
+        && isGood(update.quality().withoutFlag(Quality.Flag.NOT_TOPICAL));
   }
 
   private static void continueIsolation(int substation, GridContext grid) {

@@ -147,8 +147,13 @@ class FeederExtensionTest {
     group.submitUpdate(
         SUBSTATION, new ConnectionAppend(lease.leaseId(), lease.connectionId(), 0, 0, records));
 
-    assertEquals("opening_breaker", readStatus());
     assertRefused("locked out", BREAKER.createCommand(7, ON));
+    group.advanceTime(Duration.ofSeconds(6));
+    assertEquals(List.of(), takeCommandedPoints());
+    assertEquals("fault_unconfirmed", readStatus());
+
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
   }
 
   private void reportPosition(FeederExtension.Switch target, SwitchState state) {
