@@ -51,12 +51,13 @@ final class PointDeriver {
     boolean possibleRepeat = raisesAlarm && !isFirstReport;
 
     // A replay may precede the lost report, so only a later polled value can reveal that.
+    // A differing scan leaves that to the correcting alarm, unless its 0 makes no entry active.
     boolean postponesComparison =
         baseline != null
             && reading.type().isMeasurement()
             && reading.mayFollowLoss(baseline)
             && mayBeReplay(observation)
-            && (isReport || !differs);
+            && (isReport || !differs || reading.value() == 0);
     ReadingHistory nextHistory =
         (isReport ? recordReport(history, observation, isFirstReport) : history)
             .withReading(postponesComparison ? reading.withPendingComparison() : reading);

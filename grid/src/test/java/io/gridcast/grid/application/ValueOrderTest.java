@@ -16,9 +16,13 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** An older report replaces no newer value, and ends no alarm. */
 class ValueOrderTest extends ConnectionFixture {
@@ -166,6 +170,34 @@ class ValueOrderTest extends ConnectionFixture {
 
     successor.appendRecords(createFrame(INTERROGATION, createFloat(current + 1)));
     assertThat(formatAlarms()).as("after a drift").isEqualTo(expectedAlarms);
+  }
+
+  /** The 3 digits of {@code replayIndex} in base 7 each select no frame, or a scan or a report. */
+  @ParameterizedTest
+  @MethodSource("listReplays")
+  void noReplayHidesAnInterrogatedChangeOfMeasurement(int baseline, int replayIndex) {
+    openConnection().appendRecords(createFrame(INTERROGATION, createFloat(baseline)));
+    TestConnection successor = replaceConnection();
+    double[] values = {0, 3, 5};
+    for (int digits = replayIndex; digits > 0; digits /= 7) {
+      int choice = digits % 7 - 1;
+      if (choice >= 0) {
+        successor.appendRecords(
+            createFrame(choice < 3 ? SCAN : REPORT, createFloat(values[choice % 3])));
+      }
+    }
+
+    successor.appendRecords(createFrame(INTERROGATION, createFloat(500)));
+
+    assertThat(formatAlarms()).endsWith("500?");
+    assertThat(readEntry().lastOccurrence().value()).isEqualTo(500);
+    assertThat(readEntry().isActive()).isTrue();
+  }
+
+  static Stream<Arguments> listReplays() {
+    return Stream.of(0, 5)
+        .flatMap(
+            baseline -> IntStream.range(0, 343).mapToObj(index -> Arguments.of(baseline, index)));
   }
 
   @Test
