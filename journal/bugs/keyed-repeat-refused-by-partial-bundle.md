@@ -9,6 +9,8 @@ The program sent it under a new key, and the history had two commands. A tag dir
 
 **Fix.** It asks the cells in that case too. The status is 503 until each has answered, and 400 only then.
 
+Another tester found that `GET /v1/events` still refused (`event-stream-refuses-added-substation`). It now asks too, which `eventStreamAsksTheCellIfTheBundleLacksTheDefaultGroup` tests.
+
 **Cost.** A request for a substation of another console's group waits up to 2.5 s for its 400. `FleetClient.getSubstationClient` and `readLists` never block, and still throw for such a guess, before they send anything.
 
 **Test.** `AssignedSubstationTest.httpAsksTheCellIfTheBundleLacksTheDefaultGroup`, and the script in `fixes-of-clients`.

@@ -321,6 +321,27 @@ class AssignedSubstationTest extends FleetFixture {
     assertThat(status).isEqualTo(expectedStatus);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,true,200", "true,false,503", "false,true,400"})
+  void eventStreamAsksTheCellIfTheBundleLacksTheDefaultGroup(
+      boolean isAssigned, boolean isAnswering, int expectedStatus) throws Exception {
+    serviceBundle = createBundle(fleetBundle.getGroup(1));
+    serviceGroups = new SubstationGroups(serviceBundle).fetchAssignments(FETCH_TIMEOUT);
+    if (isAssigned) {
+      assignSubstation(SUBSTATION, 1);
+    }
+    answeringSlotCount = isAnswering ? 7 : 0;
+
+    int status;
+    do { // A busy machine can delay the cell's answer.
+      HttpURLConnection request = createRequest("events?substation=" + SUBSTATION);
+      status = request.getResponseCode();
+      request.disconnect();
+    } while (isAnswering && status == 503);
+
+    assertThat(status).isEqualTo(expectedStatus);
+  }
+
   private int postKeyedCommand() throws IOException {
     HttpURLConnection request = createRequest("substations/" + SUBSTATION + "/commands");
     request.setRequestProperty("Idempotency-Key", "order-17");

@@ -66,7 +66,7 @@ final class EventStreams {
       throw new Refusal(
           HttpStatus.TOO_MANY_REQUESTS_429, MAX_STREAMS + " streams are already open");
     }
-    try (FleetLines lines = new FleetLines(fleet, selection, start)) {
+    try (FleetLines lines = openLines(selection, start)) {
       lines.awaitStart(HEARTBEAT_MILLIS); // So that a revoked bundle gets an error status.
       exchange.setHeader("X-Accel-Buffering", "no"); // Otherwise nginx waits for a full buffer.
       try (OutputStream body = exchange.openBody(HttpStatus.OK_200, "text/event-stream")) {
@@ -113,6 +113,17 @@ final class EventStreams {
   }
 
   /** Formats each message directly before its write, since the previous one may have blocked. */
+  private FleetLines openLines(FleetSelection selection, FleetCursor start) {
+    try {
+      return new FleetLines(fleet, selection, start);
+    } catch (IllegalArgumentException e) { // A substation may have just been assigned.
+      if (!fleet.relocateSubstations(selection.filter().substations())) {
+        throw GroupCalls.createGuessRefusal(String.valueOf(e.getMessage()));
+      }
+      return new FleetLines(fleet, selection, start);
+    }
+  }
+
   private static void writeBatch(OutputStream body, FleetLines.Batch batch) throws IOException {
     List<FleetLines.Line> lines = batch.lines();
     StringBuilder data = new StringBuilder();

@@ -89,7 +89,7 @@ final class GroupCalls {
     }
   }
 
-  private static Refusal createGuessRefusal(String reason) {
+  static Refusal createGuessRefusal(String reason) {
     return new Refusal(
         HttpStatus.SERVICE_UNAVAILABLE_503,
         reason + ", and a cell has not said whether it holds the substation");

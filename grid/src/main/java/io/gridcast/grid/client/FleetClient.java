@@ -93,10 +93,15 @@ public final class FleetClient implements AutoCloseable {
    * It blocks while it asks the cells, and returns false if the group remains a guess.
    */
   public boolean relocateSubstation(int substation) {
+    return relocateSubstations(List.of(substation));
+  }
+
+  /** Like {@link #relocateSubstation}, and asks the cells once for all {@code substations}. */
+  public boolean relocateSubstations(List<Integer> substations) {
     return getClientId().role() == Role.SUBSTATION
-        || substationGroups.isAssigned(substation)
+        || substations.stream().allMatch(substationGroups::isAssigned)
         || substationGroups.refetchAssignments()
-        || substationGroups.isAssigned(substation);
+        || substations.stream().allMatch(substationGroups::isAssigned);
   }
 
   /** Returns a future that fails unless {@code group} answers this client within 2 s. */
