@@ -30,11 +30,12 @@ import java.util.function.Supplier;
 /**
  * One identity's connection to one group. All methods are thread-safe, and none blocks.
  *
- * <p>Messages are applied at most once, and in the order of the calls that submit them. A future
- * completes on 3 matching replies, or with a {@link GridcastException} that says what is known of
- * the outcome. Futures complete on the runtime's callback executor, in no guaranteed order.
- * Cancelling one does not withdraw its message. Payloads are copied, and one that exceeds {@link
- * io.gridcast.api.StateMachine#MAX_PAYLOAD_BYTES} throws {@link IllegalArgumentException}.
+ * <p>Messages are applied at most once, and in the order of the calls that submit them, except for
+ * {@link #queryUnordered}. A future completes on 3 matching replies, or with a {@link
+ * GridcastException} that says what is known of the outcome. Futures complete on the runtime's
+ * callback executor, in no guaranteed order. Cancelling one does not withdraw its message. Payloads
+ * are copied, and one that exceeds {@link io.gridcast.api.StateMachine#MAX_PAYLOAD_BYTES} throws
+ * {@link IllegalArgumentException}.
  */
 public final class GroupClient implements AutoCloseable {
   private final CoreDriver driver;
@@ -127,6 +128,22 @@ public final class GroupClient implements AutoCloseable {
   /** Has the state machine answer {@code payload}. A query is ordered like an update. */
   public CompletableFuture<Result> query(byte[] payload, SendOptions options) {
     return submit(new Operation(Operation.Kind.QUERY, payload.clone()), options);
+  }
+
+  /**
+   * Like {@link #query}, but it overtakes this client's unsent messages, and the limits on pending
+   * messages do not refuse it. It is for a {@link WithdrawalCheck}, which awaits each result.
+   */
+  public CompletableFuture<Result> queryUnordered(byte[] payload, SendOptions options) {
+    Operation operation = new Operation(Operation.Kind.QUERY, payload.clone());
+    MessageBudget.checkPayloadSize(operation);
+    FutureCompleter completer = new FutureCompleter(operation);
+    PendingMessage message =
+        new PendingMessage(operation, options, BootClock.getNanos(), completer);
+    message.isUnordered = true;
+    return driver.postTask(core -> core.addInternalMessage(message))
+        ? completer.future
+        : CompletableFuture.failedFuture(new ClientClosedException());
   }
 
   /** Sends a multicast with {@link SendOptions#DEFAULT}. */

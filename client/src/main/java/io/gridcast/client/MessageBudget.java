@@ -22,16 +22,9 @@ final class MessageBudget {
    * @throws IllegalArgumentException if its payload is too large
    */
   synchronized @Nullable OverloadedException tryReserve(Operation operation) {
-    int payloadBytes = operation.payload().length;
-    if (payloadBytes > StateMachine.MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "payloadBytes="
-              + payloadBytes
-              + " exceeds maxPayloadBytes="
-              + StateMachine.MAX_PAYLOAD_BYTES);
-    }
+    checkPayloadSize(operation);
     if (messageCount >= settings.maxPendingMessages()
-        || byteCount + payloadBytes > settings.maxPendingBytes()) {
+        || byteCount + operation.payload().length > settings.maxPendingBytes()) {
       return new OverloadedException(
           String.format(
               Locale.ROOT,
@@ -43,6 +36,17 @@ final class MessageBudget {
     }
     reserve(operation);
     return null;
+  }
+
+  static void checkPayloadSize(Operation operation) {
+    int payloadBytes = operation.payload().length;
+    if (payloadBytes > StateMachine.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payloadBytes="
+              + payloadBytes
+              + " exceeds maxPayloadBytes="
+              + StateMachine.MAX_PAYLOAD_BYTES);
+    }
   }
 
   /** Counts one of the client's own operations, of which there are at most a few. */

@@ -7,6 +7,7 @@ import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.client.FleetEvent;
 import io.gridcast.grid.client.FleetListener;
 import io.gridcast.grid.client.FleetSelection;
+import io.gridcast.protocol.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,7 @@ public final class FleetLines implements AutoCloseable {
   /** It has no lines if only the position has moved. {@code cursor} follows all of them. */
   public record Batch(List<Line> lines, FleetCursor cursor) {}
 
+  private final boolean isOutbox;
   private final Subscription subscription;
   private final CompletableFuture<Void> termination;
   private volatile UnaryOperator<FleetEvent> revalidator = UnaryOperator.identity();
@@ -61,6 +63,7 @@ public final class FleetLines implements AutoCloseable {
 
   /** Subscribes; see {@link FleetClient#subscribe}. */
   public FleetLines(FleetClient fleet, FleetSelection selection, FleetCursor start) {
+    isOutbox = selection.stream() == StreamId.OUTBOX;
     subscription =
         fleet.subscribe(
             selection,
@@ -110,6 +113,13 @@ public final class FleetLines implements AutoCloseable {
     }
     if (newCursor == null) {
       return null;
+    }
+    if (isOutbox && lines.size() > 1) {
+      // getText can wait for the group, during which an earlier line of its batch would expire.
+      Line first = lines.remove(0);
+      charCount -= first.text.length();
+      notifyAll();
+      return new Batch(List.of(first), first.cursor);
     }
     Batch batch = new Batch(lines, newCursor);
     lines = new ArrayList<>();

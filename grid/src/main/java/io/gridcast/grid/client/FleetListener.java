@@ -7,7 +7,9 @@ public interface FleetListener {
   /**
    * The first call. A listener that queues events passes each through {@code revalidator} directly
    * before it acts on it, which marks a change that may have expired meanwhile. That is
-   * thread-safe.
+   * thread-safe. For an outbox command it can wait until the group has said whether its console is
+   * revoked, so it must not run on the callback executor, and it throws if the subscription ends
+   * first.
    */
   default void onSubscribe(UnaryOperator<FleetEvent> revalidator) {}
 

@@ -6,6 +6,7 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.StreamFilters;
 import io.gridcast.protocol.StreamFilter;
+import io.gridcast.protocol.StreamId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,9 +17,12 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the groups' events for one listener, and reports the groups that do not answer. */
@@ -49,6 +53,9 @@ final class FleetSubscription implements Subscription {
 
   /** By group. One that has failed or was removed stays, since its events may still be queued. */
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+
+  /** By group, for its current history. It is empty unless the stream is the outbox. */
+  private final Map<Integer, RevocationCheck> revocationChecks = new ConcurrentHashMap<>();
 
   private final Set<Integer> failedGroups = ConcurrentHashMap.newKeySet();
 
@@ -125,6 +132,7 @@ final class FleetSubscription implements Subscription {
     GroupProbe probe = fleet.getProbe(group);
     ShardProbes.Sender pings = fleet.getShardProbes().createSender(client::pingMembers);
     members.put(group, new Member(grid, new Reachability(client, deadlineNanos), probe, pings));
+    resetRevocationCheck(group);
     followedGroups.add(group);
     GroupFollower.Start unlessOldest = selection.hasSnapshot() ? GroupFollower.Start.NOW : first;
     return new GroupFollower(
@@ -210,14 +218,14 @@ final class FleetSubscription implements Subscription {
   private void runDispatch(GroupFollower.@Nullable Start deferredStart) {
     Throwable failure;
     try {
-      listener.onSubscribe(this::revalidateEvent);
+      listener.onSubscribe(event -> revalidateEvent(event, () -> {}));
       if (deferredStart != null) {
         startAssignedGroups(deferredStart);
       }
       dispatchItems();
       failure = isClosed ? null : lastFailure;
     } catch (Throwable e) { // The listener's failure ends this subscription and nothing else.
-      failure = e;
+      failure = isClosed && e instanceof ClientClosedException ? null : e;
     }
     close();
     if (failure == null) {
@@ -259,25 +267,78 @@ final class FleetSubscription implements Subscription {
   }
 
   private void dispatchItem(Item item) {
+    // An outage that is reported meanwhile must get the cursor before this event.
+    FleetEvent event =
+        item.event() == null ? null : revalidateEvent(item.event(), this::reportReachability);
+    if (event instanceof FleetEvent.HistoryChange change) {
+      resetRevocationCheck(change.group()); // Its answer names the old history's commands.
+    }
     if (item.position() != null) {
       cursor = cursor.withPosition(item.position());
     }
-    if (item.event() == null) {
+    if (event == null) {
       listener.onProgress(cursor);
     } else {
-      listener.onEvent(revalidateEvent(item.event()), cursor);
+      listener.onEvent(event, cursor);
     }
   }
 
-  /** The event may have waited in a queue, also through a pause or the start of an epoch. */
-  private FleetEvent revalidateEvent(FleetEvent event) {
+  /**
+   * The event may have waited in a queue, also through a pause, a revocation or the start of an
+   * epoch. {@code idleTask} runs periodically while a command awaits the group's answer.
+   */
+  private FleetEvent revalidateEvent(FleetEvent event, Runnable idleTask) {
     return event instanceof FleetEvent.Change change
             && !change.isExpired()
-            && Objects.requireNonNull(members.get(change.group()))
-                .client()
-                .mayHaveExpired(change.event().timestampMicros(), change.event().expiryMicros())
+            && (awaitWithdrawal(change, idleTask) || mayHaveExpired(change))
         ? new FleetEvent.Change(change.group(), change.event(), true)
         : event;
+  }
+
+  /** It throws if no answer can come, since a cursor after the command would skip it for good. */
+  private boolean awaitWithdrawal(FleetEvent.Change change, Runnable idleTask) {
+    RevocationCheck check = revocationChecks.get(change.group());
+    if (check == null) {
+      return false;
+    }
+    CompletableFuture<Boolean> isWithdrawn = check.checkEvent(change.event());
+    try {
+      while (!mayHaveExpired(change)) {
+        try {
+          return isWithdrawn.get(Reachability.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+          idleTask.run();
+          if (isWithdrawn.isDone()) { // The answer may have aged during a call of the listener.
+            isWithdrawn = check.checkEvent(change.event());
+          }
+        }
+      }
+      return true;
+    } catch (ExecutionException e) {
+      // The failure of a group closes its client.
+      Throwable cause = failedGroups.contains(change.group()) ? lastFailure : e.getCause();
+      throw cause instanceof RuntimeException failure ? failure : new CompletionException(cause);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    } finally {
+      isWithdrawn.cancel(false);
+    }
+  }
+
+  private void resetRevocationCheck(int group) {
+    if (selection.stream() == StreamId.OUTBOX) {
+      revocationChecks.put(group, new RevocationCheck(getClient(group)));
+    }
+  }
+
+  private boolean mayHaveExpired(FleetEvent.Change change) {
+    return getClient(change.group())
+        .mayHaveExpired(change.event().timestampMicros(), change.event().expiryMicros());
+  }
+
+  private GroupClient getClient(int group) {
+    return Objects.requireNonNull(members.get(group)).client();
   }
 
   /**

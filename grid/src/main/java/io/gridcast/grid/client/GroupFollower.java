@@ -81,6 +81,12 @@ final class GroupFollower implements EventListener {
     return owner.getFilter();
   }
 
+  /** The owner checks each command after its queue. */
+  @Override
+  public boolean needsWithdrawalCheck() {
+    return false;
+  }
+
   @Override
   public void onStart(StreamCursor start) {
     if (hasInvalidCursor) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Withdraws a command whose console was revoked while it waited in the outbox or for the listener.
  * A command that arrives within the deadline costs no query, since a revocation can overtake an
- * answer in the same way. Checks do not overlap.
+ * answer in the same way. It is thread-safe.
  */
 final class RevocationCheck implements WithdrawalCheck {
   /** How long a command's commit, or an answer, is evidence that its console is not revoked. */
@@ -68,15 +68,17 @@ final class RevocationCheck implements WithdrawalCheck {
       isWithdrawn.complete(true);
       return;
     }
-    new GridClient(group, OPTIONS)
-        .submitQuery(
-            new GridQuery.ListCommandRevocations(
-                issued.command().substation(), issued.commandNumber()))
+    GridQuery.ListCommandRevocations query =
+        new GridQuery.ListCommandRevocations(issued.command().substation(), issued.commandNumber());
+    // Behind a backlog of the program's updates, the command would expire.
+    group
+        .queryUnordered(query.encode(), OPTIONS)
+        .thenApply(result -> query.decodeResult(result.value()))
         .whenComplete(
-            (committed, failure) -> {
+            (commands, failure) -> {
               Throwable cause = failure == null ? null : failure.getCause();
               if (failure == null) {
-                Answer answer = new Answer(committed.value(), BootClock.getNanos());
+                Answer answer = new Answer(commands, BootClock.getNanos());
                 lastAnswer = answer;
                 CommandRevocation found = findCommand(answer, issued);
                 isWithdrawn.complete(found != null && found.isRevoked());

@@ -4,16 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.Transaction;
+import io.gridcast.base.BootClock;
+import io.gridcast.grid.client.FleetCursor;
+import io.gridcast.grid.client.FleetEvent;
+import io.gridcast.grid.client.FleetSelection;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandRevocation;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridResults;
+import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.json.FleetLines;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,11 +31,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A program that does not claim. It is in this package for access to the scripted group. */
-class RevokedDeliveryTest extends LoopbackFixture {
+class RevokedDeliveryTest extends FleetFixture {
   private static final Command COMMAND =
       new Command(3, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
   private static final Outcome OVER_BUDGET =
       new Outcome(false, "not applied: the work budget is empty".getBytes(UTF_8));
+  private static final FleetSelection OUTBOX =
+      new FleetSelection(StreamId.OUTBOX, Set.of(), PointFilter.ALL, false, true);
 
   private final BlockingQueue<String> calls = new LinkedBlockingQueue<>();
   private final Semaphore queries = new Semaphore(0);
@@ -134,6 +144,115 @@ class RevokedDeliveryTest extends LoopbackFixture {
 
     assertThat(takeCalls(1)).containsExactly("live 1");
     assertThat(queries.availablePermits()).isZero();
+  }
+
+  @Test
+  void queryOvertakesTheProgramsUnsentUpdates() throws InterruptedException {
+    setAnswers(index -> createAnswer(0));
+    emitCommands(1, Transaction.NO_EXPIRY);
+    GroupClient client = runtime.connect(bundle, 0);
+    client.subscribe(
+        StreamId.OUTBOX,
+        StreamStart.OLDEST,
+        new Recorder() {
+          @Override
+          public void onStart(StreamCursor start) {
+            // The barrier keeps the updates unsent, as a slow link does. They fill the budget.
+            client.postTask(
+                core ->
+                    core.addInternalMessage(PendingMessage.createBarrier(BootClock.getNanos())));
+            CompletableFuture<Result> update;
+            do {
+              update = client.update(new byte[1024]);
+            } while (!update.isCompletedExceptionally());
+          }
+        });
+
+    assertThat(takeElement(calls)).isEqualTo("live 1");
+    assertThat(callGroup(() -> group.appliedOperations.stream().map(Operation::kind).toList()))
+        .containsOnly(Operation.Kind.QUERY);
+  }
+
+  @Test
+  void fleetClientDetectsRevocationDuringTheListenersPreviousCall() throws InterruptedException {
+    setAnswers(index -> createAnswer(0));
+    emitCommands(3, Transaction.NO_EXPIRY);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    createFleet(bundle)
+        .subscribe(
+            OUTBOX,
+            FleetCursor.START,
+            (event, cursor) -> {
+              if (event instanceof FleetEvent.Change change) {
+                calls.add((change.isExpired() ? "expired " : "live ") + change.event().sequence());
+                release.join();
+              }
+            });
+    assertThat(takeCalls(1)).containsExactly("live 1");
+
+    setAnswers(index -> createAnswer(2));
+    Thread.sleep(250);
+    release.complete(null);
+
+    assertThat(takeCalls(2)).containsExactly("expired 2", "live 3");
+  }
+
+  /** {@code serve} and {@code watch --groups} write these lines. */
+  @Test
+  void queuedLineDetectsRevocation() throws InterruptedException {
+    setAnswers(index -> createAnswer(0));
+    emitCommands(3, Transaction.NO_EXPIRY);
+    FleetLines source = addResource(new FleetLines(createFleet(bundle), OUTBOX, FleetCursor.START));
+    queries.acquire();
+    Thread.sleep(250);
+    List<FleetLines.Line> lines = new ArrayList<>();
+    while (lines.size() < 3) {
+      FleetLines.Batch batch = source.pollBatch(100);
+      if (batch != null) {
+        assertThat(batch.lines()).hasSizeLessThan(2);
+        batch.lines().stream()
+            .filter(line -> !line.getText().contains("reachable"))
+            .forEach(lines::add);
+      }
+    }
+
+    setAnswers(index -> createAnswer(2));
+    Thread.sleep(250);
+
+    assertThat(lines)
+        .map(line -> line.getText().contains("\"type\":\"expired\""))
+        .containsExactly(false, true, false);
+  }
+
+  @Test
+  void fleetClientReportsOutageDuringCheckAndKeepsTheCommand() throws InterruptedException {
+    setAnswers(index -> createAnswer(0));
+    emitCommands(2, Transaction.NO_EXPIRY);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    BlockingQueue<FleetEvent> events = new LinkedBlockingQueue<>();
+    createFleet(bundle)
+        .subscribe(
+            OUTBOX,
+            FleetCursor.START,
+            (event, cursor) -> {
+              if (release.isDone() && !(event instanceof FleetEvent.Reachable)) {
+                events.add(event);
+              } else if (event instanceof FleetEvent.Change) {
+                events.add(event);
+                release.join();
+              }
+            });
+    takeElement(events);
+
+    runInGroup(() -> group.isCommitting = false);
+    Thread.sleep(250);
+    release.complete(null);
+
+    assertThat(takeElement(events)).isInstanceOf(FleetEvent.Unreachable.class);
+    runInGroup(() -> group.isCommitting = true);
+    assertThat(takeElement(events))
+        .isInstanceOfSatisfying(
+            FleetEvent.Change.class, change -> assertThat(change.isExpired()).isFalse());
   }
 
   private static Outcome createAnswer(long revokedNumber) {
