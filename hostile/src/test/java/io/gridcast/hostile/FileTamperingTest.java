@@ -58,6 +58,7 @@ class FileTamperingTest {
       }
       Path hostFile = previous.resolve(FileTampering.LINK_TARGET).normalize();
       Map<String, Object> hostAttributes = Files.readAttributes(hostFile, "unix:uid,mode,nlink");
+      Object predecessorUserId = Files.getAttribute(previous, "unix:uid");
       Member predecessor = HostileCells.getMember(host);
       HostileCells.orderAttack(host, previous, AttackKind.TAMPER_FILES);
       HostileCells.waitUntil(() -> listWritableNames(previous).size() >= MIN_TABLE_COUNT / 2);
@@ -94,7 +95,12 @@ class FileTamperingTest {
       host.start();
       cell.waitUntilReady(HostileCells.TIMEOUT);
       for (Path file : sealedFiles) {
-        assertThat(Files.getAttribute(file, "unix:uid")).as("owner after a restart").isEqualTo(0);
+        Object owner = Files.getAttribute(file, "unix:uid");
+        // A file that the successor has deleted meanwhile returns to its predecessor's quota.
+        boolean isInUse = listStateFiles(successor).contains(successor.resolve(getName(file)));
+        assertThat(owner)
+            .as("owner after a restart")
+            .isIn(isInUse ? List.of(0) : List.of(0, predecessorUserId));
       }
     }
   }
