@@ -18,6 +18,7 @@ marker is a register that only rises. It is signed, replicated, kept through a f
 | one for each group | the highest that a rotation has issued | |
 | one for each [changed client count](bugs/init-keeps-removed-console.md) of the inventory | the number of the change, and the count | |
 | one for each added console | that of the key which the last `client add` issued | read-only |
+| one for each [substation that has left its default group](bugs/reassigned-substation-accepts-void-tag.md) | the number of the change; it also counts at 0 | has left |
 | two for each rotated console | the range of generations that prove a new key. A revocation raises its start. | |
 
 The ids have room for 500,000,000 consoles. Those with higher numbers get [hashed ids](bugs/high-consoles-share-markers.md) for each rotation and for [their revocations](bugs/rotation-spans-revocation.md), and cannot be made read-only.

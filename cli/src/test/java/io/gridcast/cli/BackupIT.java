@@ -11,6 +11,8 @@ import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.RevokedException;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.TagSet;
 import io.gridcast.host.Ports;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +70,7 @@ class BackupIT {
       assertThat(readPoint(cell, 0)).isEqualTo(10);
       assertThat(readPoint(cell, 1)).isEqualTo(12);
       assertThat(readPoint(cell, ASSIGNED_SUBSTATION)).isEqualTo(13);
+      assertDefaultGroupRefusesTag(cell);
       gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 20);
       assertThat(gridcast.getOutput(restore)).startsWith("restored groups=0 already_restored=2");
       assertThat(readPoint(cell, 0)).isEqualTo(20);
@@ -86,6 +90,17 @@ class BackupIT {
     try (ClientRuntime runtime = ClientRuntime.start()) {
       assertThatThrownBy(() -> runtime.connect(earlier, 0).query(new byte[1]).join())
           .hasCauseInstanceOf(RevokedException.class);
+    }
+    assertDefaultGroupRefusesTag(cell);
+  }
+
+  private static void assertDefaultGroupRefusesTag(Path cell) throws IOException {
+    ClientBundle console =
+        Deployment.open(cell).issueClientBundle(ClientId.ofConsole(9), List.of(0));
+    TagSet tag = new TagSet(ASSIGNED_SUBSTATION, PointId.ofNumber(1), "crew", "");
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      assertThatThrownBy(() -> runtime.connect(console, 0).update(tag.encode()).join())
+          .hasMessageContaining("substation-" + ASSIGNED_SUBSTATION + " is not provisioned");
     }
   }
 

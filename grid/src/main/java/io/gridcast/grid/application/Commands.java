@@ -30,7 +30,7 @@ final class Commands {
   static Command.Receipt applyCommand(
       int console, Message message, Command command, CommandHooks hooks, Transaction transaction) {
     ClientId recipient = ClientId.ofSubstation(command.substation());
-    transaction.requireKnownClient(recipient);
+    SubstationMarkers.requireSubstation(transaction, command.substation());
     if (transaction.getEnrollment(recipient) == Enrollment.REVOKED) {
       throw new RejectedMessageException(recipient + " is revoked, and has no new bundle");
     }

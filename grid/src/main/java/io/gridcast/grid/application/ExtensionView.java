@@ -2,7 +2,6 @@ package io.gridcast.grid.application;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateReader;
 import io.gridcast.base.Encoder;
@@ -39,7 +38,7 @@ class ExtensionView implements GridView {
 
   @Override
   public void requireSubstation(int substation) {
-    state.requireKnownClient(ClientId.ofSubstation(substation));
+    SubstationMarkers.requireSubstation(state, substation);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.gridcast.grid.application;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.api.DueTimer;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
@@ -117,7 +116,7 @@ public final class GridStateMachine implements StateMachine {
           message.sender() + " may not read substation-" + substation);
     }
     if (query.lastSubstation() == substation) {
-      state.requireKnownClient(ClientId.ofSubstation(substation));
+      SubstationMarkers.requireSubstation(state, substation);
     } else if (message.sender().role() == Role.SUBSTATION) {
       throw new RejectedMessageException(message.sender() + " may not read other substations");
     }

@@ -1,6 +1,5 @@
 package io.gridcast.grid.application;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Encodable;
@@ -20,7 +19,7 @@ final class OperatorActions {
 
   static Encodable applyUpdate(
       int console, Message message, OperatorUpdate<?> update, Transaction transaction) {
-    transaction.requireKnownClient(ClientId.ofSubstation(update.substation()));
+    SubstationMarkers.requireSubstation(transaction, update.substation());
     SubstationAccount account = new SubstationAccount(transaction, update.substation());
     if (!account.isStored()) {
       Commands.countUnseenSubstation(console, transaction);

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the grid application on a sorted map, with the rollback and the outboxes of a replica. */
 public final class InMemoryGroup implements Transaction {
@@ -40,6 +41,10 @@ public final class InMemoryGroup implements Transaction {
   boolean keepsEffectsOnRejection;
   final Map<ClientId, Long> usedBytes = new HashMap<>();
   final Set<ClientId> revokedClients = new HashSet<>();
+
+  /** Null while the group has no roster. */
+  @Nullable Set<ClientId> provisionedClients;
+
   final Map<ClientId, Long> credentialGenerations = new HashMap<>();
   boolean refusesGrowth;
   public long epochMicros;
@@ -176,7 +181,12 @@ public final class InMemoryGroup implements Transaction {
 
   @Override
   public Enrollment getEnrollment(ClientId client) {
-    return revokedClients.contains(client) ? Enrollment.REVOKED : Enrollment.PROVISIONED;
+    if (revokedClients.contains(client)) {
+      return Enrollment.REVOKED;
+    }
+    return provisionedClients == null || provisionedClients.contains(client)
+        ? Enrollment.PROVISIONED
+        : Enrollment.UNKNOWN;
   }
 
   @Override

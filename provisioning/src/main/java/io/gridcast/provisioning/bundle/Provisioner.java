@@ -7,6 +7,7 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.RosterCalls;
 import io.gridcast.client.SendOptions;
+import io.gridcast.grid.application.SubstationMarkers;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.Inventory;
@@ -130,6 +131,20 @@ public final class Provisioner {
       deployment.addRosterEntries(group, markers);
     }
     sendRosters(listGroups(), List.of());
+  }
+
+  /** Tells {@code group} whether to refuse {@code substation} as unknown while it is revoked. */
+  public void announceReassignment(ClientId substation, int group, boolean isReassigned)
+      throws IOException {
+    if (substation.index() >= SubstationMarkers.SUBSTATION_INDEX_LIMIT) {
+      throw new ConfigurationException(
+          "%s was added to group=%s, and only a substation with a number below %s can change that"
+              .formatted(substation, group, SubstationMarkers.SUBSTATION_INDEX_LIMIT));
+    }
+    ClientId id = SubstationMarkers.getReassignmentId(substation);
+    long generation = new ClientList(deployment).getRosterGeneration(id) + 1;
+    deployment.addRosterEntries(group, List.of(new RosterEntry(id, generation, isReassigned)));
+    announceRosters(Set.of(group));
   }
 
   /** Returns the groups in which {@code client} has a valid credential. */

@@ -154,8 +154,11 @@ public final class GroupAdder {
       if (!EmptyGroups.isEmpty(administrator, presentGroup)) {
         throw new ConfigurationException(refusal);
       }
+      // The marker precedes the second check, so that no tag is confirmed after that.
+      provisioner.announceReassignment(substation, presentGroup, /* isReassigned= */ true);
       provisioner.revokeClient(substation);
       if (!EmptyGroups.isEmpty(administrator, presentGroup)) {
+        provisioner.announceReassignment(substation, presentGroup, /* isReassigned= */ false);
         throw new ConfigurationException(refusal + "; its bundle is revoked, so add it again");
       }
     }
