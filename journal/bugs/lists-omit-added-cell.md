@@ -12,7 +12,7 @@ An added group has no data before its first substation, so `client add --groups`
 The number is a marker among the assigned substations: substation 2,147,483,647 - G in the last group G, which this cell does not hold. Replicas and clients of 0.4.0 pass it on, and their `fleet` keeps it.
 
 **The fix exposed another bug.** A copy of `fleet` had an unsent addition of a group that another cell then got. The first cell's newer placement replaced the unsent one, but the administrator's bundle kept that group
-in the wrong cell, so `client list` timed out. `CellPlacements.reopenDeployment` now issues the bundle again whenever a cell loses a group. `GrowthIT.growsUnderLoadWithoutNewBundles` failed without that.
+in the wrong cell, so `client list` timed out. The bundle now [follows the placements](move-keeps-dropped-group-in-bundle.md). `GrowthIT.growsUnderLoadWithoutNewBundles` failed without that.
 
 **Rejected.**
 

@@ -9,7 +9,6 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
-import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -21,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -72,24 +70,6 @@ public final class CellPlacements {
     Provisioner provisioner = Provisioner.connect(deployment);
     provisioner.checkAllCells();
     return provisioner.getDeployment();
-  }
-
-  /**
-   * Opens the directory again after its placements were replaced. If that has dropped an unsent
-   * group, the administrator's credential for it must go too, since another cell may get the group.
-   */
-  public static Deployment reopenDeployment(Deployment stored) throws IOException {
-    Deployment current = Deployment.open(stored.getDirectory());
-    Inventory inventory = current.getInventory();
-    if (!IntStream.range(0, stored.getInventory().getCellCount())
-        .allMatch(
-            cell ->
-                Set.copyOf(inventory.getCellGroups(cell))
-                    .containsAll(stored.getInventory().getCellGroups(cell)))) {
-      current.issueClientBundle(
-          Provisioner.ADMINISTRATOR, inventory.getClientGroups(Provisioner.ADMINISTRATOR));
-    }
-    return current;
   }
 
   public Placement getPlacement() {

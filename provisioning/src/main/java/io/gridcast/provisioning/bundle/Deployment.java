@@ -272,11 +272,8 @@ public final class Deployment {
 
   public ClientBundle getClientBundle(ClientId client) throws IOException {
     Optional<ClientBundle> bundle = clients.findBundle(client);
-    if (bundle
-        .isPresent()) { // An administrator's key gets credentials for the groups that were added
-      // since.
-      if (client.role() == Role.ADMINISTRATOR
-          && bundle.get().groups().size() < inventory.groupCount()) {
+    if (bundle.isPresent()) {
+      if (client.role() == Role.ADMINISTRATOR && !matchesPlacements(bundle.get())) {
         return issueClientBundle(client, inventory.getClientGroups(client));
       }
       return bundle.get();
@@ -287,6 +284,33 @@ public final class Deployment {
               .formatted(directory, client));
     }
     return issueClientBundle(client, inventory.getClientGroups(client));
+  }
+
+  /**
+   * Returns whether {@code bundle} has exactly the deployment's groups, each in its cell. A fetch
+   * may drop an unsent group, and another cell may then take its number.
+   */
+  private boolean matchesPlacements(ClientBundle bundle) throws IOException {
+    int groupCount = bundle.groups().size();
+    if (groupCount < inventory.groupCount()) {
+      return false;
+    }
+    Map<Integer, List<VerificationKey>> keysByCell = new HashMap<>();
+    for (GroupAccess access : bundle.groups()) {
+      int group = access.getGroup();
+      if (group >= inventory.initialGroupCount() && group < inventory.groupCount()) {
+        int cell = inventory.getCell(group);
+        if (!keysByCell.containsKey(cell)) {
+          keysByCell.put(cell, getCellBundle(cell).wormholeKeys());
+        }
+        if (!access.descriptor().wormholeKeys().equals(keysByCell.get(cell))) {
+          return false;
+        }
+      }
+    }
+    // This instance may have been opened before the addition of the bundle's last groups.
+    return groupCount == inventory.groupCount()
+        || groupCount <= open(directory).inventory.groupCount();
   }
 
   /** Issues credentials for {@code groups}. A client that was revoked gets a new key. */

@@ -46,7 +46,7 @@ record FetchedPlacements(
     }
     FetchedPlacements fetched =
         new FetchedPlacements(
-                CellPlacements.reopenDeployment(stored), runningPlacements, failureCauses)
+                Deployment.open(stored.getDirectory()), runningPlacements, failureCauses)
             .discardConflictingPlacements();
     fetched.checkAuthority();
     fetched.checkGroupNumbers();
@@ -140,7 +140,7 @@ record FetchedPlacements(
       additions.removeAll(listMembers(running.getValue()));
       if (!Collections.disjoint(additions, runningMembers)) {
         deployment.writePlacement(running.getKey(), running.getValue());
-        current = CellPlacements.reopenDeployment(current);
+        current = Deployment.open(deployment.getDirectory());
       }
     }
     return new FetchedPlacements(current, runningPlacements, failureCauses);

@@ -34,7 +34,7 @@ public final class GroupMover {
                 () -> new ConfigurationException("shard=" + shard + " is not in the placement"))
             .getKey();
     Placement running = new CellPlacements(stored, cell).waitForPlacement(log);
-    Deployment deployment = CellPlacements.reopenDeployment(stored);
+    Deployment deployment = Deployment.open(stored.getDirectory());
     Inventory inventory = deployment.getInventory();
     if (inventory.getCell(group) != cell) {
       throw new ConfigurationException(
