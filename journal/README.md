@@ -737,6 +737,9 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A delayed `client rotate` undid another administrator's revocation](bugs/delayed-rotation-undoes-revocation.md)
 - [A restore with new keys hid the points and tags of an assigned substation](bugs/new-deployment-hides-assigned-substation.md)
 - [`init` from an older copy left a removed console valid](bugs/init-keeps-removed-console.md)
+- [`init` left valid a console that its own directory had issued](bugs/count-marker-keeps-own-console.md)
+- [A substation's former group confirmed a tag that protected nothing](bugs/reassigned-substation-accepts-void-tag.md)
+- [The administrator's bundle kept a dropped group in the wrong cell](bugs/move-keeps-dropped-group-in-bundle.md)
 - [An address change published another host's wormhole key](bugs/address-change-publishes-wormhole-key.md)
 - [A new `base_port` for a cell left `fleet` without access to it](bugs/base-port-change-strands-fleet.md)
 - [A delayed command undid another administrator's address change](bugs/delayed-command-undoes-address-change.md)

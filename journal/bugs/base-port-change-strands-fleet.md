@@ -25,3 +25,8 @@
 **Cost.** As with an address, a `base_port` that is edited by hand in a host's inventory is ignored once the placement has changed.
 
 **Test.** `PlacementFileTest.newBasePortInThePlacementOverridesTheInventory`. Not run on real hosts.
+
+## An older copy of `fleet`
+
+An independent tester (a model) found that the same cause disabled every other copy of `fleet`: `experiments/finds/operator/base-port-change-disables-older-fleet`.
+With the fix above, such a copy works, but its `init` would have undone the new port. It now refuses that, as it does for an address. The test is `ClientListTest.initKeepsAnAddressThatAnotherCopyHasChanged`.

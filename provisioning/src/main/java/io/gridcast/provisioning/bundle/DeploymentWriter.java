@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the keys, the image and the host bundles of a new or existing deployment. */
@@ -232,14 +233,8 @@ final class DeploymentWriter {
     }
     for (HostSpec stored :
         InventoryFile.read(directory.resolve(Deployment.INVENTORY_FILE)).hosts()) {
-      String address = previous.getHost(stored.name()).address();
-      if (!address.equals(stored.address())
-          && inventory.getHost(stored.name()).address().equals(stored.address())) {
-        throw new ConfigurationException(
-            prefix
-                + "in which another copy has given host=%s address=%s; put that address into the inventory"
-                    .formatted(stored.name(), address));
-      }
+      checkChangeIsKept(prefix, "address", HostSpec::address, stored, previous);
+      checkChangeIsKept(prefix, "base_port", HostSpec::basePort, stored, previous);
     }
     Path keptJar = directory.resolve(Deployment.APPLICATION_FILE);
     if (!development
@@ -247,6 +242,24 @@ final class DeploymentWriter {
         && !(Files.exists(keptJar) && Files.mismatch(keptJar, applicationJar) < 0)) {
       throw new ConfigurationException(
           prefix + "whose application only `gridcast image build` can change");
+    }
+  }
+
+  /** Throws if the inventory would undo a change that {@code previous} has from a placement. */
+  private void checkChangeIsKept(
+      String prefix,
+      String key,
+      Function<HostSpec, Object> getValue,
+      HostSpec stored,
+      Inventory previous) {
+    Object value = getValue.apply(previous.getHost(stored.name()));
+    Object storedValue = getValue.apply(stored);
+    if (!value.equals(storedValue)
+        && getValue.apply(inventory.getHost(stored.name())).equals(storedValue)) {
+      throw new ConfigurationException(
+          prefix
+              + "in which another copy has given host=%s %s=%s; put that %s into the inventory"
+                  .formatted(stored.name(), key, value, key));
     }
   }
 

@@ -56,7 +56,42 @@ final class InventoryClients {
         changeGroups(client, previous.getClientGroups(client), next.getClientGroups(client));
       }
     }
+    withdrawSupersededGrants(previous, next);
     counts.writeMarkers();
+  }
+
+  /**
+   * Withdraws what only the directory's own inventory gave. Another copy may have applied {@code
+   * applied} without knowing that inventory.
+   */
+  private void withdrawSupersededGrants(Inventory applied, Inventory next) throws IOException {
+    Inventory stored = deployment.getInventory();
+    Set<ClientId> appliedClients = Set.copyOf(applied.getClients());
+    Set<ClientId> nextClients = Set.copyOf(next.getClients());
+    for (ClientId client : stored.getClients()) {
+      List<Integer> nextGroups =
+          nextClients.contains(client) ? next.getClientGroups(client) : List.of();
+      Map<Integer, Long> generations = clients.getGenerations(client);
+      generations.keySet().retainAll(stored.getClientGroups(client));
+      generations.keySet().removeAll(nextGroups);
+      if (appliedClients.contains(client)) {
+        generations.keySet().removeAll(applied.getClientGroups(client));
+      }
+      if (generations.isEmpty() || (nextGroups.isEmpty() && appliedClients.contains(client))) {
+        continue;
+      }
+      // `client add` never issues generation 0 after a withdrawal.
+      if (!generations.containsValue(0L)) {
+        log.accept(
+            ("%s stays valid in groups=%s, which the inventory does not give it, since it may have"
+                    + " been added again; `gridcast client revoke` revokes it")
+                .formatted(client, generations.keySet()));
+      } else if (nextGroups.isEmpty()) {
+        removeClient(client);
+      } else {
+        changeGroups(client, List.copyOf(generations.keySet()), nextGroups);
+      }
+    }
   }
 
   /** Replaces outdated bundles, and creates those of new clients. */

@@ -151,18 +151,20 @@ class ClientListTest {
         .contains(deployment.getDirectory().resolve("clients").toString());
   }
 
-  @Test
-  void initKeepsAnAddressThatAnotherCopyHasChanged() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"127.0.0.2,9000,address=127.0.0.2", "127.0.0.1,9900,base_port=9900"})
+  void initKeepsAnAddressThatAnotherCopyHasChanged(
+      String address, int basePort, String expectedSetting) throws IOException {
     CellPlacements placements = new CellPlacements(deployment, 0);
     List<InetSocketAddress> hosts = new ArrayList<>(placements.getPlacement().hosts());
-    hosts.set(0, InetSocketAddress.createUnresolved("127.0.0.2", hosts.get(0).getPort()));
+    hosts.set(0, InetSocketAddress.createUnresolved(address, basePort));
     Identity authority = Deployment.readAuthority(directory, deployment.getGroupDescriptor(0));
     PlacementFile.writePlacement(
         Deployment.getCellDirectory(directory, 0),
         placements.getPlacement().withHosts(hosts).signVersion(authority, 2));
 
     assertThatThrownBy(() -> Deployment.create(directory, INVENTORY, null))
-        .hasMessageContaining("host=host-0 address=127.0.0.2");
+        .hasMessageContaining("host=host-0 " + expectedSetting);
   }
 
   @Test
@@ -195,6 +197,35 @@ class ClientListTest {
     Deployment.create(copy.getDirectory(), lowered, null);
 
     assertThat(new ClientList(copy).getGenerations(CONSOLE)).containsOnlyKeys(0);
+  }
+
+  @Test
+  void initWithdrawsWhatOnlyItsOwnSupersededInventoryGave() throws IOException {
+    Deployment copy = copyDeployment();
+    Inventory lowered = INVENTORY.withClients(2, 1, 1);
+    Deployment.create(directory, INVENTORY.withClients(2, 0, 2), null);
+    Deployment.create(directory, INVENTORY.withClients(2, 0, 3), null);
+    deployment = Deployment.create(directory, lowered, null);
+    copy = Deployment.create(copy.getDirectory(), INVENTORY.withClients(2, 3, 2), null);
+    ClientId rotated = ClientId.ofConsole(2);
+    for (int group : copy.getInventory().getClientGroups(rotated)) {
+      copy.addRosterEntries(group, List.of(new RosterEntry(rotated, 5, true)));
+    }
+    for (int group = 0; group < INVENTORY.groupCount(); group++) {
+      Map<ClientId, RosterEntry> entries = deployment.getRosterStore(group).readEntries();
+      copy.addRosterEntries(
+          group,
+          List.of(
+              entries.get(RosterMarkers.getCountId(1)), entries.get(RosterMarkers.getCountId(2))));
+    }
+    List<String> lines = new ArrayList<>();
+
+    Deployment.create(copy.getDirectory(), lowered, null, lines::add);
+
+    ClientList clients = new ClientList(copy);
+    assertThat(clients.getGenerations(CONSOLE)).containsOnlyKeys(lowered.getClientGroups(CONSOLE));
+    assertThat(clients.getGenerations(ClientId.ofConsole(1))).isEmpty();
+    assertThat(lines).anyMatch(line -> line.startsWith("console-2 stays valid"));
   }
 
   @Test
