@@ -788,6 +788,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`unreachable` came after 10 to 26 s](bugs/unreachable-comes-late.md)
 - [A valid command expired behind the substation's own telemetry](bugs/revocation-check-waits-behind-telemetry.md)
 - [`FleetClient` delivered a revoked console's waiting command as live](bugs/fleet-delivers-revoked-command.md)
+- [A backlog on a slow link made a healthy group look unreachable](bugs/backlog-reports-false-unreachable.md)
 - [A backlog made a group that commits nothing look reachable](bugs/backlog-reports-false-reachable.md)
 - [16 unread streams kept every other subscriber out](bugs/unread-streams-stay-open.md)
 - [One unreadable block of the batch log ended a replica at every start](bugs/unreadable-batch-block-ends-replica.md)

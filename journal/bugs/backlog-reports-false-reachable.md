@@ -8,6 +8,6 @@ Found by an independent tester (a model). Fixed.
 
 **Fix.** An event counts only if it is certainly under 1 s old by the agreed time. A group whose events are older is read like an idle one.
 
-**Cost.** A follower that is behind sends the reads of an idle one, at most 10 a second. If its link holds a read's answer behind 2 s of old events, it reports `unreachable` until that arrives.
+**Cost.** A follower that is behind sends the reads of an idle one, at most 10 a second. If its link holds a read's answer behind 2 s of old events, it reported `unreachable` until that arrived, [which is fixed](backlog-reports-false-unreachable.md).
 
 **Tests.** `StreamInterfacesTest.backlogNeitherHidesNorEndsAnOutage`, for `FleetClient`, `watch --groups` and `serve`, and the script `fixes-of-clients/backlog-reports-false-reachable`. Both failed before.

@@ -15,6 +15,7 @@ import io.gridcast.json.JsonFields;
 import io.gridcast.json.JsonText;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Fork;
 import java.io.BufferedReader;
@@ -219,6 +220,17 @@ class StreamInterfacesTest extends FleetFixture {
     assertThat(pollChangeDuringBacklog(10)).isNull();
   }
 
+  @Test
+  void replyThatWaitsBehindABacklogIsNoOutage() throws Exception {
+    emitEvents(1, Transaction.NO_EXPIRY, 1);
+    resumeConsumer();
+    startFollower(Interface.FLEET_CLIENT, true, null);
+    assertThat(takeType()).isEqualTo(LIVE);
+    runInGroup(() -> group.linkListeners.values().forEach(this::delayAnswers));
+
+    assertThat(pollChangeDuringBacklog(50)).isNull();
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GROUP_CLIENT")
   void groupThatStartsLateGivesExactlyTheEventsSinceTheSubscription(Interface type)
@@ -361,6 +373,18 @@ class StreamInterfacesTest extends FleetFixture {
       request.disconnect();
       Thread.sleep(50);
     }
+  }
+
+  /** Delays replies and statuses by 3 s, as the events before them on a slow link do. */
+  private void delayAnswers(ScriptedReplica replica) {
+    replica.outputFilter =
+        frame -> {
+          if (frame instanceof ReplicaFrame.Reply || frame instanceof ReplicaFrame.RequestStatus) {
+            group.scheduler.schedule(3 * ScriptedGroup.SECOND, () -> replica.injectFrame(frame));
+            return null;
+          }
+          return frame;
+        };
   }
 
   /** Sends an event that is a minute old every 100 ms, until the reachability changes. */

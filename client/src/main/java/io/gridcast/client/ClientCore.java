@@ -38,6 +38,7 @@ public final class ClientCore {
   private final Subscriptions subscriptions;
   private final Supplier<ClientStatus> statusSupplier;
   private long polledAtNanos;
+  private long streamFrameAtNanos = Long.MIN_VALUE;
   private boolean hasSubscriptionChange;
   private boolean isClosed;
 
@@ -246,6 +247,14 @@ public final class ClientCore {
     completions.failMessage(message, new ClientClosedException());
   }
 
+  long getStreamFrameAtNanos() {
+    return streamFrameAtNanos;
+  }
+
+  boolean hasOverdueRequest() {
+    return pipeline.hasOverdueRequest();
+  }
+
   Lease getLease() {
     return lease;
   }
@@ -326,6 +335,7 @@ public final class ClientCore {
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
       } else {
+        streamFrameAtNanos = nowNanos;
         subscriptions.onFrame(slot, frame, frameBytes);
       }
     }

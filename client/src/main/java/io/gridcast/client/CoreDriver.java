@@ -52,6 +52,8 @@ final class CoreDriver {
   private volatile boolean isClosing;
   private volatile ClientStatus status;
   private volatile boolean isMoving;
+  private volatile boolean hasOverdueRequest;
+  private volatile long streamFrameAtNanos = Long.MIN_VALUE;
   private boolean wasReady;
 
   /**
@@ -115,6 +117,14 @@ final class CoreDriver {
 
   ClientStatus getStatus() {
     return status;
+  }
+
+  boolean hasOverdueRequest() {
+    return hasOverdueRequest;
+  }
+
+  long getStreamFrameAtNanos() {
+    return streamFrameAtNanos;
   }
 
   boolean isMoving() {
@@ -243,6 +253,8 @@ final class CoreDriver {
     long deadlineNanos = core.poll(nowNanos);
     isPacing = core.isPacing();
     isMoving = core.isMoving();
+    hasOverdueRequest = core.hasOverdueRequest();
+    streamFrameAtNanos = core.getStreamFrameAtNanos();
     status = core.getStatus(nowNanos);
     if (status.leased()) {
       publishClock(nowNanos);

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -72,6 +73,19 @@ public final class GroupClient implements AutoCloseable {
    */
   public boolean isMoving() {
     return driver.isMoving();
+  }
+
+  /** Returns whether stream data has arrived in the last second, behind which replies can wait. */
+  public boolean isReceivingEvents() {
+    return driver.getStreamFrameAtNanos() > BootClock.getNanos() - TimeUnit.SECONDS.toNanos(1);
+  }
+
+  /**
+   * Returns whether 3 members have said that they had no reply to a pending request, when asked at
+   * least 1 s after its transmission. A slow downlink delays that evidence, and does not cause it.
+   */
+  public boolean hasOverdueRequest() {
+    return driver.hasOverdueRequest();
   }
 
   /**

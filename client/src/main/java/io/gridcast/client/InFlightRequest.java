@@ -41,6 +41,12 @@ final class InFlightRequest {
   /** The slots that owe the request's status. */
   int checkedMask;
 
+  /** The slots that were asked for the status when the request was already overdue. */
+  int lateCheckedMask;
+
+  /** Those of {@code lateCheckedMask} that have answered. */
+  int lateStatusMask;
+
   long inFlightBytes;
   @Nullable RateProbe probe;
 

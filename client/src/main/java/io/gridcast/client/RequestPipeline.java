@@ -183,6 +183,18 @@ final class RequestPipeline {
     return deadlineNanos;
   }
 
+  /** See {@link GroupClient#hasOverdueRequest}. A member's reply precedes its status. */
+  boolean hasOverdueRequest() {
+    for (InFlightRequest request : session.getRequests()) {
+      if (request.acceptedReply == null
+          && Integer.bitCount(request.lateStatusMask & ~request.finalReplyMask)
+              >= Thresholds.MATCHING_COPIES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean hasUnsentMessages() {
     return !queue.isEmpty();
   }

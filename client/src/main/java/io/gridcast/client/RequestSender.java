@@ -24,6 +24,8 @@ final class RequestSender {
    */
   static final long MAX_PRIMARY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ReplicaLinks links;
   private final LinkEstimate estimate;
 
@@ -143,6 +145,7 @@ final class RequestSender {
   void onStatus(InFlightRequest request, int slot, boolean isMissing, long nowNanos) {
     if (Slots.contains(request.checkedMask, slot)) {
       request.checkedMask &= ~(1 << slot);
+      request.lateStatusMask |= request.lateCheckedMask & (1 << slot);
       if (isMissing && !request.ballot.lacksWholeCopy()) {
         submitRequest(request, request.recipientMask & (1 << slot), nowNanos);
       }
@@ -214,6 +217,7 @@ final class RequestSender {
   private void checkRequest(InFlightRequest request, int slotMask, long nowNanos) {
     int askedMask = slotMask & links.getActiveMask() & ~request.checkedMask;
     request.checkedMask |= askedMask;
+    request.lateCheckedMask |= nowNanos - request.sentAtNanos >= OVERDUE_NANOS ? askedMask : 0;
     sendCheck(request, askedMask, nowNanos);
   }
 

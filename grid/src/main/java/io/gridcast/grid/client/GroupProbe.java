@@ -31,6 +31,13 @@ final class GroupProbe {
   /** It is below the 2 s of silence that precede a report, so no earlier event ends an outage. */
   private static final long MAX_EVENT_AGE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+  /** Two polls, so that it lasts from one of a receiving subscription to its next. */
+  private static final long RECEPTION_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * Reachability.POLL_INTERVAL_MILLIS);
+
+  /** Bounds the delay that a hostile member's endless stream frames can add to a report. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final LongSupplier clock;
   private final IntSupplier probeCount;
 
@@ -39,6 +46,8 @@ final class GroupProbe {
   private long nextReadNanos = Long.MIN_VALUE;
   private long unansweredSinceNanos = Long.MAX_VALUE;
   private long answeredAtNanos = Long.MIN_VALUE;
+  private long drainedAtNanos = Long.MIN_VALUE;
+  private long overdueAtNanos = Long.MIN_VALUE;
 
   /** {@code probeCount} is the number of groups that the {@link FleetClient} probes. */
   GroupProbe(LongSupplier clock, IntSupplier probeCount) {
@@ -117,6 +126,25 @@ final class GroupProbe {
       pollRead(read);
     }
     return answeredAtNanos > sinceNanos;
+  }
+
+  /** Records the state of one of the connections, which share their links. */
+  synchronized void recordLinkState(boolean isReceivingEvents, boolean hasOverdueRequest) {
+    long nowNanos = clock.getAsLong();
+    drainedAtNanos = isReceivingEvents ? nowNanos + RECEPTION_NANOS : drainedAtNanos;
+    overdueAtNanos = hasOverdueRequest ? nowNanos : overdueAtNanos;
+  }
+
+  /**
+   * Returns whether the reads have had no answer for the grace period, and none can be waiting
+   * behind events: the links have drained, or the members have said that they have none.
+   */
+  synchronized boolean isSilent() {
+    long silenceNanos = getSilenceNanos();
+    return silenceNanos >= Reachability.GRACE_NANOS
+        && (clock.getAsLong() >= drainedAtNanos
+            || overdueAtNanos > unansweredSinceNanos
+            || silenceNanos >= MAX_SILENCE_NANOS);
   }
 
   /** Returns for how long the reads have had no answer. */

@@ -39,7 +39,8 @@ final class Reachability {
           GroupProbe.createRead(client),
           client.isMoving(),
           () -> pings.pollSilenceNanos(client.getStatus().view().slots()));
-      reason = probe.getSilenceNanos() < GRACE_NANOS ? null : SILENCE_REASON;
+      probe.recordLinkState(client.isReceivingEvents(), client.hasOverdueRequest());
+      reason = probe.isSilent() ? SILENCE_REASON : null;
     }
     if (reason != null) {
       outageAtNanos = nowNanos;

@@ -91,6 +91,43 @@ class GroupProbeTest {
     assertThat(countSilentGroups()).isEqualTo(1);
   }
 
+  @Test
+  void backlogDefersReportOnlyUntilMembersConfirmTheSilence() {
+    followGroups(1);
+    answersRead = group -> false;
+    polls.add(() -> probes.get(0).recordLinkState(true, false));
+    pollFor(5);
+    assertThat(probes.get(0).isSilent()).isFalse();
+
+    probes.get(0).recordLinkState(true, true);
+
+    assertThat(probes.get(0).isSilent()).isTrue();
+  }
+
+  @Test
+  void endlessStreamFramesDeferReportByAtMost10Seconds() {
+    followGroups(1);
+    answersRead = group -> false;
+    polls.add(() -> probes.get(0).recordLinkState(true, false));
+
+    pollFor(11);
+
+    assertThat(probes.get(0).isSilent()).isTrue();
+  }
+
+  /** The answer of group 0 waits behind the events of group 1, on the links of their shard. */
+  @Test
+  @ExpectedFailure("backlog-reports-false-unreachable")
+  void backlogOfAnotherGroupIsNoOutage() {
+    followGroups(2);
+    answersRead = group -> false;
+    polls.add(() -> probes.get(1).recordLinkState(true, false));
+
+    pollFor(4);
+
+    assertThat(probes.get(0).isSilent()).isFalse();
+  }
+
   private void followGroups(int groupCount) {
     ShardProbes shards = new ShardProbes(() -> nowNanos);
     for (int first = 0; first < groupCount; first += GROUPS_PER_SHARD) {
@@ -123,9 +160,7 @@ class GroupProbeTest {
   }
 
   private long countSilentGroups() {
-    return probes.stream()
-        .filter(probe -> probe.getSilenceNanos() >= Reachability.GRACE_NANOS)
-        .count();
+    return probes.stream().filter(GroupProbe::isSilent).count();
   }
 
   private void pollFor(int seconds) {
