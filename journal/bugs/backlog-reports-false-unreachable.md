@@ -17,4 +17,4 @@ The 3 members that serve a backlog answer such checks, also under release 0.4.0,
 **What remains** (from reading). A group's reply can wait behind another group's backlog, as before. A link on which no frame arrives for 2 s, or whose lease lapses, still counts as an outage. `GET /v1/groups` waits 2 s for its read, whatever the backlog.
 
 **Tests.** `StreamInterfacesTest.replyThatWaitsBehindABacklogIsNoOutage`, and three cases of `GroupProbeTest`, of which `backlogOfAnotherGroupIsNoOutage` is expected to fail.
-The script is `fixes-of-clients/backlog-reports-false-unreachable`.
+The first failed before. The script `fixes-of-clients/backlog-reports-false-unreachable` passes at 1 Mbit/s, and was not run at other rates.
