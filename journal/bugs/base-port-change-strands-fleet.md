@@ -30,3 +30,15 @@
 
 An independent tester (a model) found that the same cause disabled every other copy of `fleet`: `experiments/finds/operator/base-port-change-disables-older-fleet`.
 With the fix above, such a copy works, but its `init` would have undone the new port. It now refuses that, as it does for an address. The test is `ClientListTest.initKeepsAnAddressThatAnotherCopyHasChanged`.
+
+## Changes without restarts
+
+**Found by** the same tester: `experiments/finds/operator/successive-port-changes-strand-fleet`. Five runs of `init`, each for one host and without its restart, left `fleet` without access again.
+
+**Cause.** The check counted the placement's addresses, at which the hosts of earlier changes did not listen yet.
+
+**Fix.** If a changed host answers, a quorum of the unchanged ones must answer too. A silent host's address can still change, so that a cell without a quorum can be repaired.
+
+**Cost.** One more exchange for an address change, of 5 s if no quorum answers.
+
+**Test.** `CellPlacementsTest.addressChangeCountsOnlyHostsThatListenAtTheirAddress`.

@@ -75,6 +75,11 @@ public final class PlacementExchange implements LinkListener {
                     && isAtLeast(answer.placement(), offered));
   }
 
+  /** Returns whether an endpoint of {@code slot} has answered. */
+  public boolean hasAnswer(int slot) {
+    return answers.keySet().stream().anyMatch(index -> index % Thresholds.SLOT_COUNT == slot);
+  }
+
   /** Returns whether every connection has failed before any answer. */
   public boolean isUnreachable() {
     return dialNanos != Long.MIN_VALUE && links.isEmpty() && answers.isEmpty();

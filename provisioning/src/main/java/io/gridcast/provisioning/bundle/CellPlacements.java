@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -183,18 +184,38 @@ public final class CellPlacements {
     }
   }
 
-  /** Throws unless a quorum keeps its addresses, since the others listen only after a restart. */
-  public void checkQuorumKeepsAddresses(Placement running, List<InetSocketAddress> nextHosts) {
-    long keptCount =
-        IntStream.range(0, nextHosts.size())
-            .filter(slot -> nextHosts.get(slot).equals(running.hosts().get(slot)))
-            .count();
+  /**
+   * Throws unless a quorum keeps its addresses, since the others listen only after a restart. A
+   * silent host does not count, but its address can change however few hosts answer.
+   */
+  public void checkQuorumKeepsAddresses(Placement running, List<InetSocketAddress> nextHosts)
+      throws IOException {
+    IntPredicate isKept = slot -> nextHosts.get(slot).equals(running.hosts().get(slot));
+    long keptCount = IntStream.range(0, nextHosts.size()).filter(isKept).count();
+    if (keptCount >= Thresholds.QUORUM) {
+      List<PlacementExchange> exchanges =
+          exchangePlacements(
+              cellBundle.getShardIds(),
+              null,
+              FETCH_TIMEOUT,
+              all -> countAnswers(all, isKept) >= Thresholds.QUORUM);
+      if (countAnswers(exchanges, isKept.negate()) > 0) {
+        keptCount = countAnswers(exchanges, isKept);
+      }
+    }
     if (keptCount < Thresholds.QUORUM) {
       throw new ConfigurationException(
-          ("nothing was changed, because only hostCount=%s of the running cell=%s would keep their address"
-                  + " and base_port, and it needs %s; change one host at a time")
+          ("nothing was changed, because only hostCount=%s of the running cell=%s would answer at their address"
+                  + " and base_port, and it needs %s; change one host at a time, and restart it before the next")
               .formatted(keptCount, cell, Thresholds.QUORUM));
     }
+  }
+
+  private static long countAnswers(List<PlacementExchange> exchanges, IntPredicate isSelectedSlot) {
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .filter(isSelectedSlot)
+        .filter(slot -> exchanges.stream().anyMatch(exchange -> exchange.hasAnswer(slot)))
+        .count();
   }
 
   /** Stores the running cell's placement in a directory that precedes the upgrade, and has none. */

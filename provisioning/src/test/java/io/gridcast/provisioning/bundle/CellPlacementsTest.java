@@ -242,7 +242,7 @@ class CellPlacementsTest {
   }
 
   @Test
-  void addressChangeLeavesAQuorumItsAddresses() {
+  void addressChangeLeavesAQuorumItsAddresses() throws IOException {
     Placement running = replicas.placement;
     List<InetSocketAddress> hosts =
         changeAddress(changeAddress(changeAddress(running.hosts(), 0), 1), 2);
@@ -251,6 +251,24 @@ class CellPlacementsTest {
 
     assertThatThrownBy(() -> placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 3)))
         .hasMessageContaining("change one host at a time");
+  }
+
+  @Test
+  void addressChangeCountsOnlyHostsThatListenAtTheirAddress() throws IOException {
+    List<InetSocketAddress> hosts = new ArrayList<>(replicas.placement.hosts());
+    for (int slot = 0; slot < 3; slot++) { // These hosts have not been restarted.
+      hosts.set(
+          slot, InetSocketAddress.createUnresolved(hosts.get(slot).getHostString(), BASE_PORT + 8));
+    }
+    replicas.placement = replicas.placement.withHosts(hosts).signVersion(authority, 2);
+    placements.fetchPlacement();
+    placements = new CellPlacements(Deployment.open(directory), 0);
+    Placement running = placements.fetchPlacement();
+
+    placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 0));
+
+    assertThatThrownBy(() -> placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 3)))
+        .hasMessageContaining("hostCount=3");
   }
 
   @Test
