@@ -783,6 +783,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [An unreadable watermark hid the restore of all cell logs](bugs/unreadable-watermark-hides-restore.md)
 - [A hostile peer could make a member read a bad sector every 2 s](bugs/fetches-repeat-bad-sector-read.md)
 - [A disk counted as full for 30 s after it had inodes again](bugs/free-inodes-are-noticed-late.md)
+- [Exits on a disk with a few free inodes counted as crashes](bugs/last-inodes-make-suspects.md)
+- [An unreadable replica directory counted as absent](bugs/unreadable-directory-counts-as-absent.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
 - [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)
 - [`unreachable` came after 10 to 26 s](bugs/unreachable-comes-late.md)

@@ -18,6 +18,10 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 | A hostile predecessor restarts its successor, postpones a report, or leaves junk. | Read again, and not run. Each [remainder](bugs/predecessor-delays-successor.md) delays only the hostile slot's own rebuild, and ends with the predecessor at its exposure bound. |
 | A hostile peer makes a member read a bad sector again. | Reproduced and [fixed](bugs/fetches-repeat-bad-sector-read.md). |
 | A shard waits 30 s after its disk had no inodes. | Reproduced and [fixed](bugs/free-inodes-are-noticed-late.md). |
+| An unreadable inode of a replica's directory bypasses `WipeDeferral`. | Reproduced in a unit test, and [fixed](bugs/unreadable-directory-counts-as-absent.md). |
+| A paused joiner stays for its whole pause of 35 s, not for 6 s. | Measured by the tester, and unchanged. It is a [cost of the joiner's queue](bugs/successor-falls-behind-at-its-start.md). |
+| A joiner that resumed after 35 s exited with `LogUnavailableException`, which counted as `CRASHED` and not as `FELL_BEHIND`. | Seen once by the tester. Not tried again, and unchanged. By reading, the replica exits when it cannot fetch a batch below the older checkpoint, and the wormhole sees only the exit. A suspect needs 3 crashes, each within 60 s of the last. A cause that the replica reports would let a hostile one evade that count. |
+| A watermark whose inode stays unreadable is never written again, and raises no alarm. | True by reading. Not tried, and unchanged: its deletion fails too, and an alarm needs a new field in the status. Each start logs `cannot read file`, and [counts the host's log as incomplete](bugs/unreadable-watermark-hides-restore.md), so 4 such hosts make a cold start wait for the operator. |
 | A rebuild took 35 s beside members that withhold state. | Not settled; see below. |
 | Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
 

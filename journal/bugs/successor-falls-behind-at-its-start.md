@@ -11,5 +11,6 @@
 **Rejected.** Keeping more of the shard's history. That is replicated state, which wormholes of 0.4.0 compute too.
 
 **Cost.** About 2 MB of the wormhole's heap for a joiner that reads nothing. Such a joiner is restarted later, at the queue's bound or its join timeout. A member's limit is unchanged.
+An independent tester (a model) measured that on a real cell under load: a joiner that was paused for 35 s stayed for the whole pause, where it had been replaced after 6 s. Its slot has no member for that time, unless a predecessor runs.
 
 **Test.** `RebuildTest.successorOutlastsABurstOfCheckpointsAtItsStart`, which was expected to fail. It now also requires that the same successor gets every entry and is admitted.

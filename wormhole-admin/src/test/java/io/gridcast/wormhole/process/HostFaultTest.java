@@ -156,7 +156,7 @@ class HostFaultTest {
     WormholeConfig config = cell.configs.get(0);
     Path mountPoint = Files.createDirectories(config.replicasDirectory());
     assumeTrue(
-        runProgram("mount", "-t", "tmpfs", "-o", "nr_inodes=16", "tmpfs", mountPoint.toString()),
+        runProgram("mount", "-t", "tmpfs", "-o", "nr_inodes=128", "tmpfs", mountPoint.toString()),
         "this user cannot mount a tmpfs");
     try {
       ReplicaDirectories directories = new ReplicaDirectories(config, Runnable::run);
@@ -170,7 +170,12 @@ class HostFaultTest {
       directories.createDirectory(endpoint);
       assertThat(directories.getFreeBytes()).isZero();
 
-      Files.delete(mountPoint.resolve("filler-0"));
+      for (int index = 0; index < 31; index++) {
+        Files.delete(mountPoint.resolve("filler-" + index));
+        directories.createDirectory(endpoint);
+        assertThat(directories.getFreeBytes()).as("free inodes=%d", index + 1).isZero();
+      }
+      Files.delete(mountPoint.resolve("filler-31"));
       directories.createDirectory(endpoint);
       assertThat(directories.getFreeBytes()).isPositive();
 
@@ -186,6 +191,21 @@ class HostFaultTest {
     } finally {
       runProgram("umount", "--lazy", mountPoint.toString());
     }
+  }
+
+  /** The status of a link to itself fails with ELOOP, as that of a bad inode does with EIO. */
+  @Test
+  void unreadableDirectoryCountsAsPresent() throws Exception {
+    WormholeConfig config = cell.configs.get(0);
+    ReplicaDirectories directories = new ReplicaDirectories(config, Runnable::run);
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(0, 0);
+    assertThat(directories.hasDirectory(endpoint)).isFalse();
+
+    Path directory = config.getReplicaDirectory(endpoint);
+    Files.createDirectories(directory.getParent());
+    Files.createSymbolicLink(directory, directory);
+
+    assertThat(directories.hasDirectory(endpoint)).isTrue();
   }
 
   @Test

@@ -28,6 +28,9 @@ final class ReplicaDirectories {
   private static final Executor INODE_CHECK_EXECUTOR =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
+  /** A replica's start and its checkpoints each create several files. */
+  private static final int MIN_FREE_INODES = 32;
+
   final FlushFile flushFile;
 
   private final WormholeConfig config;
@@ -43,7 +46,7 @@ final class ReplicaDirectories {
 
   private final Object inodeCheckLock = new Object();
 
-  /** Whether the disk has refused a new file. */
+  /** Whether the disk has refused one of {@link #MIN_FREE_INODES} new files. */
   private volatile boolean lacksInodes;
 
   private boolean isInodeCheckScheduled;
@@ -85,8 +88,9 @@ final class ReplicaDirectories {
     DataFile.syncDirectory(config.replicasDirectory());
   }
 
+  /** Also true after a read error, since the directory may hold the shard's only copy. */
   boolean hasDirectory(ReplicaEndpoint endpoint) {
-    return Files.exists(config.getReplicaDirectory(endpoint));
+    return !Files.notExists(config.getReplicaDirectory(endpoint));
   }
 
   long getFreeBytes() {
@@ -95,11 +99,9 @@ final class ReplicaDirectories {
 
   /** The JDK cannot count inodes, and the event loop must not wait for a write to the disk. */
   private void checkFreeInodes(boolean isScheduled) {
-    Path file = config.replicasDirectory().resolve("inode-check");
     synchronized (inodeCheckLock) {
       try {
-        Files.deleteIfExists(file);
-        Files.delete(Files.createFile(file));
+        createAndDeleteCheckFiles();
         lacksInodes = false;
       } catch (IOException e) {
         lacksInodes = String.valueOf(e.getMessage()).contains("No space left");
@@ -109,6 +111,18 @@ final class ReplicaDirectories {
         if (lacksInodes) {
           INODE_CHECK_EXECUTOR.execute(() -> checkFreeInodes(true));
         }
+      }
+    }
+  }
+
+  private void createAndDeleteCheckFiles() throws IOException {
+    try {
+      for (int index = 0; index < MIN_FREE_INODES; index++) {
+        Files.write(config.replicasDirectory().resolve("inode-check-" + index), new byte[0]);
+      }
+    } finally {
+      for (int index = 0; index < MIN_FREE_INODES; index++) {
+        Files.deleteIfExists(config.replicasDirectory().resolve("inode-check-" + index));
       }
     }
   }
