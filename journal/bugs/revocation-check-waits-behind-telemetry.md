@@ -14,3 +14,5 @@ So the script, which allows 5 s, still exits with 1, and a command with a shorte
 **Tried.** A request without any of the queued updates gained nothing: 3.6 to 6.3 s. A second session for the query is untried, and is the likely fix: the script's claims take one, and need under 1 s each.
 
 **Tests.** `RevokedDeliveryTest.queryOvertakesTheProgramsUnsentUpdates`, which failed before, and the script `fixes-of-clients/revocation-check-waits-behind-telemetry`.
+`queryOvertakesTheProgramsRequestsInFlight` is expected to fail. The check stays despite this bug, since executing a revoked console's command is worse.
+The older script `e8-telemetry-fills-outbox` also failed with the first version, and holds with the fix.

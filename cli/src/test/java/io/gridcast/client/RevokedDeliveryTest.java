@@ -19,6 +19,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -171,6 +174,30 @@ class RevokedDeliveryTest extends FleetFixture {
     assertThat(takeElement(calls)).isEqualTo("live 1");
     assertThat(callGroup(() -> group.appliedOperations.stream().map(Operation::kind).toList()))
         .containsOnly(Operation.Kind.QUERY);
+  }
+
+  /** The update stays in flight, as on a saturated link. */
+  @Test
+  @ExpectedFailure("revocation-check-waits-behind-telemetry")
+  void queryOvertakesTheProgramsRequestsInFlight() throws InterruptedException {
+    setAnswers(index -> createAnswer(0));
+    emitCommands(1, Transaction.NO_EXPIRY);
+    runInGroup(() -> group.isCommittingUpdates = false);
+    GroupClient client = runtime.connect(bundle, 0);
+    client.subscribe(
+        StreamId.OUTBOX,
+        StreamStart.OLDEST,
+        new Recorder() {
+          @Override
+          public void onStart(StreamCursor start) {
+            calls.add("start");
+            CompletableFuture<Result> unused = client.update(new byte[1024]);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500)); // Until it has been sent.
+          }
+        });
+    takeElement(calls);
+
+    assertThat(calls.poll(3, TimeUnit.SECONDS)).isEqualTo("live 1");
   }
 
   @Test

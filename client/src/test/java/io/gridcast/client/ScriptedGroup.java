@@ -84,6 +84,7 @@ final class ScriptedGroup {
   final Map<Operation.Kind, String> nextRejectionReasons = new HashMap<>();
 
   boolean isCommitting = true;
+  boolean isCommittingUpdates = true;
   boolean isSigning = true;
   boolean isRevoked;
   long firstSequence = 1;
@@ -249,7 +250,11 @@ final class ScriptedGroup {
   /** Commits {@code signed}. A request that is not its session's next is skipped. */
   void commitRequest(SignedRequest signed) {
     Request request = signed.request();
-    if (!isCommitting || replies.containsKey(signed.digest())) {
+    boolean hasUpdate =
+        request.operations().stream().anyMatch(each -> each.kind() == Operation.Kind.UPDATE);
+    if (!isCommitting
+        || (hasUpdate && !isCommittingUpdates)
+        || replies.containsKey(signed.digest())) {
       return;
     }
     ReplicaFrame.Status status;
