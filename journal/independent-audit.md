@@ -459,4 +459,15 @@ All 67 scripts that show a bug of 0.4.0 ran once at `6a14ed06`, on real cells of
 | `verified/backup-during-rollout-unrestorable`, `quorum/forged-request-applies-after-restore` | `restore` refuses another deployment's backup by default. | `--accept-unverified` |
 | `fixes-of-disks/deleted-directory-ends-replicas` | A replica created a file while `rm` ran. | `rm` is repeated once. |
 
+78 older scripts ran once at `3e150bf0`, and 68 held.
+
+| scripts | outcome |
+| --- | --- |
+| `e8-telemetry-fills-outbox` | A [regression](bugs/revocation-check-waits-behind-telemetry.md). It holds at `7779545b`. |
+| 5 of the gateway | They are outdated, and have [replacements](gateway-seeded-test.md). |
+| 3 of the recorder | A symbolic link of their library was a text file. They hold at `7779545b` with the link. |
+| `image-build-keeps-wrong-jar` | No verdict: `image build` now refuses its trigger, and names the option. |
+
+The history check passed seed 301 at `d73b0c21` (24,920 calls, 18 faults), and seed 302 at `7779545b` with `--restore` (380,628 calls, 30 faults). Both had 2 hostile hosts. Seed 301's self-test detected 65 of 65 mutations.
+
 A simulator run at `6a14ed06` passed seeds 1,000,000 to 1,000,399.

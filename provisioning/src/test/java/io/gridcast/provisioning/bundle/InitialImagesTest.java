@@ -10,6 +10,7 @@ import io.gridcast.grid.extension.GridExtension;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
 import java.io.InputStream;
@@ -110,6 +111,18 @@ class InitialImagesTest {
       assertThatThrownBy(() -> InitialImages.checkImageIsNewest(bundle))
           .hasMessageContaining("--image");
     }
+  }
+
+  /** The copy has not built the extension, and its {@code init} could not ask the groups. */
+  @Test
+  @ExpectedFailure("old-fleet-adds-cell-without-extension")
+  void requiresTheImageOfACellThatAnOlderCopyAddedWithoutAnAnswer() throws IOException {
+    deployment = Deployment.create(directory.resolve("older-fleet"), INVENTORY, null);
+
+    HostBundle added = addCell(null).getHostBundle("host-7");
+
+    assertThatThrownBy(() -> InitialImages.checkImageIsNewest(added))
+        .hasMessageContaining("--image");
   }
 
   private Deployment addCell(@Nullable Digest image) throws IOException {
