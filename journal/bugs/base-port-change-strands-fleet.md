@@ -29,7 +29,7 @@
 ## An older copy of `fleet`
 
 An independent tester (a model) found that the same cause disabled every other copy of `fleet`: `experiments/finds/operator/base-port-change-disables-older-fleet`.
-With the fix above, such a copy works, but its `init` would have undone the new port. It now refuses that, as it does for an address. The test is `ClientListTest.initKeepsAnAddressThatAnotherCopyHasChanged`.
+With the fix above, such a copy works, but its `init` would have undone the new port. Another tester showed that with `old-fleet-undoes-port-change`, which now holds. `init` refuses it, as it does for an address. The test is `ClientListTest.initKeepsAnAddressThatAnotherCopyHasChanged`.
 
 ## Changes without restarts
 

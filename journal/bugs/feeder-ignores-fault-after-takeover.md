@@ -11,8 +11,11 @@
 **Failed first version.** It ignored `not_topical` in a report, and isolated at once. Another tester found two bugs in that. The breaker was not known to be open until the connection had settled, so
 the upstream breaker opened too (`feeder-opens-upstream-breaker-after-takeover`). The outstation's own NT flag also moved equipment (`feeder-trips-on-outstation-not-topical`), since an extension cannot tell the two flags apart.
 
-**Cost.** After a takeover, a lasting fault is isolated only once the connection has settled, and a pulse only locks out. A replayed trip needs another reset.
+**A third path.** A third tester's fault began while no gateway ran (`feeder-opens-upstream-breaker-at-interrogated-fault`). Its interrogated value is good at once, but the breaker's report is not, so the
+upstream breaker opened. The timer is now set again while the breaker is reported open and only `not_topical`. `upstreamBreakerWaitsWhileTheBreakerIsReportedOpenButNotTopical` failed before.
+
+**Cost.** A replayed report of the open breaker delays the upstream breaker until the connection settles. After a takeover, a reported fault that lasts is isolated only once the connection has settled, and a pulse only locks out. A replayed trip needs another reset.
 
 **Not covered.** A `late_alarm` changes no point, and reaches the consoles but no extension. `onPointUpdate` has no way to say that a value is older than the last one.
 
-**Test.** `FeederExtensionTest.faultPulseCountsBeforeTheGatewaysConnectionHasSettled`, and the three scripts in `fixes-of-clients`.
+**Test.** `FeederExtensionTest.faultPulseCountsBeforeTheGatewaysConnectionHasSettled`, and the four scripts in `fixes-of-clients`.

@@ -25,5 +25,8 @@ A program that claims only in `onEvent` no longer reports `expired` for a revoke
 **A first prototype failed.** It read each command with `ReadCommand`, and paused the core meanwhile. A refused read delivered the command as live, a change of history could reorder the calls,
 and `command --wait` took the revocation for a refusal.
 
+**An evicted command stayed live.** An independent tester (a model) sent 4,100 later commands before the revocation (`fixes-of-clients/evicted-command-outlives-revocation`). The answer then lacked the command,
+and the client took that for no revocation. It now delivers such a command as expired, also that of a valid console. `deliversACommandThatTheGroupNoLongerRetainsAsExpired` failed before.
+
 **Tests.** `RevokedDeliveryTest`, and `RevokedConsoleTest.listsOnlyUnclaimedCommandsOfRevokedCredentialAsRevoked`. They replace an expected failure that required the event's removal.
 The script `clients/revoked-command-stays-in-outbox` shows it on a real cell.

@@ -68,6 +68,16 @@ class RevokedDeliveryTest extends FleetFixture {
   }
 
   @Test
+  void deliversACommandThatTheGroupNoLongerRetainsAsExpired() throws InterruptedException {
+    setAnswers(index -> createAnswer(0)); // It lists the commands 1 to 3.
+    emitCommands(4, Transaction.NO_EXPIRY);
+
+    subscribeListener(new Recorder());
+
+    assertThat(takeCalls(4)).containsExactly("live 1", "live 2", "live 3", "expired 4");
+  }
+
+  @Test
   void detectsRevocationDuringTheListenersPreviousCall() throws InterruptedException {
     setAnswers(index -> createAnswer(0));
     emitCommands(2, Transaction.NO_EXPIRY);

@@ -110,6 +110,16 @@ public final class FeederExtension implements GridExtension {
 
   @Override
   public void onTimer(int substation, String name, GridContext grid) {
+    // After a takeover, the breaker's report is not topical until the connection has settled.
+    boolean isReportedOpen =
+        grid.readPoint(substation, BREAKER.position)
+            .filter(state -> isGood(state.quality().withoutFlag(Quality.Flag.NOT_TOPICAL)))
+            .filter(state -> state.type().findSwitchState(state.value()) == SwitchState.OFF)
+            .isPresent();
+    if (isReportedOpen) {
+      grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
+      return;
+    }
     writePhase(substation, Phase.BREAKER_FAILED, grid);
     openSwitch(substation, UPSTREAM_BREAKER, grid);
   }

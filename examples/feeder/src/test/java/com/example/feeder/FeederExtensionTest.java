@@ -28,6 +28,7 @@ import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.grid.message.TagSet;
 import io.gridcast.protocol.StreamId;
@@ -114,6 +115,22 @@ class FeederExtensionTest {
     group.advanceTime(Duration.ofMillis(4999));
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
     group.advanceTime(Duration.ofMillis(1));
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamBreakerWaitsWhileTheBreakerIsReportedOpenButNotTopical() {
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    Quality notTopical = Quality.GOOD.withFlag(Quality.Flag.NOT_TOPICAL);
+    group.submitUpdate(
+        SUBSTATION, new PointUpdate(BREAKER.position(), OFF).withQuality(notTopical));
+
+    group.advanceTime(Duration.ofSeconds(6));
+    assertEquals(List.of(), takeCommandedPoints());
+
+    reportPosition(BREAKER, ON);
+    group.advanceTime(Duration.ofSeconds(6));
     assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
   }
 

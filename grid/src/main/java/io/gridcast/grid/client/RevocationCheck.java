@@ -81,7 +81,8 @@ final class RevocationCheck implements WithdrawalCheck {
                 Answer answer = new Answer(commands, BootClock.getNanos());
                 lastAnswer = answer;
                 CommandRevocation found = findCommand(answer, issued);
-                isWithdrawn.complete(found != null && found.isRevoked());
+                // Later commands have evicted a missing one, so its console may be revoked.
+                isWithdrawn.complete(found == null || found.isRevoked());
               } else if (isUnsupported(cause)) {
                 isWithdrawn.complete(false);
               } else if (cause instanceof ClientClosedException
