@@ -14,7 +14,7 @@
 | `heapAndDiskStopGrowingUnderSteadyLoad` (F13) | It compared two samples of a heap that varies between 121 and 248 kB, with a limit of 1.5. | It compares the means of rounds 9 to 16 and 29 to 36, with the same limit. A leak of 1/27 of the heap a round fails it; before, 1/24. | |
 | `WideAreaAttackTest`, burst (F13) | None now: 5 seeds take 126 to 146 ms against 200. | Unchanged. | |
 | `TransportLimitsTest`, the input limit | It kept no reference to its `SSLSocket`s, and JDK 17 closes one in its finalizer. The frames of 16 MiB caused a collection, so another link closed first. | The sockets stay reachable until the test ends. | 4 of 16 runs with the serial collector before, 0 of 24 after |
-| `FileTamperingTest`, the owner after a restart | It required root as the owner of a file that the successor had deleted. By reading, `seal.pl` returns that to the predecessor while its directory exists. | Only a deleted file may have the predecessor as its owner. | It failed once in CI, and not again. In 9 of 9 runs the successor had deleted a sealed file by then. |
+| `FileTamperingTest`, the owner after a restart | It required root as the owner of a file that the successor had deleted. By reading, `seal.pl` returns that to the predecessor while its directory exists. | Only a deleted file may have the predecessor as its owner. A second reader found that this could check no file in use, as in 7 of 8 runs, so the test adds a sealed file before the restart. | It failed once in CI, and not again. In 9 of 9 runs the successor had deleted a sealed file by then. |
 | `ineffective_fault` in the demo (F14) | Not reproduced: 4 of 4 runs passed on 2 cores of a machine with a load average near 90. | None. | |
 
 **Tried and failed.** To make `RolloutIT` fail: it passed at a load average near 90, as did 100 trial runs on 2 shared cores, and 3 orders from a

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,8 +93,13 @@ class FileTamperingTest {
               .toList();
       cell.getHosts().get(0).start();
       host.stop();
+      // Checkpoints have often replaced all inherited files by now.
+      Path addedFile = Files.writeString(directory.resolve("added"), "sealed");
+      Files.setPosixFilePermissions(addedFile, PosixFilePermissions.fromString("r--r--r--"));
+      Files.createLink(successor.resolve("state-0-" + "0".repeat(64)), addedFile);
       host.start();
       cell.waitUntilReady(HostileCells.TIMEOUT);
+      assertThat(Files.getAttribute(addedFile, "unix:uid")).as("added file's owner").isEqualTo(0);
       for (Path file : sealedFiles) {
         Object owner = Files.getAttribute(file, "unix:uid");
         // A file that the successor has deleted meanwhile returns to its predecessor's quota.
