@@ -1,4 +1,4 @@
-"""Helpers of the fixes-images scripts."""
+"""Shared by the scripts on images and ports."""
 import os
 os.environ.setdefault("GRIDCAST_JAVA_OPTIONS", "-Xmx512m")
 from operator_cell import *
