@@ -91,23 +91,30 @@ class FileTamperingTest {
           inherited.values().stream()
               .filter(file -> isSameFile(file, originals.get(getName(file))))
               .toList();
-      cell.getHosts().get(0).start();
-      host.stop();
-      // Checkpoints have often replaced all inherited files by now.
-      Path addedFile = Files.writeString(directory.resolve("added"), "sealed");
-      Files.setPosixFilePermissions(addedFile, PosixFilePermissions.fromString("r--r--r--"));
-      Files.createLink(successor.resolve("state-0-" + "0".repeat(64)), addedFile);
-      host.start();
-      cell.waitUntilReady(HostileCells.TIMEOUT);
-      assertThat(Files.getAttribute(addedFile, "unix:uid")).as("added file's owner").isEqualTo(0);
-      for (Path file : sealedFiles) {
-        Object owner = Files.getAttribute(file, "unix:uid");
-        // A file that the successor has deleted meanwhile returns to its predecessor's quota.
-        boolean isInUse = listStateFiles(successor).contains(successor.resolve(getName(file)));
-        assertThat(owner)
-            .as("owner after a restart")
-            .isIn(isInUse ? List.of(0) : List.of(0, predecessorUserId));
-      }
+      assertRestartKeepsOwners(cell, successor, sealedFiles, predecessorUserId);
+    }
+  }
+
+  private void assertRestartKeepsOwners(
+      LocalCell cell, Path successor, List<Path> sealedFiles, Object predecessorUserId)
+      throws Exception {
+    Host host = cell.getHosts().get(SLOT);
+    cell.getHosts().get(0).start();
+    host.stop();
+    // Checkpoints have often replaced all inherited files by now.
+    Path addedFile = Files.writeString(directory.resolve("added"), "sealed");
+    Files.setPosixFilePermissions(addedFile, PosixFilePermissions.fromString("r--r--r--"));
+    Files.createLink(successor.resolve("state-0-" + "0".repeat(64)), addedFile);
+    host.start();
+    cell.waitUntilReady(HostileCells.TIMEOUT);
+    assertThat(Files.getAttribute(addedFile, "unix:uid")).as("added file's owner").isEqualTo(0);
+    for (Path file : sealedFiles) {
+      Object owner = Files.getAttribute(file, "unix:uid");
+      // A file that the successor has deleted meanwhile returns to its predecessor's quota.
+      boolean isInUse = listStateFiles(successor).contains(successor.resolve(getName(file)));
+      assertThat(owner)
+          .as("owner after a restart")
+          .isIn(isInUse ? List.of(0) : List.of(0, predecessorUserId));
     }
   }
 
