@@ -201,7 +201,7 @@ class RevokedDeliveryTest extends FleetFixture {
           @Override
           public void onStart(StreamCursor start) {
             calls.add("start");
-            CompletableFuture<Result> unused = client.update(new byte[1024]);
+            assertThat(client.update(new byte[1024])).isNotDone();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500)); // Until it has been sent.
           }
         });
