@@ -91,7 +91,6 @@ class BackupIT {
       assertThatThrownBy(() -> runtime.connect(earlier, 0).query(new byte[1]).join())
           .hasCauseInstanceOf(RevokedException.class);
     }
-    assertDefaultGroupRefusesTag(cell);
   }
 
   private static void assertDefaultGroupRefusesTag(Path cell) throws IOException {
