@@ -765,7 +765,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [Another administrator's move cancelled `key rotate --host`](bugs/move-cancels-key-rotation.md)
 - [An unpublished `key rotate --host` made another host's old key valid again](bugs/merged-rotation-revives-old-key.md)
 - [A group in an added cell ran without the pinned extension](bugs/added-cell-lacks-pinned-image.md)
-- [An older copy of `fleet` adds a cell without the pinned extension](bugs/old-fleet-adds-cell-without-extension.md)
+- [An older copy of `fleet` added a cell without the pinned extension](bugs/old-fleet-adds-cell-without-extension.md)
 - [`status` called a serving group paused on a host of 0.4.0](bugs/status-misreads-released-host.md)
 - [`replay` accepted a serving shard whose first group was paused](bugs/replay-accepts-serving-shard.md)
 - [A delayed `group add` replaced another administrator's group with an empty one](bugs/delayed-group-add-replaces-group.md)

@@ -20,6 +20,6 @@ until its replicas were rebuilt. A replacement host from such a bundle lacked th
 The image built last may never have been pinned, or lack the extension.
 
 **Cost.** `format` needs an option after a rollout, which replaces the pin and the restart. Pins remain per cell, so a cell that is installed and then left out of a rollout keeps its image, with or without groups.
-An `init` that cannot ask the groups, from a copy that never built the pinned image, [still gives the first one](old-fleet-adds-cell-without-extension.md).
+An `init` that cannot ask the groups, from a copy that never built the pinned image, [still gave the first one](old-fleet-adds-cell-without-extension.md).
 
 **Tests.** `InitialImagesTest` and `GridcastCommandTest.formatRefusesToGuessBetweenApplications`. `experiments/finds/operator/added-cell-lacks-pinned-image` covers the question to the groups.

@@ -24,7 +24,7 @@ public final class FormatCommand extends OperatorCommand {
       names = "--image",
       paramLabel = "DIGEST",
       description =
-          "The image with which the cell starts. Required if a later image in the bundle has another application.")
+          "The image with which the cell starts. Required if a later image in the bundle has another application, or if `init` could not tell the image of an added cell.")
   private @Nullable String imageText;
 
   @Override

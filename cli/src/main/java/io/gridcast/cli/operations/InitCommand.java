@@ -142,7 +142,7 @@ public final class InitCommand extends OperatorCommand {
     try {
       applications = GroupApplications.fetchApplications(stored);
     } catch (IOException e) {
-      printNote("not all groups have named their application, so `format` may need --image");
+      printNote("not all groups have named their application, so `format` will need --image");
       return null;
     }
     return InitialImages.selectImage(stored, applications);

@@ -78,7 +78,7 @@ public final class Deployment {
   /**
    * The same, for a directory that began to fetch its placements at {@code readTimeMillis}.
    *
-   * @param addedCellImage the image of added cells, or null for that of the first cell's bundles
+   * @param addedCellImage the image of added cells, or null if {@code format} must name it
    */
   public static Deployment create(
       Path directory,

@@ -93,10 +93,13 @@ final class DeploymentWriter {
       } else {
         InheritedOwnership.createDirectories(cellDirectory);
       }
+      boolean isImageUnknown = isImageUnknown(cell, addedCellImage);
+      InitialImages.setImageUnknown(cellDirectory, isImageUnknown);
       new HostBundle(cellDirectory, signed, hosts.get(0), image, initialKey, keys).writeFiles();
       for (HostSpec host : hosts) {
         Path bundle = Deployment.getHostDirectory(directory, host.name());
         addImage(bundle, images, image);
+        InitialImages.setImageUnknown(bundle, isImageUnknown);
         new HostBundle(bundle, signed, host, image, initialKey, keys).writeFiles();
         if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
           log.accept(
@@ -106,6 +109,10 @@ final class DeploymentWriter {
       }
     }
     FileTrees.syncPath(directory.resolve("hosts"));
+    writeInventoryFile();
+  }
+
+  private void writeInventoryFile() throws IOException {
     Path inventoryFile = directory.resolve(Deployment.INVENTORY_FILE);
     if (existing == null) {
       Files.move(
@@ -168,6 +175,15 @@ final class DeploymentWriter {
     return cell < existing.getInventory().getCellCount()
         ? existing.getAnyHostBundle(cell).image()
         : Objects.requireNonNullElse(addedCellImage, defaultImage);
+  }
+
+  private boolean isImageUnknown(int cell, @Nullable Digest addedCellImage) {
+    if (existing == null || development) {
+      return false;
+    }
+    return cell < existing.getInventory().getCellCount()
+        ? InitialImages.isImageUnknown(Deployment.getCellDirectory(directory, cell))
+        : addedCellImage == null;
   }
 
   private void addImage(Path bundle, ImageStore images, Digest image) throws IOException {

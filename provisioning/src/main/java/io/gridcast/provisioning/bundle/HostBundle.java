@@ -374,6 +374,7 @@ public record HostBundle(
       ImageRules.checkVersions(store.getImageDirectory(initialImage));
       bundle.writeHostFile();
     }
+    InitialImages.setImageUnknown(directory, false);
     return bundle;
   }
 

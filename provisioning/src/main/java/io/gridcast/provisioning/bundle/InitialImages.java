@@ -3,10 +3,12 @@ package io.gridcast.provisioning.bundle;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * may lack the extension that the deployment runs.
  */
 public final class InitialImages {
+  /** Marks a cell's directory and bundles if {@code init} could not select their image. */
+  private static final String UNKNOWN_IMAGE_MARKER = "image-unknown";
+
   private InitialImages() {}
 
   /**
@@ -63,7 +68,7 @@ public final class InitialImages {
         .orElseThrow();
   }
 
-  /** Throws if another image of {@code bundle}, with another application, may have been pinned. */
+  /** Throws if an image with another application than that of {@code bundle} may be pinned. */
   public static void checkImageIsNewest(HostBundle bundle) throws IOException {
     ImageStore store = bundle.getImageStore();
     List<Digest> versions = store.listApplications(bundle.image());
@@ -78,6 +83,26 @@ public final class InitialImages {
           ("directory=%s names image=%s, but its images=%s have another application or extension;"
                   + " name the one that was pinned last with --image")
               .formatted(bundle.directory(), bundle.image(), otherImages));
+    }
+    if (isImageUnknown(bundle.directory())) {
+      throw new ConfigurationException(
+          ("`gridcast init` could not tell which image the other cells run; name the one that was pinned last with"
+                  + " --image, and copy it into %s if that lacks it. If none was ever pinned, pass --image %s")
+              .formatted(store.directory(), bundle.image()));
+    }
+  }
+
+  static boolean isImageUnknown(Path directory) {
+    return Files.exists(directory.resolve(UNKNOWN_IMAGE_MARKER));
+  }
+
+  /** Records in {@code directory} whether {@code format} must be told the image. */
+  static void setImageUnknown(Path directory, boolean isUnknown) throws IOException {
+    Path marker = directory.resolve(UNKNOWN_IMAGE_MARKER);
+    if (isUnknown) {
+      InheritedOwnership.writeFile(marker, "");
+    } else {
+      Files.deleteIfExists(marker);
     }
   }
 

@@ -10,10 +10,11 @@ import io.gridcast.grid.extension.GridExtension;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
-import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +116,6 @@ class InitialImagesTest {
 
   /** The copy has not built the extension, and its {@code init} could not ask the groups. */
   @Test
-  @ExpectedFailure("old-fleet-adds-cell-without-extension")
   void requiresTheImageOfACellThatAnOlderCopyAddedWithoutAnAnswer() throws IOException {
     deployment = Deployment.create(directory.resolve("older-fleet"), INVENTORY, null);
 
@@ -123,6 +123,32 @@ class InitialImagesTest {
 
     assertThatThrownBy(() -> InitialImages.checkImageIsNewest(added))
         .hasMessageContaining("--image");
+  }
+
+  @Test
+  void keepsRequiringAnUnknownImageUntilFormatNamesOne() throws IOException {
+    deployment = Deployment.create(directory.resolve("older-fleet"), INVENTORY, null);
+    FileTrees.deleteTree(addCell(null).getHostBundle("host-7").directory());
+
+    Deployment repeated = addCell(null);
+
+    HostBundle rewritten = repeated.getHostBundle("host-7");
+    assertThatThrownBy(() -> InitialImages.checkImageIsNewest(rewritten))
+        .hasMessageContainingAll("--image", plainImage.toString());
+    InitialImages.checkImageIsNewest(rewritten.writeImage(plainImage));
+    InitialImages.checkImageIsNewest(repeated.getHostBundle("host-0"));
+  }
+
+  @Test
+  void requiresNoImageIfTheRepeatOfAnInterruptedInitHasAnAnswer() throws IOException {
+    Path inventoryFile = deployment.getDirectory().resolve(Deployment.INVENTORY_FILE);
+    String earlierInventory = Files.readString(inventoryFile);
+    addCell(null);
+    Files.writeString(inventoryFile, earlierInventory); // `init` writes it last.
+
+    addCell(extendedImage);
+
+    InitialImages.checkImageIsNewest(addCell(null).getHostBundle("host-7"));
   }
 
   private Deployment addCell(@Nullable Digest image) throws IOException {
