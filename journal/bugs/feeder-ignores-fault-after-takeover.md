@@ -14,6 +14,8 @@ the upstream breaker opened too (`feeder-opens-upstream-breaker-after-takeover`)
 **A third path.** A third tester's fault began while no gateway ran (`feeder-opens-upstream-breaker-at-interrogated-fault`). Its interrogated value is good at once, but the breaker's report is not, so the
 upstream breaker opened. The timer is now set again while the breaker is reported open and only `not_topical`. `upstreamBreakerWaitsWhileTheBreakerIsReportedOpenButNotTopical` failed before.
 
+That wait had no bound, which was [a new bug](feeder-never-opens-upstream-breaker.md).
+
 **Cost.** A replayed report of the open breaker delays the upstream breaker until the connection settles. After a takeover, a reported fault that lasts is isolated only once the connection has settled, and a pulse only locks out. A replayed trip needs another reset.
 
 **Not covered.** A `late_alarm` changes no point, and reaches the consoles but no extension. `onPointUpdate` has no way to say that a value is older than the last one.

@@ -28,8 +28,8 @@ import java.util.Locale;
  * <p>A disconnector cannot switch a current, so it moves only while the breaker is open. After a
  * fault, the extension opens the breaker and then the disconnector, and keeps both from closing
  * until an operator resets the feeder. If the breaker does not open in time, it opens the upstream
- * breaker. A fault that is reported as not topical may be a replay, so it only locks the feeder
- * out.
+ * breaker: after 5 s, or after 60 s if it is reported open since the fault but not topical. A fault
+ * that is reported as not topical may be a replay, so it only locks the feeder out.
  */
 public final class FeederExtension implements GridExtension {
   static final Switch UPSTREAM_BREAKER = new Switch("upstream breaker", 501, 2001);
@@ -37,6 +37,9 @@ public final class FeederExtension implements GridExtension {
   static final Switch BREAKER = new Switch("breaker", 503, 2003);
   static final PointId FAULT_SIGNAL = PointId.ofNumber(510);
   static final long BREAKER_TIMEOUT_MICROS = 5_000_000;
+
+  /** A gateway's connection settles about 40 s after a takeover. */
+  private static final long CONFIRMATION_TIMEOUT_MICROS = 60_000_000;
 
   private static final String BREAKER_TIMER = "breaker";
 
@@ -93,7 +96,14 @@ public final class FeederExtension implements GridExtension {
     boolean awaitsFault = phase == Phase.IN_SERVICE || phase == Phase.FAULT_UNCONFIRMED;
     if (isFault && awaitsFault && isGood(update.quality())) {
       writePhase(substation, Phase.OPENING_BREAKER, grid);
-      grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
+      long nowMicros = grid.getTimeMicros(); // After an outage, the fault is much earlier.
+      long faultMicros =
+          grid.readPoint(substation, FAULT_SIGNAL)
+              .map(PointState::timestampMicros)
+              .orElse(nowMicros);
+      writeTime("fault/" + substation, faultMicros, grid);
+      writeTime("deadline/" + substation, nowMicros + CONFIRMATION_TIMEOUT_MICROS, grid);
+      grid.setTimer(substation, BREAKER_TIMER, nowMicros + BREAKER_TIMEOUT_MICROS);
       openSwitch(substation, BREAKER, grid);
     }
     continueIsolation(substation, grid);
@@ -110,13 +120,7 @@ public final class FeederExtension implements GridExtension {
 
   @Override
   public void onTimer(int substation, String name, GridContext grid) {
-    // After a takeover, the breaker's report is not topical until the connection has settled.
-    boolean isReportedOpen =
-        grid.readPoint(substation, BREAKER.position)
-            .filter(state -> isGood(state.quality().withoutFlag(Quality.Flag.NOT_TOPICAL)))
-            .filter(state -> state.type().findSwitchState(state.value()) == SwitchState.OFF)
-            .isPresent();
-    if (isReportedOpen) {
+    if (awaitsConfirmation(substation, grid)) {
       grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
       return;
     }
@@ -149,6 +153,20 @@ public final class FeederExtension implements GridExtension {
         && update.derivation().evidence() == Evidence.REPORT
         && update.quality().hasFlag(Quality.Flag.NOT_TOPICAL)
         && isGood(update.quality().withoutFlag(Quality.Flag.NOT_TOPICAL));
+  }
+
+  /**
+   * Returns whether the breaker was reported open since the fault, and that report may still become
+   * topical. The wait is bounded, because an outstation can set the same flag for ever.
+   */
+  private static boolean awaitsConfirmation(int substation, GridView grid) {
+    long faultMicros = readTime("fault/" + substation, grid);
+    return grid.getTimeMicros() < readTime("deadline/" + substation, grid)
+        && grid.readPoint(substation, BREAKER.position)
+            .filter(state -> state.timestampMicros() >= faultMicros)
+            .filter(state -> isGood(state.quality().withoutFlag(Quality.Flag.NOT_TOPICAL)))
+            .filter(state -> state.type().findSwitchState(state.value()) == SwitchState.OFF)
+            .isPresent();
   }
 
   private static void continueIsolation(int substation, GridContext grid) {
@@ -224,6 +242,14 @@ public final class FeederExtension implements GridExtension {
 
   private static void writePhase(int substation, Phase phase, GridContext grid) {
     grid.writeValue("phase/" + substation, phase.name().getBytes(UTF_8));
+  }
+
+  private static long readTime(String key, GridView grid) {
+    return grid.readValue(key).map(text -> Long.parseLong(new String(text, UTF_8))).orElse(0L);
+  }
+
+  private static void writeTime(String key, long timeMicros, GridContext grid) {
+    grid.writeValue(key, Long.toString(timeMicros).getBytes(UTF_8));
   }
 
   private static void recordError(Command command, String reason, GridContext grid) {

@@ -122,15 +122,36 @@ class FeederExtensionTest {
   void upstreamBreakerWaitsWhileTheBreakerIsReportedOpenButNotTopical() {
     reportFault(1);
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
-    Quality notTopical = Quality.GOOD.withFlag(Quality.Flag.NOT_TOPICAL);
-    group.submitUpdate(
-        SUBSTATION, new PointUpdate(BREAKER.position(), OFF).withQuality(notTopical));
+    reportOpenBreakerAsNotTopical();
 
     group.advanceTime(Duration.ofSeconds(6));
     assertEquals(List.of(), takeCommandedPoints());
 
     reportPosition(BREAKER, ON);
     group.advanceTime(Duration.ofSeconds(6));
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void positionThatIsNotTopicalSinceBeforeTheFaultDoesNotDelayTheUpstreamBreaker() {
+    reportOpenBreakerAsNotTopical();
+    group.advanceTime(Duration.ofSeconds(1));
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+
+    group.advanceTime(Duration.ofSeconds(5));
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamBreakerOpensIfTheBreakersReportsStayNotTopical() {
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    for (int second = 0; second < 60; second++) {
+      assertEquals(List.of(), takeCommandedPoints());
+      reportOpenBreakerAsNotTopical();
+      group.advanceTime(Duration.ofSeconds(1));
+    }
     assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
   }
 
@@ -175,6 +196,12 @@ class FeederExtensionTest {
 
   private void reportPosition(FeederExtension.Switch target, SwitchState state) {
     group.submitUpdate(SUBSTATION, new PointUpdate(target.position(), state));
+  }
+
+  private void reportOpenBreakerAsNotTopical() {
+    Quality notTopical = Quality.GOOD.withFlag(Quality.Flag.NOT_TOPICAL);
+    group.submitUpdate(
+        SUBSTATION, new PointUpdate(BREAKER.position(), OFF).withQuality(notTopical));
   }
 
   private void reportFault(int value) {
