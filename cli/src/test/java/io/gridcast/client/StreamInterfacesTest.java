@@ -243,12 +243,7 @@ class StreamInterfacesTest extends FleetFixture {
         });
     resumeConsumer();
     startFollower(type, false, null);
-    while (callGroup(
-        () ->
-            group.linkListeners.values().stream()
-                .allMatch(link -> link.countFrames(ClientFrame.Submit.class) == 0))) {
-      Thread.sleep(10);
-    }
+    waitForSubmission();
 
     Thread.sleep(500);
     emitEvents(2, Transaction.NO_EXPIRY, 1);
@@ -329,6 +324,25 @@ class StreamInterfacesTest extends FleetFixture {
   }
 
   @Test
+  void watchThatEndsBeforeItsFirstLineResumesWithAGap() throws Exception {
+    runInGroup(() -> group.isCommitting = false);
+    Thread first = startWatch("now", "");
+    waitForSubmission();
+    first.interrupt();
+    first.join();
+    emitEvents(1, Transaction.NO_EXPIRY, 1);
+    runInGroup(
+        () -> {
+          group.cellOffsetMicros += 60_000_000;
+          group.isCommitting = true;
+        });
+
+    startWatch("now", Files.readString(directory.resolve("cursor")));
+
+    assertThat(takeType()).isEqualTo("gap");
+  }
+
+  @Test
   void streamDisablesProxyBuffering() throws Exception {
     HttpURLConnection request = createRequest("events");
     addResource(request::disconnect);
@@ -357,6 +371,15 @@ class StreamInterfacesTest extends FleetFixture {
 
     assertThat(waitForResponse("groups", 503, "revoked")).contains("\"reachable\":false");
     waitForResponse("events", 403, "revoked");
+  }
+
+  private void waitForSubmission() throws InterruptedException {
+    while (callGroup(
+        () ->
+            group.linkListeners.values().stream()
+                .allMatch(link -> link.countFrames(ClientFrame.Submit.class) == 0))) {
+      Thread.sleep(10);
+    }
   }
 
   /** Repeats the request, since the service waits only briefly for the group. */
@@ -439,7 +462,7 @@ class StreamInterfacesTest extends FleetFixture {
     }
   }
 
-  private void startWatch(String start, String cursor) throws IOException {
+  private Thread startWatch(String start, String cursor) throws IOException {
     List<String> words =
         new ArrayList<>(List.of("watch", "--groups=all", "--stream=alarms", "--from=" + start));
     words.add("--bundle=" + writeBundle(bundle));
@@ -475,6 +498,7 @@ class StreamInterfacesTest extends FleetFixture {
           thread.interrupt();
           thread.join();
         });
+    return thread;
   }
 
   private int readMessages(HttpURLConnection request) throws IOException {

@@ -67,6 +67,9 @@ final class FleetPrinter implements WatchShutdown.Printer {
         FleetClient fleet =
             new FleetClient(runtime, bundle, command.client.getSendOptions(), substationGroups);
         FleetLines lines = new FleetLines(fleet, selection, start)) {
+      // A restart without a saved cursor would skip the events until then, and report no gap.
+      unsavedCursor = start;
+      saveCursor();
       command.printNotice("following as " + bundle.getClient());
       boolean followsAll =
           selection.groups().isEmpty() && selection.filter().substations().isEmpty();
