@@ -722,6 +722,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A restore removes an extension](bugs/restore-drops-extension.md)
 - [After a restore, an executed command was reported as expired](bugs/restore-reports-executed-as-expired.md)
 - [After a restore, the lost connection had the cause `lease_expired`](bugs/restore-reports-lease-expired.md)
+- [A read showed a command of an earlier epoch as unclaimed](bugs/read-shows-earlier-command-unclaimed.md)
+- [`watch --groups` saved no cursor before its first batch](bugs/watch-saves-no-first-cursor.md)
 - [A resumed stream skipped the alarms of a group that its id lacked](bugs/resume-loses-alarms-of-omitted-group.md)
 - [A client that misses a move and the move back reports a change of history](bugs/return-move-changes-history.md)
 - [An address that changed its type kept its old value](bugs/retyped-address-stays-stale.md)

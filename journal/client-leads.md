@@ -17,6 +17,6 @@ The other leads were bugs: [a reserved point](bugs/program-publishes-reserved-po
 [a snapshot's evidence](bugs/snapshot-lacks-evidence.md), [a cursor at a gap](bugs/cursor-at-gap-reports-false-restore.md), [a paused group](bugs/unreachable-comes-late.md),
 [a delayed keyed command](bugs/delayed-command-follows-its-refusal.md), [connections without a token and the OpenAPI description](bugs/anonymous-connections-fill-serve.md),
 [an outage across a resumption](bugs/resumed-stream-omits-reachable.md), [a newly assigned substation](bugs/serve-refuses-assigned-substation.md),
-[a stream's first line](bugs/resume-loses-alarms-of-omitted-group.md), and those of [status](bugs/inventory-status-down-after-group-add.md) and [the audit log](bugs/audit-loses-events-after-move.md).
+[an earlier epoch's command](bugs/read-shows-earlier-command-unclaimed.md), [the first cursor of `watch`](bugs/watch-saves-no-first-cursor.md), [a stream's first line](bugs/resume-loses-alarms-of-omitted-group.md), and those of [status](bugs/inventory-status-down-after-group-add.md) and [the audit log](bugs/audit-loses-events-after-move.md).
 
 `experiments/finds/fixes-of-clients/manual-examples` runs the 14 shell commands of the pages on the control room, the fleet and HTTP on a real cell. Each did what its page says.

@@ -131,6 +131,10 @@ final class CoreDriver {
     return isMoving;
   }
 
+  long getEpochMicros() {
+    return epochMicros;
+  }
+
   /** Thread-safe. */
   boolean mayHaveExpired(long issuedMicros, long expiryMicros) {
     long latestMicros = cellOffsetMicros + BootClock.getNanos() / 1000;

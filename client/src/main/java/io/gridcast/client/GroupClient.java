@@ -119,6 +119,11 @@ public final class GroupClient implements AutoCloseable {
     return driver.mayHaveExpired(issuedMicros, expiryMicros);
   }
 
+  /** Returns the start of the group's epoch as of this client's last lease, or 0 before one. */
+  public long getEpochMicros() {
+    return driver.getEpochMicros();
+  }
+
   /** Returns the executor on which this client's futures complete. */
   public Executor getCallbackExecutor() {
     return driver::runCallback;

@@ -92,9 +92,10 @@ final class ControlRoutes {
 
   private void describeCommand(Exchange exchange) throws IOException {
     CommandState state = readCommand(exchange);
+    long epochMicros = calls.getGroupClient(exchange.getSubstation()).getEpochMicros();
     ObjectNode json =
         GridJson.putGridEvent(calls.createObject(exchange.getSubstation()), state.issued())
-            .put("claimed", state.claimed());
+            .put("claimed", state.mayBeClaimed(epochMicros));
     if (!state.refusal().isEmpty()) {
       json.put("refusal", state.refusal());
     }

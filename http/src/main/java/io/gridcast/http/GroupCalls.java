@@ -1,6 +1,7 @@
 package io.gridcast.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.GridClient;
@@ -97,7 +98,10 @@ final class GroupCalls {
 
   /** Returns an object that names the group of {@code substation}. */
   ObjectNode createObject(int substation) {
-    return JsonText.createObject()
-        .put("group", fleet.getSubstationClient(substation).getGroupClient().getGroup());
+    return JsonText.createObject().put("group", getGroupClient(substation).getGroup());
+  }
+
+  GroupClient getGroupClient(int substation) {
+    return fleet.getSubstationClient(substation).getGroupClient();
   }
 }

@@ -98,7 +98,7 @@ final class CommandRefusals {
   }
 
   private static boolean mayStillOperate(CommandState state, Message message) {
-    if (!Commands.mayBeClaimed(state, message)) {
+    if (!state.mayBeClaimed(message.epochMicros())) {
       return false;
     }
     long expiredForMicros = message.timestampMicros() - state.issued().expiryMicros();

@@ -131,28 +131,16 @@ final class Commands {
 
   /** A command also expires with the credential that issued it, which may have been stolen. */
   static boolean hasExpired(GridEvent.CommandIssued issued, Message message, StateReader reader) {
-    long issuedMicros = computeIssuedMicros(issued);
+    long issuedMicros = issued.computeIssuedMicros();
     return message.hasExpired(issuedMicros, issued.expiryMicros() - 1) // The expiry is exclusive.
         || CommandIssuers.isIssuerRevoked(issued, reader);
-  }
-
-  /** The row has no commit time; the expiry less the lifetime is a lower bound for it. */
-  private static long computeIssuedMicros(GridEvent.CommandIssued issued) {
-    return issued.expiryMicros() - issued.command().lifetimeMillis() * 1000L;
-  }
-
-  /** A new epoch may have withdrawn a claim, as a restore, a truncation and a forced start do. */
-  static boolean mayBeClaimed(CommandState state, Message message) {
-    return state.claimed()
-        || (state.refusal().isEmpty()
-            && computeIssuedMicros(state.issued()) < message.epochMicros());
   }
 
   static CommandClaim.Status decideClaim(CommandState state, Message message, StateReader reader) {
     if (state.result() != null || !state.refusal().isEmpty()) {
       return CommandClaim.Status.COMPLETED;
     }
-    if (mayBeClaimed(state, message)) {
+    if (state.mayBeClaimed(message.epochMicros())) {
       return CommandClaim.Status.ALREADY_CLAIMED;
     }
     return hasExpired(state.issued(), message, reader)

@@ -66,9 +66,11 @@ class ExtensionView implements GridView {
       for (Map.Entry<byte[], byte[]> row : rows) {
         CommandState command = GridFormat.decode(row.getValue(), CommandState::readFrom);
         hasEarlier &= command.issued().expiryMicros() > cutoffMicros;
-        long marginMicros = command.claimed() && command.result() == null ? MAX_LIFETIME_MICROS : 0;
+        boolean isClaimed = command.mayBeClaimed(message.epochMicros());
+        long marginMicros = isClaimed && command.result() == null ? MAX_LIFETIME_MICROS : 0;
         if (getTimeMicros() < command.issued().expiryMicros() + marginMicros) {
-          page.add(command);
+          page.add(
+              new CommandState(command.issued(), isClaimed, command.result(), command.refusal()));
         }
       }
       commands.addAll(0, page);

@@ -24,7 +24,8 @@ public interface GridView {
 
   /**
    * Returns, oldest first, the commands whose effect the points may not show yet: the unexpired
-   * ones, and for 10 more minutes those that are claimed and have no result.
+   * ones, and for 10 more minutes those that are claimed and have no result. A command counts as
+   * claimed if it {@link CommandState#mayBeClaimed may be}.
    */
   List<CommandState> listRecentCommands(int substation);
 

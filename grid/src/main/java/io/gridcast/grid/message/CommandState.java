@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An accepted command, without its attachment.
  *
- * @param claimed whether the substation has been granted a {@link CommandClaim}
+ * @param claimed whether the substation has been granted a {@link CommandClaim} in the current
+ *     history; see {@link #mayBeClaimed}
  * @param result the substation's report, or null if there is none yet
  * @param refusal why no claim is granted, after a tag, a cancellation or a failed validation;
  *     otherwise empty
@@ -31,6 +32,18 @@ public record CommandState(
   public CommandState(
       GridEvent.CommandIssued issued, boolean claimed, @Nullable CommandResult result) {
     this(issued, claimed, result, "");
+  }
+
+  /**
+   * Returns whether a claim may have been granted. A restore, a truncation and a forced start can
+   * withdraw a claim, so that holds for a command from before {@code epochMicros}, unless it has a
+   * refusal or a definite result.
+   */
+  public boolean mayBeClaimed(long epochMicros) {
+    return claimed
+        || (refusal.isEmpty()
+            && (result == null || result.status() == CommandResult.Status.UNKNOWN)
+            && issued.computeIssuedMicros() < epochMicros);
   }
 
   public static CommandState readFrom(Decoder decoder) {

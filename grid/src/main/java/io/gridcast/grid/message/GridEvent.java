@@ -95,6 +95,11 @@ public sealed interface GridEvent extends Encodable {
       return isFromExtension() ? "extension " + command.operator() : "console-" + console;
     }
 
+    /** Returns a lower bound for the time of its commit, which the group does not store. */
+    public long computeIssuedMicros() {
+      return expiryMicros - command.lifetimeMillis() * 1000L;
+    }
+
     public boolean isFromExtension() {
       return console == EXTENSION_CONSOLE;
     }

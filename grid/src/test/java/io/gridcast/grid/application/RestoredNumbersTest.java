@@ -11,6 +11,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.HistoryEntry;
@@ -139,6 +140,23 @@ class RestoredNumbersTest {
   }
 
   @Test
+  void extensionSeesCommandAsClaimedIfTheRestoreMayHaveWithdrawnItsClaim() {
+    long waitingNumber = sendCommand(group);
+    GridEvent.CommandIssued cancelled = group.getCommand(SUBSTATION, sendCommand(group));
+    group.applyUpdate(CONSOLE, new CommandCancellation(cancelled, ""));
+    markRestored();
+    sendCommand(group);
+
+    group.advanceTime(300_000_000);
+    assertThat(listRecentCommands())
+        .allMatch(CommandState::claimed)
+        .map(state -> state.issued().commandNumber())
+        .containsExactly(waitingNumber);
+    group.advanceTime(400_000_000);
+    assertThat(listRecentCommands()).isEmpty();
+  }
+
+  @Test
   void historyHasTheTagNumbersAndIsReadFromAnySequence() {
     List<Long> numbers = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
@@ -169,6 +187,11 @@ class RestoredNumbersTest {
     }
 
     assertThat(readSequences(0)).startsWith(numbers.get(2), numbers.get(2) + 1, numbers.get(3));
+  }
+
+  private List<CommandState> listRecentCommands() {
+    Message message = new Message(CONSOLE, 1, group.advanceTime(0), group.epochMicros, new byte[0]);
+    return new ExtensionView(message, group).listRecentCommands(1);
   }
 
   private List<Long> readSequences(long fromSequence) {
