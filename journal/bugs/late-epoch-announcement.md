@@ -6,7 +6,7 @@
 
 **Cause.** The record of a cold start committed no view, on the assumption that a cold start ends the replicas. Restarts and a partition can leave fewer than 4 voters while 4 replicas run.
 
-**Fix.** If 4 replicas of a shard may have survived, the coordinator writes another type of `BeginEpoch`, which commits a view in every shard at once.
+**Fix.** If 4 replicas of a shard may have survived, the coordinator writes another type of `BeginEpoch`, which commits a view in every shard at once. A [forced start](truncation-reuses-command-numbers.md) uses it too.
 
 **Rejected.** Deciding that when the record applies would give a stored log of 0.4.0 other indexes at its replay, and would split wormholes of two releases.
 

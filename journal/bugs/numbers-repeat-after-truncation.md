@@ -6,7 +6,7 @@
 
 **Cause.** [The base of the numbers](acknowledgement-hides-alarm-after-restore.md) rose only at a restore from a backup.
 
-**Fix.** Tags, occurrences and history entries take their base from `getRollbackMicros`, which also gives the start of every epoch after the group's first. [Commands](truncation-reuses-command-numbers.md) jump only at a truncation. At the first change of its epoch under the revised rules, a group stores the epoch that has ended.
+**Fix.** Tags, occurrences and history entries take their base from `getRollbackMicros`, which also gives the start of every epoch after the group's first. [Commands](truncation-reuses-command-numbers.md) jump only at a truncation or a forced start. At the first change of its epoch under the revised rules, a group stores the epoch that has ended.
 Each call compares its own epoch with that row, so a replayed call gets the number that its client was given.
 
 **Why every epoch.** The wormhole knows of a truncation and a forced start. But [no host can tell](restore-reports-executed-as-expired.md) a reboot of all hosts from one with restored disks.

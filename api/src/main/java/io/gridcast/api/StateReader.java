@@ -29,8 +29,9 @@ public interface StateReader {
   }
 
   /**
-   * Returns the agreed time at which this group was last restored from a backup or truncated, or 0
-   * if it never was. Both reset the state's counters, so add this to a number that must not repeat.
+   * Returns the agreed time at which this group was last restored from a backup, truncated or
+   * started by force, or 0 if it never was. Each resets the state's counters, so add this to a
+   * number that must not repeat.
    */
   default long getRestoreMicros() {
     return 0;
@@ -38,7 +39,7 @@ public interface StateReader {
 
   /**
    * Like {@link #getRestoreMicros}, but it also rises at each epoch after the group's first, since
-   * one follows a forced start and a restore of the hosts' disks.
+   * one follows a restore of the hosts' disks.
    */
   default long getRollbackMicros() {
     return getRestoreMicros();

@@ -18,7 +18,10 @@ final class Numbering {
     return readBase(state) + count;
   }
 
-  /** A command's base rises only at a restore or a truncation, so it outlasts a power failure. */
+  /**
+   * A command's base rises only at a restore, a truncation or a forced start, so it outlasts a
+   * power failure.
+   */
   static long createCommandNumber(long count, StateReader state) {
     return state.getRestoreMicros() / BASE_STEP * BASE_STEP + count;
   }

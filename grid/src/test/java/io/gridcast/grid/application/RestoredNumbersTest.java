@@ -111,7 +111,7 @@ class RestoredNumbersTest {
 
   @Test
   @ExpectedFailure("truncation-reuses-command-numbers")
-  void forcedStartOrRestoredDisksRepeatNoCommandNumber() {
+  void restoredDisksRepeatNoCommandNumber() {
     group.rollbackMicros = group.advanceTime(1_234_567);
 
     assertThat(sendCommand(group)).isGreaterThan(sendCommand(new InMemoryGroup()));

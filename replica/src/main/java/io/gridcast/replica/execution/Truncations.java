@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The times of a group's last truncations, newest first. */
-record Truncations(List<Long> timesMicros) {
+/** The times of a group's last truncations and forced starts, newest first. */
+public record Truncations(List<Long> timesMicros) {
   /** The earlier ones serve a queued call of an earlier epoch. */
   private static final int MAX_COUNT = 16;
 
@@ -21,11 +21,11 @@ record Truncations(List<Long> timesMicros) {
   }
 
   /**
-   * Returns whether a truncation began the epoch whose first view is {@code change}. A truncation
-   * commits views at its epoch's own time, whereas a cold start reads the clock again for its first
-   * record. Mistaking a cold start would only make numbers jump.
+   * Returns whether a truncation or a forced start began the epoch whose first view is {@code
+   * change}. Both commit views at the epoch's own time, whereas another cold start reads the clock
+   * again for its first record. Mistaking a cold start would only make numbers jump.
    */
-  static boolean isTruncation(LogEntry.ViewCommitted change) {
+  public static boolean isTruncation(LogEntry.ViewCommitted change) {
     return change.timestampMicros() == change.epochMicros();
   }
 

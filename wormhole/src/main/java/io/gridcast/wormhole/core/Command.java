@@ -47,12 +47,13 @@ sealed interface Command extends Encodable {
   /**
    * An unknown time passed before {@code epochMicros}.
    *
-   * @param hasSurvivors whether a quorum of replicas may outlive the record's cold start
+   * @param commitsViews whether the record's cold start is forced, or a quorum of replicas may
+   *     outlive it
    */
-  record BeginEpoch(long epochMicros, boolean hasSurvivors) implements Command {
+  record BeginEpoch(long epochMicros, boolean commitsViews) implements Command {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(hasSurvivors ? 34 : 32).putLong(epochMicros);
+      encoder.putByte(commitsViews ? 34 : 32).putLong(epochMicros);
     }
   }
 

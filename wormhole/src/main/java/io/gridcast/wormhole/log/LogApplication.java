@@ -33,7 +33,7 @@ public interface LogApplication {
    * Returns the payload of a term's first record, which states when the clock's epoch began. {@code
    * coldBoots} are those of a cold start, and otherwise empty.
    */
-  byte[] encodeEpoch(long epochMicros, List<LogRecord.Boot> coldBoots);
+  byte[] encodeEpoch(long epochMicros, List<LogRecord.Boot> coldBoots, boolean isForced);
 
   /** Returns the epoch in the payload of a term's first record, or 0 if it states none. */
   long decodeEpoch(byte[] payload);
