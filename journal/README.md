@@ -735,6 +735,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A power failure undid `client rotate`](bugs/rotated-bundle-is-not-durable.md)
 - [Sealing gave root a file that the predecessor could still write](bugs/sealing-moves-writer-out-of-quota.md)
 - [A host with an old placement founded other groups after a format](bugs/stale-placement-founds-other-groups.md)
+- [A truncation to before a shard's first placement served a moved group empty](bugs/truncation-founds-moved-group.md)
+- [After a format, hosts with an old placement kept a grown shard from beginning](bugs/stale-heaps-block-founding.md)
 - [A replayed offer of an earlier move stalled the next one](bugs/replayed-offer-stalls-move.md)
 - [A concurrent `client rotate` made a revoked key's commands valid again](bugs/rotation-spans-revocation.md)
 - [A delayed `client rotate` undid another administrator's revocation](bugs/delayed-rotation-undoes-revocation.md)

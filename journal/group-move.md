@@ -57,6 +57,8 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | One shard activates a version during the pause. | Reproduced, and [open](bugs/activation-prolongs-move-pause.md). |
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
 | A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md), unless every host with the newest placement is late. |
+| A truncation to before a shard's first placement serves a moved group empty. | [Fixed](bugs/truncation-founds-moved-group.md). |
+| A shard that has gained over 4 groups does not begin after a format, if 4 hosts have an old placement. | [Fixed](bugs/stale-heaps-block-founding.md). |
 | Clients and hosts keep a placement that never commits. | [Fixed](bugs/concurrent-placement-is-never-merged.md). |
 | A backup fails if one of its groups moves. | [Fixed](bugs/backup-fails-during-move.md). |
 | A group that moves back loses a staged file with an old pack. | [Fixed](bugs/restart-after-adoption-stops-shard.md). |

@@ -33,6 +33,8 @@ No later version may then found it in another shard, since that cannot tell whet
 | All shards begin with the placement of the first shard, which each host relays from its own replica. | On paper. With 2 hostile members in the first shard and 2 in another, that one has 3 correct votes, so a new cell may never begin. A timeout brings the race back. |
 | A member founds a moved group only if its host was formatted with that move. | On paper. Two quorums share one host, so it holds only without hostile members, and it needs another file on each host. |
 | Members read the first shard as its clients, or the cell log orders the first placement. | Safe and live. The first needs a client inside the replica, and the second a new entry in the wormhole. |
+| `format` binds the placement's assignments to the cell, and only hosts with equal ones start it. | On paper. It changes the wormhole's identity of a cell, and 3 current and 4 old hosts, which now begin correctly, would never start. A replacement host is not formatted, so it could still bring a newer placement between two shards' decisions. |
+| `start` withholds a newer placement from its replicas until all of them have a first one. | On paper. The late host's own replicas read it from their configuration and offer it to their peers. Withholding it from those too makes the oldest placement win, which pauses each moved group. |
 
 **What failed.** The first version voted at once. With 6 old hosts in the simulator, one shard began with the old placement and the other with the new one.
 

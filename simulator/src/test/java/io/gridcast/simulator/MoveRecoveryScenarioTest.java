@@ -17,8 +17,11 @@ import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.protocol.transfer.TransferResult;
 import io.gridcast.replica.GroupCounters;
+import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SharedPlacement;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
@@ -257,6 +260,33 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     scenario.assertTimely();
   }
 
+  /** The heap of a stale host's replica has room for 4 more groups. */
+  @Test
+  void shardBeginsAfterFormatIfFourHostsHaveMissedFiveAdditions() {
+    List<Integer> currentHosts = List.of(4, 5, 6);
+    scenario =
+        new Scenario(
+            CellSettings.DEFAULT.withLayout(new CellSettings.Layout(2, 1, false)),
+            1,
+            environment -> {
+              environment.useSharedPlacement();
+              SharedPlacement shared = environment.findSharedPlacement().orElseThrow();
+              for (int group = 2; group < 7; group++) {
+                shared.signAssignment(
+                    new GroupAssignment(group, group, 0, 0, GroupAssignment.Phase.COMPLETE));
+              }
+              currentHosts.forEach(host -> shared.offerToHost(host, shared.getNewest()));
+            },
+            cell -> {
+              // A stale host must launch its replica before it learns the placement.
+              Fault partition = new Faults(cell).partitionLinks(currentHosts);
+              cell.runFor(Nanos.SECOND);
+              partition.end();
+            });
+    scenario.sendMessages(50);
+    scenario.assertTimely();
+  }
+
   /** The cell has begun with the group in its first shard, which has confirmed writes. */
   @Test
   void repeatKeepsWritesFromBeforeALateHostBringsTheMove() {
@@ -335,9 +365,7 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     scenario.waitUntil("the adoption", administrator.process::isPaused);
     assertThat(move.isGroupPaused()).isTrue();
 
-    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
-    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
-    outages.forEach(Fault::end);
+    restoreDirectories(0);
     scenario.waitUntil(
         "the truncation",
         () -> {
@@ -354,6 +382,43 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     scenario.runTraffic(20, 10 * Nanos.SECOND);
     scenario.waitForConvergence();
     assertThat(scenario.getCoverage("HISTORY_CHANGE")).isEqualTo(historyChangeCount);
+  }
+
+  /** The replicas also restart from a checkpoint between the truncation and the new record. */
+  @Test
+  void keepsWritesIfTheTargetIsTruncatedToBeforeItsFirstPlacement() {
+    scenario =
+        new Scenario(
+            CellSettings.DEFAULT
+                .withLayout(new CellSettings.Layout(2, 1, false))
+                .withCheckpointIntervalMicros(ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS),
+            1,
+            Environment::useSharedPlacement,
+            MoveRecoveryScenarioTest::saveBackupsBeforeFirstPlacement);
+    placements = scenario.environment.findSharedPlacement().orElseThrow();
+    scenario.runTraffic(50, Nanos.SECOND);
+    commitAssignment(0, 1, GroupAssignment.Phase.ADOPTED);
+    SimulatedShard target = scenario.cell.getShard(1);
+
+    restoreDirectories(1);
+    scenario.waitUntil(
+        "the truncation",
+        () -> {
+          scenario.faults.recoverShard(0, 1, answer -> {});
+          return scenario.cell.runUntil(
+              () -> !target.getTruncationIndexes().isEmpty(), 250 * Nanos.MILLISECOND);
+        });
+    long keptIndex = target.getTruncationIndexes().get(0);
+    Fault stall = scenario.faults.stallJoiners(1, 6);
+    scenario.waitUntil("a checkpoint", () -> target.getLog().getCheckpoint().index() > keptIndex);
+    assertThat(target.getLog().getEntries()).noneMatch(LogEntry.BatchCommitted.class::isInstance);
+    stall.end();
+    cutAllPower();
+    scenario.cell.runFor(15 * Nanos.SECOND);
+
+    assertThat(countServingShards()).isZero();
+    finishMove();
+    scenario.sendMessages(50);
   }
 
   @Test
@@ -385,6 +450,24 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     scenario.workload.submitMessage(client);
     scenario.waitUntil("the result", () -> client.getResultCount() > 0);
     assertThat(listPausedCounters()).isEmpty();
+  }
+
+  /** The shard waits 2 s for the placement of the stalled slot. */
+  private static void saveBackupsBeforeFirstPlacement(Cell cell) {
+    Faults faults = new Faults(cell);
+    Fault stall = faults.stallJoiners(1, 6);
+    SimulatedShard shard = cell.getShard(1);
+    assertThat(cell.runUntil(() -> shard.getLog().getCheckpoint().index() > 0, 20 * Nanos.SECOND))
+        .isTrue();
+    assertThat(shard.getLog().getEntries()).noneMatch(LogEntry.BatchCommitted.class::isInstance);
+    Faults.ALL_HOSTS.forEach(faults::saveBackup);
+    stall.end();
+  }
+
+  private void restoreDirectories(int shard) {
+    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(shard, slot, true));
+    outages.forEach(Fault::end);
   }
 
   /** Lets the command run for 10 s after the target alone has activated a version. */

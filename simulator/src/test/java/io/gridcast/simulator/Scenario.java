@@ -71,6 +71,15 @@ final class Scenario {
   }
 
   Scenario(CellSettings settings, long seed, Consumer<Environment> configurer) {
+    this(settings, seed, configurer, cell -> {});
+  }
+
+  /** {@code startListener} gets the cell before its first entry, and may run it. */
+  Scenario(
+      CellSettings settings,
+      long seed,
+      Consumer<Environment> configurer,
+      Consumer<Cell> startListener) {
     this.seed = seed;
     Trace.Level traceLevel = Trace.Level.valueOf(System.getProperty("gridcast.trace", "NONE"));
     environment =
@@ -81,6 +90,7 @@ final class Scenario {
     shard = cell.getShard(0);
     group = shard.getFirstGroup();
     workload = new Workload(cell);
+    startListener.accept(cell);
     waitForConvergence();
     waitUntil(
         "leases",

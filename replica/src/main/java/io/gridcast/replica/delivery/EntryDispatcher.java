@@ -164,6 +164,22 @@ final class EntryDispatcher {
             .toList();
   }
 
+  /**
+   * Returns the groups that begin with the first placement record. After a truncation, a group's
+   * move may have followed the discarded record, and another shard may still have its rows.
+   */
+  private List<Integer> listRecordFounders(Placement placement) {
+    return placement.getShard(context.getSettings().shard()).groups().stream()
+        .filter(
+            group -> {
+              GroupAssignment assignment = placement.findAssignment(group);
+              return assignment == null
+                  || !assignment.isMove()
+                  || !shardState.isTruncatedBeforeFounding();
+            })
+        .toList();
+  }
+
   private GroupQueue getQueue(int group) {
     return Objects.requireNonNull(scheduler.activateGroup(group));
   }
@@ -272,6 +288,9 @@ final class EntryDispatcher {
       dispatchBatch((LogEntry.BatchCommitted) entry, content, queued.arrivalNanos, nowNanos);
       return;
     }
+    if (awaitsFounders) {
+      shardState.detectTruncation(entry);
+    }
     shardState.addEntry(entry);
     if (entry instanceof LogEntry.ApplicationActivated activation) {
       applicationVersion = activation.version();
@@ -305,7 +324,7 @@ final class EntryDispatcher {
       if (shardState.tryCommitPlacement(placement)) {
         if (awaitsFounders) {
           awaitsFounders = false;
-          for (int group : placement.getShard(header.group()).groups()) {
+          for (int group : listRecordFounders(placement)) {
             addGroupIfAbsent(group);
             getQueue(group).setFoundingIndex(entry.index());
             queueEntry(group, entry, content, arrivalNanos);

@@ -7,6 +7,7 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
+import io.gridcast.replica.execution.Truncations;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
@@ -24,6 +25,13 @@ public final class ShardState {
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;
 
+  /** What a checkpoint says of the placement. Release 0.4.0 has the first two, as a boolean. */
+  private enum PlacementState {
+    NONE,
+    COMMITTED,
+    NONE_AFTER_TRUNCATION
+  }
+
   private final AgreedLimits limits = new AgreedLimits(GroupLimits.DEFAULT);
   private final HistoryHash history = new HistoryHash();
   private final ReplayDetector replayDetector;
@@ -37,6 +45,7 @@ public final class ShardState {
   private long replayBytes;
   private boolean isCheckpointDue;
   private @Nullable Placement placement;
+  private boolean isTruncatedBeforeFounding;
   private View view = View.INITIAL;
 
   public ShardState(int shard, long checkpointIntervalMicros) {
@@ -56,7 +65,8 @@ public final class ShardState {
    * first views could drop events that {@code limits} retain.
    */
   public static byte[] encodeInitial(GroupLimits limits) {
-    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL, null)
+    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL)
+        .putEnum(PlacementState.NONE)
         .toBytes();
   }
 
@@ -73,7 +83,9 @@ public final class ShardState {
       history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
       view = View.readFrom(decoder);
-      placement = decoder.getBoolean() ? Placement.readFrom(decoder) : null;
+      PlacementState state = decoder.getEnum(PlacementState.values());
+      placement = state == PlacementState.COMMITTED ? Placement.readFrom(decoder) : null;
+      isTruncatedBeforeFounding = state == PlacementState.NONE_AFTER_TRUNCATION;
     }
     replayDetector.resumeFrom(index, decoder);
   }
@@ -123,6 +135,20 @@ public final class ShardState {
     return true;
   }
 
+  /** Takes the next entry of a shard that awaits its founders, before {@link #addEntry}. */
+  void detectTruncation(LogEntry entry) {
+    isTruncatedBeforeFounding |=
+        entry instanceof LogEntry.ViewCommitted change
+            && epochMicros != 0
+            && epochMicros != change.epochMicros()
+            && Truncations.isTruncation(change);
+  }
+
+  /** Returns whether the first placement record may replace one that a truncation has discarded. */
+  boolean isTruncatedBeforeFounding() {
+    return isTruncatedBeforeFounding;
+  }
+
   long getCheckpointIndex() {
     return checkpointIndex;
   }
@@ -155,9 +181,14 @@ public final class ShardState {
     isCheckpointDue = false;
     checkpointIndex = lastIndex;
     checkpointMicros = lastMicros;
-    return encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view, placement)
-        .put(replayDetector)
-        .toBytes();
+    Encoder encoder = encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view);
+    if (placement != null) {
+      encoder.putEnum(PlacementState.COMMITTED).put(placement);
+    } else {
+      encoder.putEnum(
+          isTruncatedBeforeFounding ? PlacementState.NONE_AFTER_TRUNCATION : PlacementState.NONE);
+    }
+    return encoder.put(replayDetector).toBytes();
   }
 
   public long getLastIndex() {
@@ -188,22 +219,14 @@ public final class ShardState {
   }
 
   private static Encoder encodeMetadata(
-      long lastMicros,
-      long epochMicros,
-      Digest historyDigest,
-      AgreedLimits limits,
-      View view,
-      @Nullable Placement placement) {
-    Encoder encoder =
-        new Encoder(256)
-            .putByte(Limits.STATE_VERSION)
-            .putLong(lastMicros)
-            .putLong(epochMicros)
-            .put(historyDigest)
-            .put(limits)
-            .put(view)
-            .putBoolean(placement != null);
-    return placement == null ? encoder : encoder.put(placement);
+      long lastMicros, long epochMicros, Digest historyDigest, AgreedLimits limits, View view) {
+    return new Encoder(256)
+        .putByte(Limits.STATE_VERSION)
+        .putLong(lastMicros)
+        .putLong(epochMicros)
+        .put(historyDigest)
+        .put(limits)
+        .put(view);
   }
 
   private long getCheckpointPeriod(long timestampMicros) {

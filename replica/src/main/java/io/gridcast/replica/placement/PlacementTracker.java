@@ -102,11 +102,14 @@ public final class PlacementTracker {
     }
   }
 
-  /** A member calls it in each poll. With too small a heap, it leaves the vote to its successor. */
+  /**
+   * A member calls it in each poll. With too small a heap, it leaves the vote to its successor,
+   * unless the shard has no group yet: all are empty then, and none serves without the vote.
+   */
   public void updateVote(long nowNanos) {
     if (placement.version() > committedVersion
         && voteDigest == null
-        && countStoredGroups() <= maxGroupCount
+        && (committedVersion == Placement.NO_VERSION || countStoredGroups() <= maxGroupCount)
         && !awaitsOffers(nowNanos)) {
       voteDigest =
           voter.addRecord(
