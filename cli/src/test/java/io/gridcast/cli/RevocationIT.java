@@ -1,6 +1,7 @@
 package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.cli.CommandKiller.Breakpoint;
@@ -12,6 +13,8 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.TagSet;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.CellPlacements;
@@ -312,7 +315,13 @@ class RevocationIT {
                       .stream()
                       .anyMatch(entry -> entry.client().equals(client) && entry.isProvisioned()))
           .containsExactly(1);
+      ClientBundle console =
+          Deployment.open(directory).issueClientBundle(ClientId.ofConsole(substation), List.of(0));
+      TagSet tag = new TagSet(substation, PointId.ofNumber(1), "crew", "");
+      assertThatThrownBy(() -> runtime.connect(console, 0).update(tag.encode()).join())
+          .hasMessageContaining(client + " is not provisioned");
     }
+    assertThat(outcome.errors()).contains("the bundle of " + client + " for group=0 is revoked");
     assertThat(outcome.exitCode()).as(outcome.toString()).isEqualTo(expectedExitCode);
   }
 

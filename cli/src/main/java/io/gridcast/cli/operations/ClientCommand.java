@@ -89,7 +89,10 @@ public final class ClientCommand {
         Provisioner provisioner = openProvisioner(directory.openDeployment());
         Deployment assigned =
             GroupAdder.assignSubstation(
-                provisioner.getDeployment(), clientOption.getClient(), requestedGroups);
+                provisioner.getDeployment(),
+                clientOption.getClient(),
+                requestedGroups,
+                this::printNote);
         addClient(
             assigned.equals(provisioner.getDeployment()) ? provisioner : openProvisioner(assigned));
       }
@@ -157,13 +160,13 @@ public final class ClientCommand {
       return new ClientList(deployment).isReadOnly(client);
     }
 
-    private static void announceNewKey(
+    private void announceNewKey(
         Provisioner provisioner, ClientBundle bundle, Set<Integer> groups, boolean isNewSubstation)
         throws IOException {
       provisioner.announceGeneration(
           bundle.getClient(), ClientList.getHighestGeneration(bundle), groups);
       if (isNewSubstation) {
-        provisioner.confirmSubstationGroup(bundle.getClient());
+        provisioner.confirmSubstationGroup(bundle.getClient(), this::printNote);
       }
     }
 

@@ -341,9 +341,10 @@ public final class Provisioner {
    * Revokes a new {@code substation} in its default group if it has been assigned another one. Both
    * of two concurrent commands call this after their last change, so at least one sees both.
    *
+   * @param log gets a line if a bundle is revoked
    * @throws IOException if the bundle that this command has announced is for the wrong group
    */
-  public void confirmSubstationGroup(ClientId substation) throws IOException {
+  public void confirmSubstationGroup(ClientId substation, Consumer<String> log) throws IOException {
     Provisioner current = new Provisioner(FetchedPlacements.fetchPlacements(deployment));
     Inventory inventory = current.deployment.getInventory();
     List<Integer> groups = inventory.getClientGroups(substation);
@@ -353,12 +354,24 @@ public final class Provisioner {
       return;
     }
     current.fetchRosters(List.of(defaultGroup));
-    RosterEntry entry =
-        current.deployment.getRosterStore(defaultGroup).readEntries().get(substation);
+    Map<ClientId, RosterEntry> roster =
+        current.deployment.getRosterStore(defaultGroup).readEntries();
+    RosterEntry entry = roster.get(substation);
+    // Without the marker, the default group would confirm tags for the revoked substation.
+    if (entry != null && substation.index() < SubstationMarkers.SUBSTATION_INDEX_LIMIT) {
+      RosterEntry marker = roster.get(SubstationMarkers.getReassignmentId(substation));
+      if (marker == null || !marker.isProvisioned()) {
+        current.announceReassignment(substation, defaultGroup, /* isReassigned= */ true);
+      }
+    }
     if (entry != null && entry.isProvisioned()) {
       current.deployment.addRosterEntries(
           defaultGroup, List.of(new RosterEntry(substation, entry.generation() + 1, false)));
       current.announceRosters(Set.of(defaultGroup));
+      log.accept(
+          ("the bundle of %s for group=%s is revoked, since the substation was assigned to groups=%s at the same"
+                  + " time; set its tags again, if it had any")
+              .formatted(substation, defaultGroup, groups));
     }
     if (!groups.equals(deployment.getInventory().getClientGroups(substation))) {
       throw new IOException(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +108,12 @@ public final class GroupAdder {
 
   /**
    * Gives a substation without data its one requested group, if any, and reopens the deployment.
+   *
+   * @param log gets a line if that revokes a bundle
    */
   public static Deployment assignSubstation(
-      Deployment stored, ClientId substation, List<Integer> groups) throws IOException {
+      Deployment stored, ClientId substation, List<Integer> groups, Consumer<String> log)
+      throws IOException {
     if (substation.role() != Role.SUBSTATION || groups.isEmpty()) {
       return stored;
     }
@@ -127,7 +131,7 @@ public final class GroupAdder {
     if (presentGroup == group) {
       return deployment;
     }
-    withdrawFromPresentGroup(deployment, substation, presentGroup, group);
+    withdrawFromPresentGroup(deployment, substation, presentGroup, group, log);
     GroupCounts.publishGroupCount(deployment); // The group's addition may have been interrupted.
     CellPlacements placements =
         new CellPlacements(Deployment.open(deployment.getDirectory()), cell);
@@ -140,7 +144,8 @@ public final class GroupAdder {
 
   /** Before a restore, {@code init} may have given the substation a bundle for an empty group. */
   private static void withdrawFromPresentGroup(
-      Deployment deployment, ClientId substation, int presentGroup, int group) throws IOException {
+      Deployment deployment, ClientId substation, int presentGroup, int group, Consumer<String> log)
+      throws IOException {
     String refusal =
         "%s is in group=%s, which holds its data, and cannot change to group=%s"
             .formatted(substation, presentGroup, group);
@@ -157,6 +162,7 @@ public final class GroupAdder {
       // The marker precedes the second check, so that no tag is confirmed after that.
       provisioner.announceReassignment(substation, presentGroup, /* isReassigned= */ true);
       provisioner.revokeClient(substation);
+      log.accept("the bundle of %s for group=%s is revoked".formatted(substation, presentGroup));
       if (!EmptyGroups.isEmpty(administrator, presentGroup)) {
         provisioner.announceReassignment(substation, presentGroup, /* isReassigned= */ false);
         throw new ConfigurationException(refusal + "; its bundle is revoked, so add it again");
