@@ -7,7 +7,7 @@ Clients then found none of its points, and a command to its tagged breaker was a
 
 **Cause.** The new `init` had provisioned the substation in its default group, and that roster entry counted as data. A backup holds no placement, and `restore` did not compare the groups of its substations.
 
-**Fix.** `restore` reads each snapshot's roster. It refuses, before any change, if the deployment has a substation in another group, and lists the missing commands. A revoked substation counts if it has written rows.
+**Fix.** `restore` reads each snapshot's roster. It refuses, before any change, if the deployment has a substation in another group, and lists the missing commands. A revoked substation counts if it has written rows, or [has tags](restore-hides-tags-of-revoked-substation.md).
 `client add --groups` accepts a substation whose default group is empty, and revokes it there. It asks whether the group would accept a restore, before the revocation and after it.
 
 **Rejected.** Publishing the assignments from `restore`: a copied bundle cannot sign a placement, and the substations that `init` has provisioned need new bundles anyway.

@@ -1,6 +1,8 @@
 package io.gridcast.provisioning.backup;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.grid.application.TagKeys;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.replica.execution.SnapshotRows;
@@ -36,12 +38,20 @@ final class RestoredSubstations {
     for (RosterEntry entry : SnapshotRows.listRoster(rows)) {
       // A revoked substation's data stays readable.
       if (entry.client().role() == Role.SUBSTATION
-          && (entry.isProvisioned() || SnapshotRows.hasUsage(rows, entry.client()))) {
+          && (entry.isProvisioned() || hasData(rows, entry.client()))) {
         groupsBySubstation
             .computeIfAbsent(entry.client().index(), key -> new TreeSet<>())
             .add(group);
       }
     }
+  }
+
+  /** A tag counts towards the usage of the console that has set it. */
+  private static boolean hasData(SnapshotValidator.Rows rows, ClientId substation) {
+    int index = substation.index();
+    return SnapshotRows.hasUsage(rows, substation)
+        || SnapshotRows.hasApplicationRow(
+            rows, TagKeys.getStartKey(index), TagKeys.getEndKey(index));
   }
 
   /** Throws if clients would look for a substation's points and tags in another group. */
