@@ -87,6 +87,34 @@ class GridcastCommandTest {
     assertThat(host.getWormholeDataDirectory()).doesNotExist();
   }
 
+  /** A host of the added cell needs 11 ports for its 5 shards, and one of the first cell 3. */
+  @Test
+  void initRefusesOverlappingPortsOfAnAddedCell() throws IOException {
+    String command = "init " + directory.resolve("inventory.toml") + " --offline --dir ";
+    Path fleet = directory.resolve("fleet");
+    writeInventory(7, 10);
+    assertThat(runCommand(command + fleet).exitCode()).isZero();
+    writeInventory(14, 10);
+
+    Installation.Outcome outcome = runCommand(command + fleet);
+
+    assertThat(outcome.errors()).contains("host=host-7", "host=host-8", "overlapping ports");
+    assertThat(outcome.exitCode()).isEqualTo(GridcastCommand.EXIT_ERROR);
+    assertThat(fleet.resolve("hosts/host-7")).doesNotExist();
+    writeInventory(14, 11);
+    assertThat(runCommand(command + fleet).exitCode()).isZero();
+  }
+
+  private void writeInventory(int hostCount, int addedPortStep) throws IOException {
+    StringBuilder inventory = new StringBuilder("groups = 1\n");
+    for (int host = 0; host < hostCount; host++) {
+      inventory.append(
+          "[[host]]\naddress = '127.0.0.1'\ncontrol_address = '127.0.0.1'\nbase_port = %s\n"
+              .formatted(9000 + host * (host < 7 ? 3 : addedPortStep)));
+    }
+    Files.writeString(directory.resolve("inventory.toml"), inventory);
+  }
+
   private Path writeApplicationJar(String name) throws IOException {
     Path jar = directory.resolve(name + ".jar");
     Jars.writeEntries(

@@ -10,6 +10,7 @@ import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.InitialImages;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.config.HostChanges;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.RecoveryPlan;
@@ -62,6 +63,13 @@ public final class InitCommand extends OperatorCommand {
         fetchChanges(Deployment.open(directory), inventory);
         addedCellImage = selectAddedCellImage(Deployment.open(directory), inventory);
       }
+      HostChanges changes =
+          new HostChanges(
+              Deployment.isDeployment(directory)
+                  ? Deployment.open(directory).getInventory()
+                  : inventory,
+              inventory);
+      changes.checkPorts();
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
       Map<Integer, Placement> runningPlacements = fetchChangedCells(directory, inventory);
       Deployment created =
@@ -76,7 +84,12 @@ public final class InitCommand extends OperatorCommand {
         int cell = running.getKey();
         new CellPlacements(created, cell).publishAddresses(running.getValue());
         printLine(
-            "cell=" + cell + " and its clients have the new addresses; restart the changed hosts");
+            "cell=%s and its clients have the new addresses; %s"
+                .formatted(
+                    cell,
+                    changes.changesControlChannel(cell)
+                        ? "copy the new inventory.toml to all 7 hosts, and restart each in turn"
+                        : "restart the changed hosts"));
       }
     }
     printLine(inventory.hosts().size() + " host bundles are in " + directory.resolve("hosts"));

@@ -110,7 +110,11 @@ final class InventoryClients {
           deployment.writeClientBundle(bundle.getClient(), groups);
         }
       } else if (clientsWithoutBundle.remove(bundle.getClient())) {
-        log.accept(bundle.getClient() + " stays revoked until `gridcast client add`");
+        log.accept(
+            bundle.getClient()
+                + (isActive(bundle.getClient())
+                    ? " is active with a newer bundle, which this directory lacks and cannot update"
+                    : " stays revoked until `gridcast client add`"));
       }
     }
     for (ClientId client : clientsWithoutBundle) {
@@ -121,6 +125,13 @@ final class InventoryClients {
             client + " has no bundle here to update; `gridcast client add` issues a new key");
       }
     }
+  }
+
+  /** The rosters may not have the directory's last revocation yet. */
+  private boolean isActive(ClientId client) throws IOException {
+    long minimumGeneration = registry.getMinimumGeneration(client);
+    return clients.getGenerations(client).values().stream()
+        .anyMatch(generation -> generation >= minimumGeneration);
   }
 
   /** A client learns the other addresses from any correct replica, and a quorum includes one. */

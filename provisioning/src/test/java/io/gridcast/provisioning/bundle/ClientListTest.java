@@ -309,6 +309,22 @@ class ClientListTest {
   }
 
   @Test
+  void initCallsOnlyARevokedClientRevoked() throws IOException {
+    ClientId replaced = ClientId.ofSubstation(0);
+    ClientId revoked = ClientId.ofSubstation(1);
+    deployment.addRosterEntries(0, List.of(new RosterEntry(replaced, FUTURE_GENERATION, true)));
+    deployment.addRosterEntries(1, List.of(new RosterEntry(revoked, FUTURE_GENERATION, false)));
+    List<String> notes = new ArrayList<>();
+
+    Deployment.create(directory, INVENTORY, null, notes::add);
+
+    assertThat(notes)
+        .containsExactlyInAnyOrder(
+            "substation-0 is active with a newer bundle, which this directory lacks and cannot update",
+            "substation-1 stays revoked until `gridcast client add`");
+  }
+
+  @Test
   void strayFilesWithTheSuffixAreNoBundles() throws IOException {
     ClientRegistry registry = deployment.getClientRegistry();
     int bundleCount = registry.listBundles().size();
