@@ -46,16 +46,17 @@ The manual promises that `add` revokes the earlier bundle, and that `add --group
 So the key is kept in every case in which 0.4.0 kept it, and in two more. The only script that breaks is one that repeats an addition of groups in order to replace the key.
 It fails visibly, and the changelog has the step. Keeping the key in the last row [left a stolen one valid](bugs/readded-console-keeps-stolen-key.md).
 
-## Leads that nobody has tried to reproduce
+## Leads on images, ports and assignments
 
-Independent testers (models) named these while they tried the fixes of images, ports and assignments.
+Independent testers (models) named these while they tried the fixes.
 
-| lead | evidence |
+| lead | result |
 | --- | --- |
-| `Provisioner.confirmSubstationGroup` revokes in the default group without the marker, so concurrent `client add` commands may allow a void tag. | read |
-| `client add --substation S`, beside the same command with `--groups`, exits with 0, and its bundle is then revoked without a note. | seen twice |
-| An older copy's `init` says that an active substation "stays revoked". | seen once |
-| After a new `base_port`, `init` says to restart the changed hosts, although all 7 need it. | seen once |
-| A formatted cell takes the first image that any host proposes. `init` can give an added cell an image that was never pinned. | read |
-| `init` checks no overlap of ports for an added cell without groups. | seen twice |
-| `restore` ignores a revoked, assigned substation that has tags and no row. | read |
+| `Provisioner.confirmSubstationGroup` revokes in the default group without the marker, so concurrent `client add` commands may allow a void tag. | [Fixed](bugs/concurrent-assignment-accepts-void-tag.md). |
+| `client add --substation S`, beside the same command with `--groups`, exits with 0, and its bundle is then revoked without a note. | [The revoking command now says so](bugs/concurrent-assignment-accepts-void-tag.md). The first one has ended by then, with a bundle that was valid. |
+| An older copy's `init` says that an active substation "stays revoked". | [Fixed](bugs/init-gives-false-advice.md). |
+| After a new `base_port`, `init` says to restart the changed hosts, although all 7 need it. | [Fixed](bugs/init-gives-false-advice.md). |
+| A formatted cell takes the first image that any host proposes. | True for a host that was not formatted, on simulated wormholes. |
+| `init` can give an added cell an image that was never pinned. | True, from reading, and no bug: the groups name their application, and not their image. `InitialImages.selectImage` takes only an image whose application and extension all groups run, which is what the manual promises. Its replicas may be of another build until the next rollout. |
+| `init` checks no overlap of ports for an added cell without groups. | [Fixed](bugs/added-cell-overlaps-ports.md). |
+| `restore` ignores a revoked, assigned substation that has tags and no row. | [Fixed](bugs/restore-hides-tags-of-revoked-substation.md). |
