@@ -1,6 +1,6 @@
 # A backlog on a slow link made a healthy group look unreachable
 
-Found by an independent tester (a model). Caused or made worse by [ignoring old events](backlog-reports-false-reachable.md). Fixed for a group's own backlog, and **open** for that of another group.
+Found by an independent tester (a model). Caused or made worse by [ignoring old events](backlog-reports-false-reachable.md). Fixed, with [a second fix](own-backlog-reports-false-unreachable.md), except as under "What remains", which is **open**.
 
 **Symptom.** `watch --groups all --from oldest` at 1 Mbit/s reported `unreachable` 4 times in 40 s, between the events of a group that committed.
 
@@ -14,7 +14,7 @@ The 3 members that serve a backlog answer such checks, also under release 0.4.0,
 
 **Rejected.** A smaller window limits the rate on a long round trip, and only moves the threshold. Counting another group's frames would let its load delay the report of a dead shard.
 
-**What remains** (from reading). A group's reply can wait behind another group's backlog, as before. A link on which no frame arrives for 2 s, or whose lease lapses, still counts as an outage. `GET /v1/groups` waits 2 s for its read, whatever the backlog.
+**What remains.** At 512 kbit/s, a backlog has delayed a lease's renewal until the lease lapsed, which counts as an outage. From reading, so does another group's backlog while fewer than 3 links are within a frame. `GET /v1/groups` waits 2 s for its read, whatever the backlog.
 
 **Tests.** `StreamInterfacesTest.replyThatWaitsBehindABacklogIsNoOutage`, and three cases of `GroupProbeTest`, of which `backlogOfAnotherGroupIsNoOutage` is expected to fail.
 The first failed before. The script `fixes-of-clients/backlog-reports-false-unreachable` passes at 1 Mbit/s, and was not run at other rates.

@@ -39,6 +39,7 @@ public final class ClientCore {
   private final Supplier<ClientStatus> statusSupplier;
   private long polledAtNanos;
   private long streamFrameAtNanos = Long.MIN_VALUE;
+  private long sampledInputBytes;
   private boolean hasSubscriptionChange;
   private boolean isClosed;
 
@@ -245,6 +246,22 @@ public final class ClientCore {
   private void removeMessage(PendingMessage message) {
     pipeline.replaceMessage(message, null);
     completions.failMessage(message, new ClientClosedException());
+  }
+
+  /**
+   * Counts the progress of partial frames as stream data, since on a slow link a TLS record takes
+   * seconds, and may be another group's. Two hostile members cannot cause that. Returns whether to
+   * call it again soon, since such progress requests no poll.
+   */
+  boolean samplePartialFrames(long nowNanos) {
+    int slotMask = links.getReceivingMask() & links.getMemberMask();
+    if (Integer.bitCount(slotMask) < Thresholds.MATCHING_COPIES) {
+      return false;
+    }
+    long inputBytes = links.sumReceivedBytes(slotMask);
+    streamFrameAtNanos = inputBytes == sampledInputBytes ? streamFrameAtNanos : nowNanos;
+    sampledInputBytes = inputBytes;
+    return true;
   }
 
   long getStreamFrameAtNanos() {

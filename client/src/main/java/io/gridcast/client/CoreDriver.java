@@ -30,6 +30,8 @@ final class CoreDriver {
 
   private static final int MAX_DEFERRED_BYTES = 2048;
 
+  private static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
+
   private final CoreHandle handle;
   private final Runnable networkCloser;
   private final LongSupplier sentBytes;
@@ -258,6 +260,9 @@ final class CoreDriver {
     isPacing = core.isPacing();
     isMoving = core.isMoving();
     hasOverdueRequest = core.hasOverdueRequest();
+    if (core.samplePartialFrames(nowNanos)) {
+      deadlineNanos = Math.min(deadlineNanos, nowNanos + SAMPLE_INTERVAL_NANOS);
+    }
     streamFrameAtNanos = core.getStreamFrameAtNanos();
     status = core.getStatus(nowNanos);
     if (status.leased()) {

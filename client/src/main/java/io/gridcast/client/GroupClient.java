@@ -75,7 +75,10 @@ public final class GroupClient implements AutoCloseable {
     return driver.isMoving();
   }
 
-  /** Returns whether stream data has arrived in the last second, behind which replies can wait. */
+  /**
+   * Returns whether data has arrived in the last second behind which replies can wait: a stream
+   * frame, or parts of 3 members' frames for any group that shares the links.
+   */
   public boolean isReceivingEvents() {
     return driver.getStreamFrameAtNanos() > BootClock.getNanos() - TimeUnit.SECONDS.toNanos(1);
   }

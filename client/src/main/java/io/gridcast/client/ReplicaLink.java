@@ -129,6 +129,10 @@ final class ReplicaLink {
     return link != null && link.hasPartialFrame();
   }
 
+  long getReceivedBytes() {
+    return link == null ? 0 : link.getReceivedBytes();
+  }
+
   void setDigestThreshold(int minBytes) {
     if (link != null && remoteKey != null && digestThreshold != minBytes) {
       digestThreshold = minBytes;

@@ -160,6 +160,15 @@ final class ReplicaLinks implements LinkListener {
     return mask;
   }
 
+  /** Returns the sum of {@link Link#getReceivedBytes} of the slots in {@code slotMask}. */
+  long sumReceivedBytes(int slotMask) {
+    long byteCount = 0;
+    for (int slot = 0; slot < links.length; slot++) {
+      byteCount += Slots.contains(slotMask, slot) ? links[slot].getReceivedBytes() : 0;
+    }
+    return byteCount;
+  }
+
   /** Returns the slots that have not answered the last lease request on their link. */
   int getOwedGrantMask() {
     int mask = 0;

@@ -15,6 +15,7 @@ final class MemoryLink implements Link {
   MemoryLink peer;
   boolean isClosed;
   boolean hasPartialFrame;
+  long receivedBytes;
 
   /** While true, frames stay in this end's queue. */
   boolean isBlocked;
@@ -74,6 +75,11 @@ final class MemoryLink implements Link {
   @Override
   public int getQueuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    return receivedBytes;
   }
 
   @Override

@@ -111,7 +111,7 @@ final class GroupProbe {
     unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
     if (lastRead.isDone()) {
       nextReadNanos = nowNanos + INTERVAL_NANOS;
-      lastRead = read.get().handle((sequence, failure) -> handleOutcome(failure));
+      lastRead = read.get().handle((sequence, failure) -> handleOutcome(failure, nowNanos));
     }
     return lastRead.copy();
   }
@@ -152,10 +152,15 @@ final class GroupProbe {
     return unansweredSinceNanos == Long.MAX_VALUE ? 0 : clock.getAsLong() - unansweredSinceNanos;
   }
 
-  private synchronized @Nullable Void handleOutcome(@Nullable Throwable failure) {
+  private synchronized @Nullable Void handleOutcome(@Nullable Throwable failure, long sentNanos) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause == null || cause instanceof RejectedException) { // A rejection is committed too.
-      recordActivity();
+      if (clock.getAsLong() - sentNanos < Reachability.GRACE_NANOS) {
+        recordActivity();
+      } else { // It may have committed before an outage, and waited behind a backlog since.
+        answeredAtNanos = Math.max(answeredAtNanos, sentNanos);
+        unansweredSinceNanos = Long.MAX_VALUE;
+      }
     } else if (cause instanceof ClientClosedException) {
       unansweredSinceNanos = Long.MAX_VALUE; // It says nothing about the group.
     } else {

@@ -115,6 +115,23 @@ class GroupProbeTest {
     assertThat(probes.get(0).isSilent()).isTrue();
   }
 
+  @Test
+  void delayedAnswerEndsNoOutageThatBeganAfterItsRead() {
+    GroupProbe probe = new GroupProbe(() -> nowNanos, () -> 1);
+    CompletableFuture<Void> delayed = new CompletableFuture<>();
+    CompletableFuture<Void> next = new CompletableFuture<>();
+    assertThat(probe.pollRead(() -> delayed)).isNotDone();
+    pollFor(10);
+    long outageAtNanos = nowNanos;
+    pollFor(1);
+
+    delayed.complete(null);
+
+    assertThat(probe.pollAnswer(outageAtNanos, () -> next)).isFalse();
+    next.complete(null);
+    assertThat(probe.pollAnswer(outageAtNanos, () -> next)).isTrue();
+  }
+
   /** The answer of group 0 waits behind the events of group 1, on the links of their shard. */
   @Test
   @ExpectedFailure("backlog-reports-false-unreachable")

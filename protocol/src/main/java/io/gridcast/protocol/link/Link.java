@@ -42,6 +42,11 @@ public interface Link {
     return false;
   }
 
+  /** Returns a count that grows with each arrival of bytes, also within a frame, or else 0. */
+  default long getReceivedBytes() {
+    return 0;
+  }
+
   /** Returns how long the handshake of a connection took that this link shares, or else 0. */
   default long getSharedHandshakeNanos() {
     return 0;

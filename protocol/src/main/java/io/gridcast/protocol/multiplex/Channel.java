@@ -100,6 +100,11 @@ final class Channel implements Link {
   }
 
   @Override
+  public long getReceivedBytes() {
+    return parent.getLink().getReceivedBytes();
+  }
+
+  @Override
   public long getSharedHandshakeNanos() {
     return parent.getHandshakeNanos();
   }

@@ -45,6 +45,7 @@ final class TlsLink implements Link, ChannelHandler {
   private int heartbeatIntervalCount = 1;
   private int idleIntervalCount = 1;
   private int silentIntervalCount;
+  private long receivedBytes;
 
   TlsLink(TlsNetwork network, LinkScheduler scheduler, LinkListener listener) {
     this.network = network;
@@ -99,6 +100,11 @@ final class TlsLink implements Link, ChannelHandler {
   @Override
   public boolean hasPartialFrame() {
     return reader.hasPartialFrame() || (connection != null && connection.channel().hasInput());
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    return receivedBytes;
   }
 
   @Override
@@ -240,6 +246,7 @@ final class TlsLink implements Link, ChannelHandler {
         // Buffered input goes first, so the end of the stream never overtakes a frame.
         byteCount = socketReadable ? channel.receive(scratch) : 0;
         if (byteCount > 0) {
+          receivedBytes += byteCount;
           silentIntervalCount = 0;
         }
         int allocatedBytes = reader.getBufferedBytes();

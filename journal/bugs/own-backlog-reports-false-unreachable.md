@@ -1,0 +1,21 @@
+# A group's own backlog still made it unreachable at 512 kbit/s
+
+Found by an independent tester (a model). [The earlier fix](backlog-reports-false-unreachable.md) held only at 1 Mbit/s. Fixed for replies; a lapse of the lease is still reported.
+
+**Symptom.** `watch --from oldest` reported a healthy group as unreachable up to 5 times a minute. Once, at 256 kbit/s, `reachable` came 8.6 s into a true outage.
+
+**Cause.** The probe took 1.5 s without a stream frame as proof that the links had drained. No frame is delivered before its TLS record is complete, and 7 interleaved records of 16 KiB take 1.8 s at 512 kbit/s.
+And it dated a read's commit by the arrival of its answer.
+
+**Fix.** The evidence now comes from the transport: a client is also receiving while 3 members' links are within a frame and their bytes advance. Groups share those links, so that covers another group's backlog too.
+An answer that took over 2 s counts from the sending of its read, so the next read ends the outage.
+
+**Rejected.** A partial frame alone: it stays after a cut of the link, which would then be reported after 10 s. Fewer than 3 links: two hostile members could delay each report.
+
+**Tried, and not kept.** Deferring the report of a lapsed lease in the same way gave no report in one run. But no event is delivered without a lease, and the manual promises `unreachable` for that.
+
+**Cost.** A client polls every 250 ms while 3 links are within a frame. An outage whose members answer no status check can be reported after up to 10 s, while another group saturates the link.
+After an outage, `reachable` needs one more read.
+
+**Tests.** `PartialInputTest`, and `GroupProbeTest.delayedAnswerEndsNoOutageThatBeganAfterItsRead`, which failed before. The script is `fixes-of-clients/own-backlog-reports-false-unreachable`.
+With one busy and one idle group at 512 kbit/s, it had 16 reports in 60 s before. It had 2 afterwards, both for a lapsed lease, so it can still exit with 1.
