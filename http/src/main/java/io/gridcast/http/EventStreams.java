@@ -51,6 +51,7 @@ final class EventStreams {
         "groups",
         "substation",
         "point",
+        "exact_name",
         "snapshot",
         "from");
   }
@@ -96,7 +97,7 @@ final class EventStreams {
             stream,
             exchange.findQueryValue("groups"),
             exchange.listQueryValues("substation"),
-            exchange.listQueryValues("point"),
+            exchange.listQueryPoints(),
             exchange.getQueryFlag("snapshot"),
             exchange.findQueryValue("from"));
     // Nothing here acknowledges, so a console's outbox would fill with results and omit new ones.
@@ -108,6 +109,10 @@ final class EventStreams {
               + (isSubstation
                   ? "only stream=outbox"
                   : "stream=alarms, and stream=group, which has the results of commands"));
+    }
+    if (selection.stream() == StreamId.ROLE && fleet.getClientId().role() != Role.CONSOLE) {
+      throw new Refusal(
+          HttpStatus.FORBIDDEN_403, "stream=alarms needs a console, not " + fleet.getClientId());
     }
     return selection;
   }

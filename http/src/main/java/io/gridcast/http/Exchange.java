@@ -88,6 +88,12 @@ final class Exchange {
     return Values.parsePoint(getPathText("point"));
   }
 
+  /** Returns the points of the query's filter. */
+  List<PointId> listQueryPoints() {
+    return SelectionParser.parsePoints(
+        listQueryValues("point"), getQueryFlag("exact_name"), "exact_name=true");
+  }
+
   List<String> listQueryValues(String name) {
     return query.getValuesOrEmpty(name);
   }

@@ -13,7 +13,6 @@ import io.gridcast.grid.message.PointRange;
 import io.gridcast.json.ControlRoomJson;
 import io.gridcast.json.GridJson;
 import io.gridcast.json.JsonText;
-import io.gridcast.json.Values;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,7 +47,7 @@ final class ListRoutes {
   List<Route> listRoutes() {
     List<Route> routes = new ArrayList<>();
     for (String prefix : List.of("/v1", "/v1/substations/{substation}")) {
-      routes.add(new Route("GET", prefix + "/points", this::listPoints, "point"));
+      routes.add(new Route("GET", prefix + "/points", this::listPoints, "point", "exact_name"));
       routes.add(
           new Route(
               "GET",
@@ -62,9 +61,7 @@ final class ListRoutes {
   }
 
   private void listPoints(Exchange exchange) throws IOException {
-    PointFilter filter =
-        new PointFilter(
-            List.of(), exchange.listQueryValues("point").stream().map(Values::parsePoint).toList());
+    PointFilter filter = new PointFilter(List.of(), exchange.listQueryPoints());
     sendLists(
         exchange, range -> new GridQuery.ScanPoints(range, filter), GridJson::putSubstationPoint);
   }

@@ -91,6 +91,11 @@ public final class WatchCommand extends GridSubcommand {
       description = "Have the replicas omit the events of other points. It can be repeated.")
   private List<String> points = new ArrayList<>();
 
+  @Option(
+      names = "--exact-name",
+      description = "Accept a --point that could be a list or range, such as 1-5.")
+  private boolean isExactName;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (maxLineCount != null && maxLineCount < 1) {
@@ -155,7 +160,13 @@ public final class WatchCommand extends GridSubcommand {
       substations.add(String.valueOf(client.findSubstation()));
     }
     FleetSelection selection =
-        SelectionParser.parseSelection(streamName, groups, substations, points, hasSnapshot, start);
+        SelectionParser.parseSelection(
+            streamName,
+            groups,
+            substations,
+            SelectionParser.parsePoints(points, isExactName, "--exact-name"),
+            hasSnapshot,
+            start);
     new FleetPrinter(this, cursorPath, maxLineCount == null ? Long.MAX_VALUE : maxLineCount)
         .followGroups(client.loadFleetBundle(), selection);
   }
