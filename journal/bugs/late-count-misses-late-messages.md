@@ -24,4 +24,17 @@ That [omitted the queue of `publish`](late-count-omits-queue-of-publish.md), whi
 Most of the queue of a client that its window of bytes holds back is unknown too.
 A replica notices its own stop by a missed deadline, which can be 1 s away, so a shorter stop of 5 or more replicas can still be missed.
 
+**Tried for the drain, and failed.** A prototype dated each queued input by the rate of the 4 late requests, and counted it if its reply came 200 ms after that date. In the simulator, with a stall of 6 s:
+
+| inputs | true count | today | prototype |
+| --- | --- | --- | --- |
+| steady | 160 | 146 | 148 |
+| Poisson, 8 of 10 seeds | 145 to 169 | 7 to 14 too few | unchanged |
+| Poisson, the other 2 | 183 and 147 | 163 and 133 | 193 and 160 |
+
+It gains nearly nothing, and can count messages that were in time, since that rate is from 3 intervals.
+
+**Why no replica can be exact.** Take two runs of `publish` with one stall. In the first, its lines arrive steadily. In the second, each line after the 16th arrives just as the window admits it.
+The client submits the same messages at the same times, so every replica has the same inputs, but only the first run's lines are late. A message that times out unsent likewise equals one that was never submitted.
+
 **Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its cases with those never sent, and with inputs that become late while a backlog drains, are expected to fail. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.
