@@ -722,6 +722,10 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A restore removes an extension](bugs/restore-drops-extension.md)
 - [After a restore, an executed command was reported as expired](bugs/restore-reports-executed-as-expired.md)
 - [After a restore, the lost connection had the cause `lease_expired`](bugs/restore-reports-lease-expired.md)
+- [A filter on a substation of another cell followed the wrong group in silence](bugs/filter-misses-substation-of-other-cell.md)
+- [`--point 501,502` selected nothing, in silence](bugs/point-filter-list-matches-nothing.md)
+- [`serve` gave the administrator an alarm stream without alarms](bugs/administrator-alarm-stream-is-silent.md)
+- [A group's own backlog still made it unreachable at 512 kbit/s](bugs/own-backlog-reports-false-unreachable.md)
 - [A read showed a command of an earlier epoch as unclaimed](bugs/read-shows-earlier-command-unclaimed.md)
 - [`watch --groups` saved no cursor before its first batch](bugs/watch-saves-no-first-cursor.md)
 - [A resumed stream skipped the alarms of a group that its id lacked](bugs/resume-loses-alarms-of-omitted-group.md)

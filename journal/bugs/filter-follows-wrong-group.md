@@ -11,6 +11,6 @@ later joins at its oldest event, or gives a `failure` if the bundle lacks it. `w
 
 **Cost.** A filter on a substation without an assignment fetches the placements every 10 s.
 
-**Not covered.** A substation that is assigned to a cell of which the bundle has no group.
+A substation of a cell in which the bundle has no group needed [a further fix](filter-misses-substation-of-other-cell.md).
 
 **Tests.** The three tests of filters in `AssignedSubstationTest`, and `watchOfOneGroupRefusesASubstationThatTheGroupLacks`.

@@ -1,6 +1,6 @@
 # `watch --groups` saved no cursor before its first batch
 
-Suspected from the source by an independent tester (a model), and reproduced by the test below. Fixed.
+Suspected from the source by an independent tester (a model). Another showed it with the script `clients/watch-saves-no-cursor-before-first-answer`. Fixed.
 
 **Symptom.** `watch --groups all --cursor FILE` printed `following as`, and ended before any group had answered or was reported as unreachable. Its restart began at the present, without a `gap` for the events in between.
 

@@ -161,6 +161,34 @@ class AssignedSubstationTest extends FleetFixture {
         .matches(event -> event instanceof FleetEvent.Failure && event.group() == 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4,false,true", "4,true,false", "2,false,false"})
+  void filterReportsASubstationThatMayBeInACellThatTheBundleLacks(
+      int groupCount, boolean isInDefaultGroup, boolean isReported) throws Exception {
+    runInGroup(
+        () -> {
+          group.placement =
+              group
+                  .placement
+                  .withGroupCount(groupCount)
+                  .signVersion(group.wormhole, group.placement.version() + 1);
+          if (isInDefaultGroup) {
+            group.application = operation -> new Outcome(true, new byte[1]);
+          }
+        });
+    SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+
+    Subscription subscription = followAlarms(groups, FleetCursor.START);
+
+    if (isReported) {
+      assertThat(takeElement(events))
+          .matches(event -> event instanceof FleetEvent.Failure && event.group() == 2);
+    }
+    assertThat(events.poll(1, TimeUnit.SECONDS)).isNull();
+    assertThat(waitForEvent(0)).isInstanceOf(FleetEvent.Change.class);
+    assertThat(subscription.getTermination()).isNotDone();
+  }
+
   @Test
   void filterFollowsOnlyTheAssignedGroup() throws Exception {
     assignSubstation(SUBSTATION, 1);

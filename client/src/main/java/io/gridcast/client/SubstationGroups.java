@@ -38,6 +38,9 @@ public final class SubstationGroups {
   /** The bundle's groups whose cells have not answered yet. */
   private final Set<Integer> unansweredGroups = ConcurrentHashMap.newKeySet();
 
+  /** The groups that the placements of the bundle's cells have. */
+  private final Set<Integer> placedGroups = ConcurrentHashMap.newKeySet();
+
   /** The highest number of groups that the bundle or a placement implies. */
   private final AtomicInteger groupCount;
 
@@ -191,6 +194,16 @@ public final class SubstationGroups {
     return List.copyOf(groups);
   }
 
+  /**
+   * Returns the missing groups that are in none of the bundle's cells, so that their substations
+   * are unknown. It is empty until each of those cells has answered.
+   */
+  public List<Integer> listForeignGroups() {
+    return hasFetched && unansweredGroups.isEmpty()
+        ? listMissingGroups().stream().filter(group -> !placedGroups.contains(group)).toList()
+        : List.of();
+  }
+
   private void runRefresh() {
     try {
       fetchAssignments(REFRESH_INTERVAL);
@@ -203,6 +216,7 @@ public final class SubstationGroups {
     placement
         .listAssignedSubstations()
         .forEach(each -> assignedGroups.put(each.substation(), each.group()));
+    placement.shards().forEach(shard -> placedGroups.addAll(shard.groups()));
     groupCount.accumulateAndGet(placement.getGroupCount(), Math::max);
     bundle.groups().stream()
         .filter(cell::isInCellOf)

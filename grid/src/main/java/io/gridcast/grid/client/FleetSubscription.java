@@ -46,6 +46,7 @@ final class FleetSubscription implements Subscription {
   private final FleetClient fleet;
   private final FleetSelection selection;
   private final GroupSelector selector;
+  private final ForeignSubstationCheck foreignSubstations;
   private final FleetListener listener;
   private final StreamFilter filter;
   private final long subscribedAtNanos = BootClock.getNanos();
@@ -82,6 +83,7 @@ final class FleetSubscription implements Subscription {
     this.selection = selection;
     this.selector = selector;
     this.listener = listener;
+    foreignSubstations = new ForeignSubstationCheck(selector);
     filter = StreamFilters.createFilter(selection.filter());
     cursor = FleetCursor.START;
   }
@@ -196,9 +198,7 @@ final class FleetSubscription implements Subscription {
         selector.substations().stream()
             .map(
                 substation ->
-                    grid.probeSubstation(substation)
-                        .thenApply(
-                            found -> found.filter(GridClient::isUnknownSubstation).isPresent())
+                    grid.probeAbsence(substation)
                         .exceptionally(failure -> removedClients.contains(grid.getGroupClient())))
             .toList();
     return !absences.stream().allMatch(CompletableFuture::join);
@@ -359,6 +359,16 @@ final class FleetSubscription implements Subscription {
                 addGroup(group, GroupFollower.Start.OLDEST).startFollowing();
               }
             });
+    // The default group stays followed, since the substation may yet be added to it.
+    foreignSubstations
+        .pollFailures(this::findFollowedClient)
+        .forEach(failure -> listener.onEvent(failure, cursor));
+  }
+
+  private @Nullable GridClient findFollowedClient(int group) {
+    return followedGroups.contains(group)
+        ? Objects.requireNonNull(members.get(group)).grid()
+        : null;
   }
 
   /** Stops following the groups that a later answer of a cell has ruled out. */

@@ -222,6 +222,12 @@ public final class GridClient {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** Returns whether the group says that it has never had {@code substation}. */
+  CompletableFuture<Boolean> probeAbsence(int substation) {
+    return probeSubstation(substation)
+        .thenApply(found -> found.filter(GridClient::isUnknownSubstation).isPresent());
+  }
+
   /** Returns whether {@code rejection} says that the group has never had the substation. */
   public static boolean isUnknownSubstation(RejectedException rejection) {
     return rejection.getReason().contains("is not provisioned");
