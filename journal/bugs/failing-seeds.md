@@ -19,7 +19,7 @@ Of 88,000 seeds, 18 failed. [The independent check](../independent-audit.md) has
 | 68055 | [extension-call-applies-after-expiry](extension-call-applies-after-expiry.md) |
 | 73468 | [late-epoch-announcement](late-epoch-announcement.md) |
 | 33065, 53021, 60917, 63686, 83069 | [kh5-slow-log-disk-stays-behind](kh5-slow-log-disk-stays-behind.md) |
-| 13926, 63553 | The simulator's operator omitted the runbook's step of pinning an image with the backup's version. `RestoreSchedule` now takes it when no step is possible. |
+| 13926, 63553 | The simulator's operator omitted the runbook's step of pinning an image with the backup's version. `RestoreSchedule` now takes it when no step is possible. `RolloutScenarioTest.backupOfADroppedVersionIsRecoveredOnceThePinnedImageKeepsIt` scripts that case without random faults. |
 | 60652 | [ended-boot-wipes-slot](ended-boot-wipes-slot.md). It was first taken for a fault of the checker. |
 
 With those two changes, 13926, 63553 and 60652 pass at ed36de5c. One more seed with `--restore` was counted without its number.

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -129,6 +130,19 @@ class SealTest {
     }
     assertThat(Files.getOwner(file)).isEqualTo(Files.getOwner(previous));
     launcher.waitFor();
+  }
+
+  /** The leases end with the launcher. No quota limits a file of root. */
+  @Test
+  @ExpectedFailure("sealing-moves-writer-out-of-quota")
+  void admitsALateWriterOnlyToAFileOfThePredecessorAfterTheSuccessorsExit() throws Exception {
+    Path file = writeStateFile(1);
+    sealFiles();
+
+    openDespiteSeal(file).close();
+
+    assertThat(Files.getOwner(file)).isEqualTo(Files.getOwner(previous));
+    assertThat(Files.isSameFile(file, successor.resolve(getName(1)))).isFalse();
   }
 
   @Test
