@@ -54,7 +54,7 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | A repeat drops the writes of a source that serves again. | [Fixed](bugs/repeated-move-drops-writes.md). |
 | After a format in phase `ADOPTED`, the absent source never answers `RELEASE`. | Fixed: a source that commits placements and stays silent counts as released. |
 | A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
-| One shard activates a version during the pause. | Reproduced, and [open](bugs/activation-prolongs-move-pause.md). |
+| One shard activates a version during the pause. | [Fixed](bugs/activation-prolongs-move-pause.md) for the target, and open for the source. |
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
 | A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md), unless every host with the newest placement is late. |
 | A truncation to before a shard's first placement serves a moved group empty. | [Fixed](bugs/truncation-founds-moved-group.md). |

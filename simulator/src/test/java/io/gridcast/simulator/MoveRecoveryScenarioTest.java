@@ -185,18 +185,27 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
 
   @Test
   void resumesOnceBothShardsHaveActivatedAVersion() {
-    GroupMove move = activateVersionInPause();
+    GroupMove move = activateVersionAt(GroupMove.Step.FREEZING, 0);
+    assertThat(countServingShards()).as("shards that take rows of a later version").isZero();
 
-    activatePinnedVersion(0);
+    activatePinnedVersion(1);
 
     waitForStep(move, GroupMove.Step.COMPLETE);
     finishRun();
   }
 
   @Test
-  @ExpectedFailure("activation-prolongs-move-pause")
   void resumesWhileOnlyTheTargetHasActivatedAVersion() {
-    activateVersionInPause();
+    GroupMove move = activateVersionAt(GroupMove.Step.ADOPTING, 1);
+    assertThat(countServingShards()).isOne();
+    waitForStep(move, GroupMove.Step.COMPLETE);
+    finishRun();
+  }
+
+  @Test
+  @ExpectedFailure("activation-prolongs-move-pause")
+  void resumesIfOnlyTheSourceHasActivatedAVersionAtTheFreeze() {
+    activateVersionAt(GroupMove.Step.FREEZING, 0);
     assertThat(countServingShards()).isOne();
   }
 
@@ -470,17 +479,20 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     outages.forEach(Fault::end);
   }
 
-  /** Lets the command run for 10 s after the target alone has activated a version. */
-  private GroupMove activateVersionInPause() {
+  /**
+   * Lets the command run for 10 s after {@code shard} alone has activated a version at {@code
+   * step}.
+   */
+  private GroupMove activateVersionAt(GroupMove.Step step, int shard) {
     startCell(1, 1, true, List.of());
     scenario.runTraffic(50, Nanos.SECOND);
     signMove(1);
-    GroupMove move = pauseMoveAt(GroupMove.Step.ADOPTING);
+    GroupMove move = pauseMoveAt(step);
     Image image = scenario.cell.getImages().buildImage(1, false);
     scenario.faults.pinImage(0, image);
     scenario.waitUntil(
         "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
-    activatePinnedVersion(1);
+    activatePinnedVersion(shard);
     administrator.process.resume();
     scenario.cell.runFor(10 * Nanos.SECOND);
     return move;

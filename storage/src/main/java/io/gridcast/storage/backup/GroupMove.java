@@ -100,6 +100,9 @@ public final class GroupMove {
   /** The move for which the target is reserved. Restored disks can make it an earlier one. */
   private long reservationId;
 
+  /** What both shards ran after the last round of staging. */
+  private @Nullable Digest sharedApplication;
+
   private int roundCount;
   private long roundStartNanos;
   private long stepStartNanos;
@@ -383,6 +386,7 @@ public final class GroupMove {
     if (mismatch != null) {
       throw new TransferException(mismatch);
     }
+    sharedApplication = getSnapshot().summary().application();
     return startExport(
         nowNanos - roundStartNanos < SHORT_ROUND_NANOS || roundCount >= MAX_ROUNDS, nowNanos);
   }
@@ -464,7 +468,11 @@ public final class GroupMove {
     return remainingBytes < previousBytes;
   }
 
+  /** Frozen rows follow the target from the shared version to its next one, as in a rollout. */
   private GroupSnapshot getSnapshot() {
-    return Objects.requireNonNull(export).listSnapshots().get(0);
+    GroupSnapshot snapshot = Objects.requireNonNull(export).listSnapshots().get(0);
+    return hasFrozen && snapshot.summary().application().equals(sharedApplication)
+        ? snapshot.withApplication(target.getResult().summary().application())
+        : snapshot;
   }
 }
