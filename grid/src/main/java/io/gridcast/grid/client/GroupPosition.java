@@ -27,7 +27,10 @@ record GroupPosition(StreamCursor stream, @Nullable PointRange unlisted, boolean
     return new GroupPosition(stream, value, isFirstSnapshot && value != null);
   }
 
-  /** Returns whether {@code event} is an update that a later page of the snapshot includes. */
+  /**
+   * Returns whether {@code event} is an update that a later page of the snapshot includes. A
+   * point's state does not show that it has had an alarm.
+   */
   boolean isIncludedInSnapshot(Event event) {
     ClientId sender = event.sender();
     if (unlisted == null
@@ -42,6 +45,7 @@ record GroupPosition(StreamCursor stream, @Nullable PointRange unlisted, boolean
         sender.index() == unlisted.firstSubstation() ? unlisted.afterPoint() : null;
     try {
       return GridUpdate.decode(event.payload()) instanceof PointUpdate update
+          && !update.alarm()
           && (lastListed == null
               || Arrays.compareUnsigned(update.point().encode(), lastListed.encode()) > 0);
     } catch (MalformedDataException e) { // The application has further messages.
