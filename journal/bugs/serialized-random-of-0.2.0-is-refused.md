@@ -19,6 +19,7 @@ The read stays in the application's code, since the JDK takes the class loader f
 
 **Cost.** One comparison for each class descriptor. `WrappedRows` repeats the JDK's set-up of a cipher. It applies from the next `image build`.
 
-**Limit.** No instrumentation reaches a plain `ObjectInputStream` that is constructed by reflection. The row is intact, and opens once the application constructs the stream with `new`.
+**Reflection.** The second pass also gives `Constructor.newInstance`, `findConstructor` and `unreflectConstructor` the constructor of `RowInputStream`. That costs one comparison for each such call.
+A stream that the JDK constructs by itself, such as through `java.beans.Expression`, stays a plain one. The row is intact, and opens through any other stream.
 
-**Test.** `SerializedRandomTest`. It reads through instrumented code, as an application does; a plain stream cannot accept two numbers. `readsTheRowOfRelease020ByReflection` is expected to fail.
+**Test.** `SerializedRandomTest`. It reads through instrumented code, as an application does; a plain stream cannot accept two numbers. `readsTheRowOfRelease020ByReflection` failed before.

@@ -2,7 +2,12 @@ package io.gridcast.worker.budget;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.ObjectInputStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.rmi.MarshalledObject;
 import java.security.AlgorithmParameters;
@@ -16,8 +21,9 @@ import javax.crypto.SealedObject;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens a {@link RowInputStream} where the wrapper of a serialized object would construct the JDK's
- * stream. The application's code reads from it, so that its class loader resolves the classes.
+ * Opens a {@link RowInputStream} where reflection or the wrapper of a serialized object would
+ * construct the JDK's stream. The application's code reads from it, so that its class loader
+ * resolves the classes.
  */
 public final class WrappedRows {
   private static final byte[] SERIALIZED_NULL = HexFormat.of().parseHex("aced000570");
@@ -57,6 +63,26 @@ public final class WrappedRows {
       sealed.getObject(key, provider);
       throw e;
     }
+  }
+
+  /** Returns {@code constructor}, unless it is the public one of {@link ObjectInputStream}. */
+  public static Constructor<?> replaceConstructor(Constructor<?> constructor)
+      throws NoSuchMethodException {
+    return constructor.getDeclaringClass() == ObjectInputStream.class
+            && constructor.getParameterCount() == 1
+        ? RowInputStream.class.getConstructor(InputStream.class)
+        : constructor;
+  }
+
+  /** Keeps the type of {@code constructor}, on which {@code invokeExact} depends. */
+  public static MethodHandle replaceConstructor(MethodHandle constructor)
+      throws ReflectiveOperationException {
+    MethodType type = constructor.type();
+    return type.equals(MethodType.methodType(ObjectInputStream.class, InputStream.class))
+        ? MethodHandles.lookup()
+            .findConstructor(RowInputStream.class, type.changeReturnType(void.class))
+            .asType(type)
+        : constructor;
   }
 
   private static Cipher createCipher(SealedObject sealed, Key key, @Nullable String provider)

@@ -2,10 +2,8 @@ package io.gridcast.worker.instrument;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.budget.CallBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -14,7 +12,10 @@ import java.io.InputStream;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.rmi.MarshalledObject;
@@ -135,27 +136,35 @@ class SerializedRandomTest {
         .hasCauseInstanceOf(InvalidKeyException.class);
   }
 
-  /** Constructs its stream where no instrumentation sees it. */
+  /** Constructs its streams without {@code new}. */
   public static final class ReflectiveRowReader {
     private ReflectiveRowReader() {}
 
-    public static Object readRow(byte[] row) throws Exception {
-      return ObjectInputStream.class
-          .getConstructor(InputStream.class)
-          .newInstance(new ByteArrayInputStream(row))
-          .readObject();
+    public static List<Object> readRow(byte[] row) throws Throwable {
+      Constructor<ObjectInputStream> constructor =
+          ObjectInputStream.class.getConstructor(InputStream.class);
+      MethodHandles.Lookup lookup = MethodHandles.publicLookup();
+      MethodHandle found =
+          lookup.findConstructor(
+              ObjectInputStream.class, MethodType.methodType(void.class, InputStream.class));
+      MethodHandle unreflected = lookup.unreflectConstructor(constructor);
+      InputStream input =
+          ByteArrayInputStream.class.getConstructor(byte[].class).newInstance((Object) row);
+      return List.of(
+          constructor.newInstance(input).readObject(),
+          ((ObjectInputStream) found.invokeExact((InputStream) new ByteArrayInputStream(row)))
+              .readObject(),
+          ((ObjectInputStream) unreflected.invoke(new ByteArrayInputStream(row))).readObject());
     }
   }
 
   @Test
-  @ExpectedFailure("serialized-random-of-0.2.0-is-refused")
   void readsTheRowOfRelease020ByReflection() throws Exception {
-    Method readRow =
-        loadInstrumentedClass(ReflectiveRowReader.class).getMethod("readRow", byte[].class);
-
-    assertThatCode(
-            () -> readRow.invoke(null, (Object) Base64.getDecoder().decode(ROW_OF_RELEASE_020)))
-        .doesNotThrowAnyException();
+    assertGenerators(
+        loadInstrumentedClass(ReflectiveRowReader.class)
+            .getMethod("readRow", byte[].class)
+            .invoke(null, (Object) Base64.getDecoder().decode(ROW_OF_RELEASE_020)),
+        3);
   }
 
   private static Object replaceContent(Object wrapper, byte[] oldContent, byte[] newContent)
