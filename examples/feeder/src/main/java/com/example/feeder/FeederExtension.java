@@ -28,7 +28,7 @@ import java.util.Locale;
  * <p>A disconnector cannot switch a current, so it moves only while the breaker is open. After a
  * fault, the extension opens the breaker and then the disconnector, and keeps both from closing
  * until an operator resets the feeder. If the breaker does not open in time, it opens the upstream
- * breaker: after 5 s, or after 60 s if it is reported open since the fault but not topical. A fault
+ * breaker: after 5 s, or after up to 60 s while a gateway may still confirm the position. A fault
  * that is reported as not topical may be a replay, so it only locks the feeder out.
  */
 public final class FeederExtension implements GridExtension {
@@ -38,8 +38,11 @@ public final class FeederExtension implements GridExtension {
   static final PointId FAULT_SIGNAL = PointId.ofNumber(510);
   static final long BREAKER_TIMEOUT_MICROS = 5_000_000;
 
-  /** A gateway's connection settles about 40 s after a takeover. */
-  private static final long CONFIRMATION_TIMEOUT_MICROS = 60_000_000;
+  /**
+   * A gateway's connection settles about 40 s after a takeover, but an outstation can mark a point
+   * as not topical for ever. Unlike a deadline, a count is not used up while the cell is down.
+   */
+  private static final int MAX_RETRY_COUNT = 11;
 
   private static final String BREAKER_TIMER = "breaker";
 
@@ -101,8 +104,8 @@ public final class FeederExtension implements GridExtension {
           grid.readPoint(substation, FAULT_SIGNAL)
               .map(PointState::timestampMicros)
               .orElse(nowMicros);
-      writeTime("fault/" + substation, faultMicros, grid);
-      writeTime("deadline/" + substation, nowMicros + CONFIRMATION_TIMEOUT_MICROS, grid);
+      writeNumber("fault/" + substation, faultMicros, grid);
+      writeNumber("retries/" + substation, MAX_RETRY_COUNT, grid);
       grid.setTimer(substation, BREAKER_TIMER, nowMicros + BREAKER_TIMEOUT_MICROS);
       openSwitch(substation, BREAKER, grid);
     }
@@ -120,7 +123,9 @@ public final class FeederExtension implements GridExtension {
 
   @Override
   public void onTimer(int substation, String name, GridContext grid) {
-    if (awaitsConfirmation(substation, grid)) {
+    long retryCount = readNumber("retries/" + substation, grid);
+    if (retryCount > 0 && awaitsPosition(substation, grid)) {
+      writeNumber("retries/" + substation, retryCount - 1, grid);
       grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
       return;
     }
@@ -151,21 +156,24 @@ public final class FeederExtension implements GridExtension {
   private static boolean isUnconfirmedReport(PointUpdate update) {
     return update.derivation() != null
         && update.derivation().evidence() == Evidence.REPORT
-        && update.quality().hasFlag(Quality.Flag.NOT_TOPICAL)
-        && isGood(update.quality().withoutFlag(Quality.Flag.NOT_TOPICAL));
+        && isOnlyNotTopical(update.quality());
   }
 
   /**
-   * Returns whether the breaker was reported open since the fault, and that report may still become
-   * topical. The wait is bounded, because an outstation can set the same flag for ever.
+   * Returns whether the breaker's position is not topical, and a gateway may soon confirm that it
+   * is open: it was reported so since the fault, or the fault signal is out of date too.
    */
-  private static boolean awaitsConfirmation(int substation, GridView grid) {
-    long faultMicros = readTime("fault/" + substation, grid);
-    return grid.getTimeMicros() < readTime("deadline/" + substation, grid)
-        && grid.readPoint(substation, BREAKER.position)
-            .filter(state -> state.timestampMicros() >= faultMicros)
-            .filter(state -> isGood(state.quality().withoutFlag(Quality.Flag.NOT_TOPICAL)))
-            .filter(state -> state.type().findSwitchState(state.value()) == SwitchState.OFF)
+  private static boolean awaitsPosition(int substation, GridView grid) {
+    PointState position = grid.readPoint(substation, BREAKER.position).orElse(null);
+    if (position == null || !isOnlyNotTopical(position.quality())) {
+      return false;
+    }
+    boolean isReportedOpen =
+        position.type().findSwitchState(position.value()) == SwitchState.OFF
+            && position.timestampMicros() >= readNumber("fault/" + substation, grid);
+    return isReportedOpen
+        || grid.readPoint(substation, FAULT_SIGNAL)
+            .filter(signal -> isOnlyNotTopical(signal.quality()))
             .isPresent();
   }
 
@@ -234,6 +242,11 @@ public final class FeederExtension implements GridExtension {
     return quality.withoutFlag(Quality.Flag.AMBIGUOUS_TIME).equals(Quality.GOOD);
   }
 
+  private static boolean isOnlyNotTopical(Quality quality) {
+    return quality.hasFlag(Quality.Flag.NOT_TOPICAL)
+        && isGood(quality.withoutFlag(Quality.Flag.NOT_TOPICAL));
+  }
+
   private static Phase readPhase(int substation, GridView grid) {
     return grid.readValue("phase/" + substation)
         .map(name -> Phase.valueOf(new String(name, UTF_8)))
@@ -244,12 +257,12 @@ public final class FeederExtension implements GridExtension {
     grid.writeValue("phase/" + substation, phase.name().getBytes(UTF_8));
   }
 
-  private static long readTime(String key, GridView grid) {
+  private static long readNumber(String key, GridView grid) {
     return grid.readValue(key).map(text -> Long.parseLong(new String(text, UTF_8))).orElse(0L);
   }
 
-  private static void writeTime(String key, long timeMicros, GridContext grid) {
-    grid.writeValue(key, Long.toString(timeMicros).getBytes(UTF_8));
+  private static void writeNumber(String key, long number, GridContext grid) {
+    grid.writeValue(key, Long.toString(number).getBytes(UTF_8));
   }
 
   private static void recordError(Command command, String reason, GridContext grid) {

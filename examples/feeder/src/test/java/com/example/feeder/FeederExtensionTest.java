@@ -156,6 +156,24 @@ class FeederExtensionTest {
   }
 
   @Test
+  void upstreamBreakerWaitsForTheNextGatewaysPosition() {
+    loseGatewayAfterFault();
+
+    reportPosition(BREAKER, OFF);
+    group.advanceTime(Duration.ofMinutes(2));
+    assertEquals(List.of(DISCONNECTOR.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamBreakerOpensIfTheNextGatewayFindsTheBreakerClosed() {
+    loseGatewayAfterFault();
+
+    reportPosition(BREAKER, ON);
+    group.advanceTime(Duration.ofSeconds(5));
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
   void tagStopsTheExtensionsCommand() {
     group.submitUpdate(CONSOLE, new TagSet(7, BREAKER.control(), "crew on site", "alice"));
     reportFault(1);
@@ -172,18 +190,11 @@ class FeederExtensionTest {
 
   @Test
   void faultPulseCountsBeforeTheGatewaysConnectionHasSettled() {
-    GatewayLeaseState lease =
-        group.submitUpdate(
-            SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 1));
-    List<PointUpdate> pulse =
+    connectGateway(
+        Evidence.REPORT,
         Stream.of(1, 0)
             .map(value -> new PointUpdate(FAULT_SIGNAL, value).withType(PointType.SINGLE))
-            .toList();
-    List<ConnectionRecord> records =
-        List.of(new ConnectionRecord.Values(Evidence.REPORT, false, pulse));
-
-    group.submitUpdate(
-        SUBSTATION, new ConnectionAppend(lease.leaseId(), lease.connectionId(), 0, 0, records));
+            .toList());
 
     assertRefused("locked out", BREAKER.createCommand(7, ON));
     group.advanceTime(Duration.ofSeconds(6));
@@ -192,6 +203,32 @@ class FeederExtensionTest {
 
     reportFault(1);
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+  }
+
+  private void loseGatewayAfterFault() {
+    connectGateway(
+        Evidence.INTERROGATION,
+        List.of(
+            new PointUpdate(BREAKER.position(), ON),
+            new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    for (int second = 0; second < 30; second++) {
+      group.advanceTime(Duration.ofSeconds(1));
+      assertEquals(List.of(), takeCommandedPoints());
+    }
+  }
+
+  private void connectGateway(Evidence evidence, List<PointUpdate> values) {
+    GatewayLeaseState lease =
+        group.submitUpdate(
+            SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 1));
+    List<ConnectionRecord> records =
+        values.stream()
+            .<ConnectionRecord>map(
+                value -> new ConnectionRecord.Values(evidence, false, List.of(value)))
+            .toList();
+    group.submitUpdate(
+        SUBSTATION, new ConnectionAppend(lease.leaseId(), lease.connectionId(), 0, 0, records));
   }
 
   private void reportPosition(FeederExtension.Switch target, SwitchState state) {
