@@ -123,6 +123,10 @@ public final class FeederExtension implements GridExtension {
 
   @Override
   public void onTimer(int substation, String name, GridContext grid) {
+    if (isOpen(substation, BREAKER, grid)) { // A position can become topical without an update.
+      continueIsolation(substation, grid);
+      return;
+    }
     long retryCount = readNumber("retries/" + substation, grid);
     if (retryCount > 0 && awaitsPosition(substation, grid)) {
       writeNumber("retries/" + substation, retryCount - 1, grid);

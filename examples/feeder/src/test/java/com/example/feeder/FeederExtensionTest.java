@@ -157,7 +157,7 @@ class FeederExtensionTest {
 
   @Test
   void upstreamBreakerWaitsForTheNextGatewaysPosition() {
-    loseGatewayAfterFault();
+    loseGatewayAfterFault(30);
 
     reportPosition(BREAKER, OFF);
     group.advanceTime(Duration.ofMinutes(2));
@@ -166,11 +166,23 @@ class FeederExtensionTest {
 
   @Test
   void upstreamBreakerOpensIfTheNextGatewayFindsTheBreakerClosed() {
-    loseGatewayAfterFault();
+    loseGatewayAfterFault(30);
 
     reportPosition(BREAKER, ON);
     group.advanceTime(Duration.ofSeconds(5));
     assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void isolationContinuesIfThePositionBecomesTopicalWithoutAnUpdate() {
+    GatewayLeaseState lease = loseGatewayAfterFault(8);
+    List<PointUpdate> position = List.of(new PointUpdate(BREAKER.position(), OFF));
+    appendRecord(lease, 2, new ConnectionRecord.Values(Evidence.INTERROGATION, false, position));
+    assertEquals(List.of(), takeCommandedPoints());
+    appendRecord(lease, 3, new ConnectionRecord.Heartbeat(group.getTimeMicros()));
+
+    group.advanceTime(Duration.ofSeconds(2));
+    assertEquals(List.of(DISCONNECTOR.control()), takeCommandedPoints());
   }
 
   @Test
@@ -205,30 +217,36 @@ class FeederExtensionTest {
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
   }
 
-  private void loseGatewayAfterFault() {
-    connectGateway(
-        Evidence.INTERROGATION,
-        List.of(
-            new PointUpdate(BREAKER.position(), ON),
-            new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
+  private GatewayLeaseState loseGatewayAfterFault(int durationSeconds) {
+    GatewayLeaseState lease =
+        connectGateway(
+            Evidence.INTERROGATION,
+            List.of(
+                new PointUpdate(BREAKER.position(), ON),
+                new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
-    for (int second = 0; second < 30; second++) {
+    for (int second = 0; second < durationSeconds; second++) {
       group.advanceTime(Duration.ofSeconds(1));
       assertEquals(List.of(), takeCommandedPoints());
     }
+    return lease;
   }
 
-  private void connectGateway(Evidence evidence, List<PointUpdate> values) {
+  private GatewayLeaseState connectGateway(Evidence evidence, List<PointUpdate> values) {
     GatewayLeaseState lease =
         group.submitUpdate(
             SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 1));
-    List<ConnectionRecord> records =
-        values.stream()
-            .<ConnectionRecord>map(
-                value -> new ConnectionRecord.Values(evidence, false, List.of(value)))
-            .toList();
+    for (int index = 0; index < values.size(); index++) {
+      appendRecord(
+          lease, index, new ConnectionRecord.Values(evidence, false, List.of(values.get(index))));
+    }
+    return lease;
+  }
+
+  private void appendRecord(GatewayLeaseState lease, int index, ConnectionRecord record) {
     group.submitUpdate(
-        SUBSTATION, new ConnectionAppend(lease.leaseId(), lease.connectionId(), 0, 0, records));
+        SUBSTATION,
+        new ConnectionAppend(lease.leaseId(), lease.connectionId(), index, index, List.of(record)));
   }
 
   private void reportPosition(FeederExtension.Switch target, SwitchState state) {
