@@ -125,7 +125,7 @@ class KeyRotationIT {
     assertThat(runtime.connect(administrator, 0).listRosterEntries(SendOptions.DEFAULT).join())
         .filteredOn(entry -> !entry.isProvisioned())
         .extracting(entry -> entry.client().index())
-        .containsExactly(1, 2);
+        .containsExactly(1, 2, 9);
   }
 
   private void checkInitFromBackup() throws Exception {
@@ -211,6 +211,8 @@ class KeyRotationIT {
     }
 
     ClientBundle revoked = readBundle(1);
+    Path copy = scratch.resolve("copy");
+    FileTrees.copyTree(fleet, copy);
     try (Load load = new Load(runtime.connect(readBundle(0), 0))) {
       runCommand("client revoke --substation 1");
       sendMessage(forgedClient);
@@ -221,6 +223,8 @@ class KeyRotationIT {
           .contains("[substation-9]");
       killCommand(3, "key rotate --authority --finish --force");
       runCommand("key rotate --authority --finish --force");
+      assertThat(gridcast.getOutput("client", "list", "--dir", copy))
+          .containsPattern("substation-9 +revoked");
       for (GroupClient client : List.of(forgedClient, runtime.connect(forged, 0))) {
         assertThatThrownBy(
                 () ->

@@ -50,7 +50,9 @@ public final class KeyCommand {
         description = "Retire the authority's old key, once all clients have used new bundles.")
     private boolean finishes;
 
-    @Option(names = "--force", description = "Finish although some clients still use old bundles.")
+    @Option(
+        names = "--force",
+        description = "Finish although some clients still use old bundles, and revoke those.")
     private boolean isForced;
 
     @Override

@@ -16,7 +16,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -74,12 +78,14 @@ public final class AuthorityRotation {
       Files.move(nextFile, file, StandardCopyOption.ATOMIC_MOVE);
       FileTrees.syncPath(directory);
     }
+    // Without the new key's signature, a copy could not fetch the placement that ends the rotation.
+    new ClientList(Deployment.open(directory)).renewAdministratorBundle(/* minGeneration= */ 0);
   }
 
   /**
    * Has every cell refuse all that the earlier keys have signed.
    *
-   * @param isForced whether clients that have not used a new bundle may lose their access
+   * @param isForced whether clients that have not used a new bundle are revoked
    */
   public static void finishRotation(Deployment opened, boolean isForced) throws IOException {
     Deployment deployment = CellPlacements.fetchPlacements(opened);
@@ -92,12 +98,17 @@ public final class AuthorityRotation {
     provisioner.synchronizeRosters();
     ClientList clients = new ClientList(deployment);
     long firstGeneration = clients.getAuthorityGeneration();
+    List<ClientId> outdated = listOutdatedClients(clients);
     if (!isForced) {
-      checkClients(clients, firstGeneration);
+      checkClients(outdated);
+    } else if (!outdated.isEmpty()) {
+      revokeOutdatedKeys(deployment, clients);
+      provisioner.synchronizeRosters();
     }
 
     if (clients.getGeneration(Provisioner.ADMINISTRATOR) < firstGeneration) {
-      provisioner.rotateClients(List.of(Provisioner.ADMINISTRATOR));
+      // Every copy of the directory can learn this generation from the placement.
+      clients.renewAdministratorBundle(firstGeneration);
       provisioner.synchronizeRosters(); // The hosts need the rosters under the new key.
     }
     signRosters(deployment);
@@ -108,14 +119,55 @@ public final class AuthorityRotation {
     }
   }
 
-  private static void checkClients(ClientList clients, long firstGeneration) {
-    List<ClientId> outdated =
-        clients.listClients().stream()
-            .filter(
-                client ->
-                    !clients.getGenerations(client).isEmpty()
-                        && clients.getGeneration(client) < firstGeneration)
-            .toList();
+  /**
+   * Revokes, in the directory, the keys that precede the authority's present one. Otherwise they
+   * would count as valid, and {@code init} would sign them again. A later bundle stays usable.
+   */
+  static void revokeOutdatedKeys(Deployment deployment, ClientList clients) throws IOException {
+    ClientRegistry registry = deployment.getClientRegistry();
+    Provisioner provisioner = new Provisioner(deployment);
+    long generation = clients.getAuthorityGeneration();
+    Map<Integer, List<RosterEntry>> raisedEntries = new TreeMap<>();
+    for (ClientId client : listOutdatedClients(clients)) {
+      Set<Integer> groups = clients.getGenerations(client).keySet();
+      if (registry
+          .findBundle(client)
+          .filter(
+              bundle ->
+                  bundle.groups().stream()
+                      .allMatch(access -> access.credential().generation() >= generation))
+          .isPresent()) {
+        for (int group : groups) {
+          raisedEntries
+              .computeIfAbsent(group, key -> new ArrayList<>())
+              .add(new RosterEntry(client, generation, true));
+        }
+      } else {
+        boolean isPending = provisioner.isRevocationPending(client);
+        registry.recordRevocation(
+            client,
+            Math.max(generation, registry.getMinimumGeneration(client)),
+            List.copyOf(groups));
+        new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
+      }
+    }
+    for (Map.Entry<Integer, List<RosterEntry>> entries : raisedEntries.entrySet()) {
+      deployment.addRosterEntries(entries.getKey(), entries.getValue());
+    }
+    deployment.writeRosters();
+  }
+
+  private static List<ClientId> listOutdatedClients(ClientList clients) {
+    long firstGeneration = clients.getAuthorityGeneration();
+    return clients.listClients().stream()
+        .filter(
+            client ->
+                !clients.getGenerations(client).isEmpty()
+                    && clients.getGeneration(client) < firstGeneration)
+        .toList();
+  }
+
+  private static void checkClients(List<ClientId> outdated) {
     if (!outdated.isEmpty()) {
       throw new ConfigurationException(
           ("clientCount=%s have not used a rotated bundle, among them %s; see `gridcast client rotate`,"

@@ -221,6 +221,13 @@ public final class ClientList {
     registry.issueBundle(client, Identity.generate(), generations, isReadOnly);
   }
 
+  /** Gives the administrator a new key, with its known generation or {@code minGeneration}. */
+  void renewAdministratorBundle(long minGeneration) throws IOException {
+    ClientId client = Provisioner.ADMINISTRATOR;
+    long knownGeneration = Math.max(getRosterGeneration(client), getBundleGeneration(client));
+    rotateBundle(client, Math.max(minGeneration, knownGeneration));
+  }
+
   /**
    * Returns, by group, the entries that revoke the earlier key of {@code console} once any group
    * has seen its rotated bundle. A higher generation alone is no proof of a new key: a group that

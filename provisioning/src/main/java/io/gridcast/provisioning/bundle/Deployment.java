@@ -5,6 +5,7 @@ import io.gridcast.api.Role;
 import io.gridcast.base.Digest;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
@@ -272,6 +273,13 @@ public final class Deployment {
 
   public ClientBundle getClientBundle(ClientId client) throws IOException {
     Optional<ClientBundle> bundle = clients.findBundle(client);
+    if (client.equals(Provisioner.ADMINISTRATOR)
+        && bundle.map(ClientList::getHighestGeneration).orElse(0L)
+            < getFinishedRotationGeneration()) {
+      // Another copy has finished the rotation.
+      new ClientList(this).renewAdministratorBundle(getFinishedRotationGeneration());
+      bundle = clients.findBundle(client);
+    }
     if (bundle.isPresent()) {
       if (client.role() == Role.ADMINISTRATOR && !matchesPlacements(bundle.get())) {
         return issueClientBundle(client, inventory.getClientGroups(client));
@@ -284,6 +292,17 @@ public final class Deployment {
               .formatted(directory, client));
     }
     return issueClientBundle(client, inventory.getClientGroups(client));
+  }
+
+  /** Returns the first generation of the authority's key once earlier ones are retired, or 0. */
+  private long getFinishedRotationGeneration() {
+    Placement placement = inventory.placements().get(0);
+    if (placement == null || placement.keys().acceptsEarlierAuthority()) {
+      return 0;
+    }
+    return placement.keys().successions().stream()
+        .mapToLong(CellKeys.Succession::firstGeneration)
+        .reduce(0, Math::max);
   }
 
   /**
