@@ -4,7 +4,7 @@
 | --- | --- |
 | A substation that uses only HTTP cannot acknowledge its outbox. | True, and the manual now says so. Its commands leave the outbox at their expiry, and a full outbox refuses a command with a reason. An acknowledgement over HTTP would be a new feature. |
 | `serve` reads the assignments once. | It reads them every 10 s, and now every 2 s until each cell has answered. |
-| Hostile members that relay a console's connections can empty its channel budget at a correct replica. | That [no longer closes a link](bugs/reconnecting-streams-never-recover.md). New channels to that replica may still wait. Not reproduced. |
+| Hostile members that relay a console's connections can empty its channel budget at a correct replica. | That [no longer closes a link](bugs/reconnecting-streams-never-recover.md). From reading, new channels to that replica can still wait: they share its 50 tokens a second with the relayed redials, but keep each one that they win. Not run. |
 | `plan --inventory` omits added and moved groups. | True, and [intended](bugs/inventory-status-down-after-group-add.md): it describes a file, and `group add` and `group move` check the placement. |
 | With 2 inactive slots, an idle group's health is its members' claim. | [No observer can tell](group-health.md#progress). The group is at least `degraded`, and has the alarm `stall_undecided`, which says so. |
 | `diverged` is missed if one of 3 contradicting replicas is rebuilt early. | [Counting it](bugs/successive-faults-raise-diverged.md) would let one hostile member at a time raise that alarm. Each host still raises `replica_diverged`. |

@@ -14,7 +14,7 @@ The 3 members that serve a backlog answer such checks, also under release 0.4.0,
 
 **Rejected.** A smaller window limits the rate on a long round trip, and only moves the threshold. Counting another group's frames would let its load delay the report of a dead shard.
 
-**What remains.** At 512 kbit/s, a backlog has delayed a lease's renewal until the lease lapsed, which counts as an outage. From reading, so does another group's backlog while fewer than 3 links are within a frame. `GET /v1/groups` waits 2 s for its read, whatever the backlog.
+**What remains.** At 512 and 256 kbit/s, a backlog has delayed a lease's renewal until the lease lapsed, which counts as an outage. From reading, so does another group's backlog while fewer than 3 links are within a frame. `GET /v1/groups` waits 2 s for its read, whatever the backlog.
 
 **Tests.** `StreamInterfacesTest.replyThatWaitsBehindABacklogIsNoOutage`, and three cases of `GroupProbeTest`, of which `backlogOfAnotherGroupIsNoOutage` is expected to fail.
 The first failed before. The script `fixes-of-clients/backlog-reports-false-unreachable` passes at 1 Mbit/s, and was not run at other rates.

@@ -12,10 +12,11 @@ An answer that took over 2 s counts from the sending of its read, so the next re
 
 **Rejected.** A partial frame alone: it stays after a cut of the link, which would then be reported after 10 s. Fewer than 3 links: two hostile members could delay each report.
 
-**Tried, and not kept.** Deferring the report of a lapsed lease in the same way gave no report in one run. But no event is delivered without a lease, and the manual promises `unreachable` for that.
+**Tried, and not kept.** Deferring the report of a lapsed lease in the same way gave no report, in one run each at 512 and 256 kbit/s. But no event is delivered without a lease, and the manual promises `unreachable` for that.
 
 **Cost.** A client polls every 250 ms while 3 links are within a frame. An outage whose members answer no status check can be reported after up to 10 s, while another group saturates the link.
-After an outage, `reachable` needs one more read.
+After an outage, `reachable` needs one more read, so a lapse at 256 kbit/s was shown for 15 s.
 
 **Tests.** `PartialInputTest`, and `GroupProbeTest.delayedAnswerEndsNoOutageThatBeganAfterItsRead`, which failed before. The script is `fixes-of-clients/own-backlog-reports-false-unreachable`.
 With one busy and one idle group at 512 kbit/s, it had 16 reports in 60 s before. It had 2 afterwards, both for a lapsed lease, so it can still exit with 1.
+At 256 kbit/s it had 4 of those, and at 4 Mbit/s none. The earlier script `backlog-reports-false-reachable` still passes.

@@ -11,7 +11,16 @@ Found by an independent tester (a model). Caused by [the check for revocations](
 **What remains.** The query still follows its session's requests in flight. In the script, the commands are now live and granted, but after 3.7 to 6.4 s, against 1.0 to 2.8 s without the check.
 So the script, which allows 5 s, still exits with 1, and a command with a shorter expiry can still be dropped on a saturated link of 64 kbit/s.
 
-**Tried.** A request without any of the queued updates gained nothing: 3.6 to 6.3 s. A second session for the query is untried, and is the likely fix: the script's claims take one, and need under 1 s each.
+**Tried.** A request without any of the queued updates gained nothing: 3.6 to 6.3 s. A second session was prototyped in the script's program, whose listener sent the query through another `GroupClient`. One run each, on a busy machine:
+
+| the query's client | delays of the 3 commands |
+| --- | --- |
+| the busy one, as today | 4.9, 3.9 and 6.6 s |
+| a second, opened at the first check | 7.5, 7.0 and 6.5 s |
+| a second, already open | 2.7, 2.9 and 4.3 s |
+
+Opening it on demand is worse, since its handshakes share the saturated link. Keeping it open would double the connections and leases of every substation, also of those on fast links, so the library does neither.
+A program can do the last itself, by consuming its outbox on the second client that the manual advises for claims. A second session on the same links was not built: its frames would follow the same queued bytes.
 
 **Tests.** `RevokedDeliveryTest.queryOvertakesTheProgramsUnsentUpdates`, which failed before, and the script `fixes-of-clients/revocation-check-waits-behind-telemetry`.
 `queryOvertakesTheProgramsRequestsInFlight` is expected to fail. The check stays despite this bug, since executing a revoked console's command is worse.
