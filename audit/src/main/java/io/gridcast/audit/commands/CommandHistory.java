@@ -3,6 +3,7 @@ package io.gridcast.audit.commands;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.HistoryEntry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,14 @@ final class CommandHistory {
   /** Call it before the claim is sent. */
   void recordClaim(Key key) {
     claimedIds.add(key.id());
+  }
+
+  /** A command's number is its count plus one of these, which a forced start adds to. */
+  List<Long> listNumberBases() {
+    return confirmedHistoryNumbers.keySet().stream()
+        .map(key -> key.commandNumber() - key.commandNumber() % HistoryEntry.SEQUENCE_BASE_STEP)
+        .distinct()
+        .toList();
   }
 
   /** Returns the commands that the console was told of, and that {@code commands} lacks. */

@@ -141,19 +141,21 @@ final class CommandLoad implements AutoCloseable {
 
   List<CommandState> readCommands() {
     GridClient reader = new GridClient(console.getGroupClient(), READ_OPTIONS);
+    List<Long> bases = history.listNumberBases();
     List<CommandState> commands = new ArrayList<>();
     for (int index = 0; index < SUBSTATION_COUNT; index++) {
       int substation = index;
       List<CommandState> page;
-      long firstNumber = 1;
+      long firstCount = 1;
       do {
         List<CompletableFuture<Optional<CommandState>>> reads =
-            LongStream.range(firstNumber, firstNumber + PAGE_SIZE)
+            LongStream.range(firstCount, firstCount + PAGE_SIZE)
+                .flatMap(count -> bases.stream().mapToLong(base -> base + count))
                 .mapToObj(number -> reader.readCommand(substation, number))
                 .toList();
         page = reads.stream().flatMap(read -> read.join().stream()).toList();
         commands.addAll(page);
-        firstNumber += PAGE_SIZE;
+        firstCount += PAGE_SIZE;
       } while (page.size() == PAGE_SIZE);
     }
     return commands;

@@ -93,7 +93,7 @@ public final class CommandScenario {
     int initialWithdrawnCount = withdrawn.size();
     List<Runnable> heldReports = load.takeHeldReports();
     applyOutage(outage);
-    load.sendCommands(2 * PHASE_COMMAND_COUNT, TIMEOUT); // These reuse the held reports' numbers.
+    load.sendCommands(2 * PHASE_COMMAND_COUNT, TIMEOUT); // These may reuse held reports' numbers.
     heldReports.forEach(Runnable::run);
     load.sendCommands(PHASE_COMMAND_COUNT / 5, TIMEOUT);
     int commandCount = checkCommands(load);
