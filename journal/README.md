@@ -777,6 +777,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [An unpublished `key rotate --host` made another host's old key valid again](bugs/merged-rotation-revives-old-key.md)
 - [A group in an added cell ran without the pinned extension](bugs/added-cell-lacks-pinned-image.md)
 - [An older copy of `fleet` added a cell without the pinned extension](bugs/old-fleet-adds-cell-without-extension.md)
+- [A host that was not formatted could choose the image of a new cell](bugs/unformatted-host-chooses-image.md)
 - [After two simultaneous `client add` commands, a group confirmed a tag that protected nothing](bugs/concurrent-assignment-accepts-void-tag.md)
 - [`restore` hid the tags of a revoked substation that had never sent a message](bugs/restore-hides-tags-of-revoked-substation.md)
 - [`init` accepted overlapping ports in an added cell](bugs/added-cell-overlaps-ports.md)

@@ -56,7 +56,7 @@ Independent testers (models) named these while they tried the fixes.
 | `client add --substation S`, beside the same command with `--groups`, exits with 0, and its bundle is then revoked without a note. | [The revoking command now says so](bugs/concurrent-assignment-accepts-void-tag.md). The first one has ended by then, with a bundle that was valid. |
 | An older copy's `init` says that an active substation "stays revoked". | [Fixed](bugs/init-gives-false-advice.md). |
 | After a new `base_port`, `init` says to restart the changed hosts, although all 7 need it. | [Fixed](bugs/init-gives-false-advice.md). |
-| A formatted cell takes the first image that any host proposes. | True for a host that was not formatted, on simulated wormholes. |
+| A formatted cell takes the first image that any host proposes. | [Fixed](bugs/unformatted-host-chooses-image.md) for a host that was not formatted. |
 | `init` can give an added cell an image that was never pinned. | True, from reading, and no bug: the groups name their application, and not their image. `InitialImages.selectImage` takes only an image whose application and extension all groups run, which is what the manual promises. Its replicas may be of another build until the next rollout. |
 | `init` checks no overlap of ports for an added cell without groups. | [Fixed](bugs/added-cell-overlaps-ports.md). |
 | `restore` ignores a revoked, assigned substation that has tags and no row. | [Fixed](bugs/restore-hides-tags-of-revoked-substation.md). |

@@ -20,6 +20,7 @@ public final class OperatorOrders {
   private final HostContext context;
   private final CoreSettings settings;
   private final long maxJoinMicros;
+  private final boolean hadEmptyDisk;
   private final Set<Command> pending = new LinkedHashSet<>();
   private long repeatAtNanos;
   private long checkedPinCount;
@@ -30,6 +31,7 @@ public final class OperatorOrders {
     this.settings = settings;
     maxJoinMicros =
         (settings.rebuildDeadline().toMillis() * 1000) << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
+    hadEmptyDisk = context.log().getStatus().diskEmpty();
     addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 
@@ -119,10 +121,25 @@ public final class OperatorOrders {
     }
     pending.removeIf(this::isCommitted);
     if (nowNanos >= repeatAtNanos) {
-      pending.forEach(context.outbox()::trySend);
+      for (Command command : pending) {
+        if (!isDeferred(command, nowNanos)) {
+          context.outbox().trySend(command);
+        }
+      }
       repeatAtNanos = nowNanos + context.outbox().retransmitNanos;
     }
     return repeatAtNanos;
+  }
+
+  /**
+   * Only {@code format} selects a new cell's image, so a host that had no cell log gives the others
+   * a host timeout under one coordinator to propose theirs.
+   */
+  private boolean isDeferred(Command command, long nowNanos) {
+    return hadEmptyDisk
+        && command instanceof Command.ProposePin pin
+        && pin.pinCount() == 0
+        && (!context.log().isCurrent() || nowNanos < refusedAtNanos);
   }
 
   /**

@@ -38,6 +38,48 @@ class RolloutTest {
         .allMatch(host -> host.replicas.get(0).launch.image().equals(NEW_IMAGE.digest()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void newCellIgnoresTheImageOfAHostThatWasNotFormatted(int blankIndex) {
+    for (long seed = 0; seed < 5; seed++) {
+      SimulatedCell founded =
+          new SimulatedCell(
+              seed, host -> SimulatedCell.createSettings(host, 1, 180, 50_000_000, 50));
+      for (SimulatedHost host : founded.hosts) {
+        if (host.index == blankIndex) {
+          host.storage = new MemoryStorage();
+        } else {
+          host.configuredImage = NEW_IMAGE;
+        }
+        host.start();
+        founded.runFor(founded.random.nextInt(100));
+      }
+
+      founded.waitUntil(60_000, founded::isComplete);
+
+      assertThat(founded.getCoordinator().core.getStatus().rollout().pinnedImage())
+          .as("seed=%s", seed)
+          .isEqualTo(NEW_IMAGE.digest());
+    }
+  }
+
+  @Test
+  void forcedStartFromBlankDisksPinsTheConfiguredImage() {
+    SimulatedCell blank =
+        new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 180, 50_000_000, 50));
+    for (SimulatedHost host : blank.hosts) {
+      host.storage = new MemoryStorage();
+      host.start();
+    }
+    blank.runFor(1000);
+
+    blank.hosts.get(0).core.getLog().forceColdStart();
+
+    blank.waitUntil(10_000, blank::isComplete);
+    assertThat(blank.getCoordinator().core.getStatus().rollout().pinnedImage())
+        .isEqualTo(FIRST_IMAGE.digest());
+  }
+
   @Test
   void refusesImageThatOneReachableHostCannotStart() {
     cell.hosts.get(5).imageError = "no such image";

@@ -52,6 +52,7 @@ final class SimulatedHost implements WormholePorts {
   long sentBytes;
   int erasedCount;
   long freeBytes = Long.MAX_VALUE;
+  Image configuredImage = CONFIGURED_IMAGE;
   String imageError = "";
   Consumer<byte[]> onFrameSent = frame -> {};
   Consumer<ScriptedReplica> onReplicaStarted = replica -> {};
@@ -188,7 +189,7 @@ final class SimulatedHost implements WormholePorts {
 
   @Override
   public Image getConfiguredImage() {
-    return CONFIGURED_IMAGE;
+    return configuredImage;
   }
 
   @Override
