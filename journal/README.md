@@ -681,7 +681,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A `group add` after an interrupted authority rotation locked the administrator out](bugs/interrupted-rotation-locks-out-cell.md)
 - [A cyclic measurement that turned invalid raised no alarm](bugs/invalid-measurement-raises-no-alarm.md)
 - [`status --inventory` called a healthy cell down after `group add`](bugs/inventory-status-down-after-group-add.md)
-- [Open.**](bugs/jdk-call-stalls-group.md)
+- [An expensive call into the JDK stalls its group (open)](bugs/jdk-call-stalls-group.md)
+- [An outage of the control channel dropped a correct timer](bugs/outage-times-correct-call-out.md)
 - [A forged table passed `restore`, and stopped its shard](bugs/kh4-forged-backup-stops-shard.md)
 - [A late alarm made an active alarm inactive](bugs/late-alarm-hides-active-alarm.md)
 - [The dashboard counted 4 late messages of 151](bugs/late-count-misses-late-messages.md)

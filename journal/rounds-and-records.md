@@ -87,7 +87,7 @@ client            each member                its worker             wormholes
 | `THROTTLE` | a sender is [over its share](../docs/reference/limits.md#work) of the worker, and another sender waits | rejects that sender's queued calls but the first, and its new ones for [1 s or more](../docs/reference/limits.md#work), as `not applied` |
 
 A member may vote for all three. Its timer runs only while the view has 4 members and its worker is loaded, or has been loading for
-30 s. A lone call whose worker exits gets one more worker. Members keep their results while a round is halved, so finding a faulty call does not repeat the
+30 s. A member with a lone call's result [first checks that the cell log commits](bugs/outage-times-correct-call-out.md). A lone call whose worker exits gets one more worker. Members keep their results while a round is halved, so finding a faulty call does not repeat the
 calls before it. Joiners and cold starts apply records, and never make a decided call again.
 
 Unless 4 correct members compute the same result in time, 2 hostile ones can force a rejection, or choose any result that 2 correct members computed.

@@ -16,6 +16,7 @@ public final class ReplicaContext {
   private boolean isMember;
   private long admissionMicros;
   private ViewLease lease = ViewLease.NONE;
+  private long requestedLeaseStartNanos = Long.MIN_VALUE;
   private long pollNanos;
   private long nextPollNanos = Long.MAX_VALUE;
 
@@ -59,6 +60,20 @@ public final class ReplicaContext {
   /** Returns whether a wormhole has confirmed the view less than one lease ago. */
   public boolean isViewLeased(long nowNanos) {
     return lease.coversView(view, nowNanos);
+  }
+
+  /** Has the lease renewed at once. A wormhole answers only after the cell log has committed. */
+  public void requestLease(long nowNanos) {
+    requestedLeaseStartNanos = nowNanos;
+    pollBy(nowNanos);
+  }
+
+  public long getRequestedLeaseStartNanos() {
+    return requestedLeaseStartNanos;
+  }
+
+  public boolean isLeaseConfirmedSince(long timeNanos) {
+    return lease.isConfirmedSince(timeNanos);
   }
 
   public void updateLease(ViewLease newLease) {

@@ -19,6 +19,7 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -142,6 +143,50 @@ class TimerScenarioTest implements AutoCloseable {
     DueTimer last = listFiredTimers().get(2);
     assertThat(last.timestampMicros() - last.dueMicros()).isBetween(0L, MAX_DELAY_MICROS);
     assertThat(last.epochMicros()).isGreaterThan(listFiredTimers().get(0).epochMicros());
+  }
+
+  /** The hostile members vote only for timeouts, and 3 correct hosts reconnect 600 ms late. */
+  @Test
+  void correctTimerSurvivesAnOutageOfTheControlChannelBesideHostileMembers() {
+    scenario = new Scenario(CellSettings.DEFAULT, 8, true);
+    setTimer(Behavior.PLAIN, 0, 1000);
+    scenario.cell.runFor(900 * Nanos.MILLISECOND);
+    Set<Digest> timeouts = new HashSet<>();
+    for (long offset = 0; offset < 16; offset++) {
+      long roundIndex = scenario.shard.getLog().getEntries().size() + offset;
+      MemberRecord record =
+          MemberRecord.create(
+              scenario.group.getId(), RecordHeader.Kind.TIMEOUT, roundIndex, new byte[0]);
+      timeouts.add(Digest.compute(record.header().encode()));
+    }
+    for (int slot : List.of(0, 1)) {
+      scenario
+          .compromiseReplica(slot)
+          .setCallFilter(
+              call ->
+                  call instanceof WormholeCall.Vote vote && !timeouts.contains(vote.digest())
+                      ? null
+                      : call);
+    }
+    long batchCount = countBatches();
+    for (int step = 0; step < 5000 && countBatches() == batchCount; step++) {
+      scenario.cell.runFor(Nanos.MILLISECOND / 10); // Until the timer's record commits.
+    }
+    scenario.cell.runFor(3 * Nanos.MILLISECOND / 10); // The members learn of it.
+
+    List<Fault> cuts =
+        Faults.ALL_HOSTS.stream()
+            .map(host -> scenario.faults.partitionControlChannel(List.of(host)))
+            .toList();
+    scenario.cell.runFor(3 * Nanos.SECOND);
+    assertThat(countBatches()).as("the round is open").isEqualTo(batchCount + 1);
+    cuts.subList(0, 4).forEach(Fault::end);
+    scenario.cell.runFor(600 * Nanos.MILLISECOND);
+    cuts.subList(4, 7).forEach(Fault::end);
+    waitForTimers();
+
+    assertThat(scenario.getCoverage("CALL_TIMED_OUT")).isZero();
+    assertThat(listFiredTimers()).hasSize(1);
   }
 
   /** One record queues all of these timers, whose calls take the group over a minute. */

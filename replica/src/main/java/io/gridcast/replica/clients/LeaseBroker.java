@@ -104,6 +104,9 @@ final class LeaseBroker {
     if (ownNonceNanos < requiredStartNanos) {
       requestBy(requiredStartNanos);
     }
+    if (ownNonceNanos < context.getRequestedLeaseStartNanos()) {
+      requestBy(nowNanos);
+    }
     long requestNanos = Math.min(dueNanos, ownRenewalNanos);
     if (!context.isDue(requestNanos, nowNanos)
         || !context.isDue(nowNanos + budget.getWaitNanos(1, nowNanos), nowNanos)) {

@@ -67,6 +67,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
   private final WorkerSupervisor supervisor;
   private final Speculation speculation;
   private final SubscriptionChecks subscriptionChecks;
+  private final CommitProbe commitProbe;
   private final SenderBacklogs backlogs = new SenderBacklogs();
 
   /** This member's records of the open round. */
@@ -103,6 +104,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
     supervisor = new WorkerSupervisor(applications, group, clock);
     speculation = new Speculation(supervisor, executor.getRowServer(), clock, new CostRouter());
     subscriptionChecks = new SubscriptionChecks(supervisor, clock);
+    commitProbe = new CommitProbe(context, clock);
   }
 
   /** Makes {@code version} the application of the next entry that is applied. */
@@ -262,6 +264,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
     roundStartNanos = clock.getNanos();
     timerStartNanos = NOT_STARTED;
     timerWorkerNumber = 0;
+    commitProbe.resetProbe();
     retryNanos = 0;
   }
 
@@ -280,7 +283,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
         speculation.startRun(round);
       }
     }
-    if (!votes.containsKey(RecordHeader.Kind.TIMEOUT) && hasTimedOut(round)) {
+    if (!votes.containsKey(RecordHeader.Kind.TIMEOUT) && hasTimedOut(round, nowNanos)) {
       castVote(RecordHeader.Kind.TIMEOUT, new byte[0], nowNanos);
     }
   }
@@ -301,7 +304,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
   }
 
   /** The timer runs only while the round's calls could be computed and decided. */
-  private boolean hasTimedOut(Round round) {
+  private boolean hasTimedOut(Round round, long nowNanos) {
     boolean hasResult = votes.containsKey(RecordHeader.Kind.RESULT);
     boolean isLoneCall = round.calls().size() == 1;
     if (!hasQuorum()) {
@@ -321,6 +324,9 @@ public final class RoundDriver implements Rounds.DecisionListener {
       }
       timerStartNanos = clock.getNanos();
       timerWorkerNumber = timerWorkerNumber < 0 ? -1 : supervisor.getWorkerNumber();
+    }
+    if (isLoneCall && hasResult && !commitProbe.isResultOverdue(timerStartNanos, nowNanos)) {
+      return false;
     }
     long timeoutNanos = isLoneCall ? WorkerSupervisor.CALL_TIMEOUT_NANOS : ROUND_TIMEOUT_NANOS;
     return clock.isDue(timerStartNanos + timeoutNanos + 2 * ordering.getCommitNanos());
