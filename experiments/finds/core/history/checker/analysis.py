@@ -153,7 +153,8 @@ class GroupAnalysis:
 
     def may_use_released_rules(self, call: Call) -> bool:
         """Returns whether run-upgrade may still have run the application of release 0.4.0 for call."""
-        return any(fault.name == "released_rules" and call.invoke_us < fault.end_us for fault in self.faults)
+        activations = (fault for fault in self.faults if fault.name == "released_rules")
+        return any(fault.parameters == f"group={self.group}" and call.invoke_us < fault.end_us for fault in activations)
 
     def must_name_command(self, command: Call, tag: Call) -> bool:
         """Returns whether the receipt of tag must name the open, unclaimed command, since an epoch has certainly begun."""
