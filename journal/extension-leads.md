@@ -4,7 +4,7 @@ Independent testers (models) read these in the code of 0.4.0.
 
 | lead | outcome |
 | --- | --- |
-| Aborted calls keep both shared workers loading, so other groups wait. | The [throttle](bugs/guard-faults-are-not-throttled.md) allows one in 8 s for each account. Another group's latency was not measured. |
+| Aborted calls keep both shared workers loading, so other groups wait. | The [throttle](bugs/guard-faults-are-not-throttled.md) allows one in 8 s for each account. In one run of `experiments/extension/measure-faulty-neighbours`, 3 groups faulted all the time, and none of the fourth's 99 commands failed. Their median was 58 ms and their maximum 2.5 s, against 49 ms and 0.6 s without faults, on a loaded machine. So a faulty group delays its neighbours, and does not stop them. More groups were not tried. |
 | An aborted validation at a claim gives no result, and a later claim is granted. | Reproduced in a unit test, and [fixed](bugs/faulty-claim-validation-retried.md). |
 | A backlog of valid events exceeds one call's budget again and again. | Reproduced in a unit test, and [bounded](bugs/guard-faults-are-not-throttled.md). The first such batch still raises `application_failed`. |
 | A rejected lease timer disables the next one. | Reproduced in a unit test, and [fixed](bugs/rejected-lease-timer-disables-next.md). |
