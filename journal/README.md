@@ -783,6 +783,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`restore` hid the tags of a revoked substation that had never sent a message](bugs/restore-hides-tags-of-revoked-substation.md)
 - [`init` accepted overlapping ports in an added cell](bugs/added-cell-overlaps-ports.md)
 - [`init` called an active client revoked, and named too few hosts to restart](bugs/init-gives-false-advice.md)
+- [A host with an earlier deployment's roster files stored no revocation](bugs/old-roster-files-drop-revocations.md)
 - [After `--finish --force`, locked-out clients were listed as active, and `init` signed their keys again](bugs/forced-finish-keeps-client-key.md)
 - [A copy of `fleet` from during an authority rotation was locked out for good](bugs/finish-locks-out-copy-with-new-key.md)
 - [After a restore, a group that the backup lacks repeats its numbers](bugs/restore-repeats-numbers-of-added-group.md)

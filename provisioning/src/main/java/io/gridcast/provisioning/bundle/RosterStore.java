@@ -71,7 +71,7 @@ public final class RosterStore {
    * or in place of a revoked signer, up to the first forged one.
    */
   public void addUpdates(List<RosterUpdate> updates) throws IOException {
-    List<RosterUpdate> stored = readFiles();
+    List<RosterUpdate> stored = readIssuedUpdates();
     Map<ClientId, RosterEntry> allEntries = mergeEntries(stored);
     Map<Integer, Map<ClientId, RosterEntry>> entriesByAuthority = new HashMap<>();
     for (RosterUpdate update : updates) {
@@ -133,6 +133,22 @@ public final class RosterStore {
       update.getEntries().forEach(entry -> entry.mergeInto(entries));
     }
     return entries;
+  }
+
+  /**
+   * Omits the files of an earlier deployment, over whose bundle this one may have been copied. It
+   * verifies only the few credentials, since a hostile replica can cause a call at every poll.
+   */
+  private List<RosterUpdate> readIssuedUpdates() throws IOException {
+    Map<Credential, Boolean> isIssuedByCredential = new HashMap<>();
+    List<RosterUpdate> updates = readFiles();
+    updates.removeIf(
+        update -> !isIssuedByCredential.computeIfAbsent(getCredential(update), this::isIssued));
+    return updates;
+  }
+
+  private boolean isIssued(Credential credential) {
+    return descriptor.rotatedKeys().hasIssued(credential, descriptor.authorityKey(), verifier);
   }
 
   private List<RosterUpdate> readFiles() throws IOException {

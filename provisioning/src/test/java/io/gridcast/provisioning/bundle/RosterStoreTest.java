@@ -17,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RosterStoreTest {
   private static final RosterEntry ADMINISTRATOR_ROTATION =
@@ -71,6 +73,24 @@ class RosterStoreTest {
     store.addUpdates(signEntries(createRevocations(1), 0));
 
     assertThat(store.readEntries()).doesNotContainKey(ClientId.ofSubstation(0));
+  }
+
+  /** The new bundle was copied over that of an earlier deployment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void filesOfAnotherDeploymentSuppressNoUpdate(boolean revokesSigner) throws IOException {
+    List<RosterUpdate> updates = signEntries(createRevocations(1), 0);
+    authority = Identity.generate();
+    RosterEntry foreignEntry =
+        revokesSigner ? ADMINISTRATOR_ROTATION : new RosterEntry(ClientId.ofSubstation(0), 2, true);
+    store.writeUpdate(signEntries(List.of(foreignEntry), 1).get(0));
+
+    store.addUpdates(updates);
+
+    assertThat(store.readUpdates())
+        .flatExtracting(RosterUpdate::getEntries)
+        .containsAll(createRevocations(1))
+        .doesNotContain(foreignEntry);
   }
 
   private static List<RosterEntry> createRevocations(int count) {
