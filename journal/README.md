@@ -571,6 +571,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [Tests that failed now and then](bugs/intermittent-tests.md)
 - [The manual contradicted itself, the code or the requirements](bugs/manual-contradicts-itself.md)
 - [Two simulated rebuilds had become too slow](bugs/rebuilds-miss-two-test-limits.md)
+- [Two members that delayed their answers kept a successor from catching up](bugs/slow-sources-stall-successor.md)
 - [Checks that could not fail](bugs/tests-that-cannot-fail.md)
 - [Fault tests were loosened after they failed](bugs/weakened-fault-tests.md)
 

@@ -20,9 +20,9 @@ These came from reading the code, or from the simulator. Each was tried, unless 
 | A shard waits 30 s after its disk had no inodes. | Reproduced and [fixed](bugs/free-inodes-are-noticed-late.md). |
 | An unreadable inode of a replica's directory bypasses `WipeDeferral`. | Reproduced in a unit test, and [fixed](bugs/unreadable-directory-counts-as-absent.md). |
 | A paused joiner stays for its whole pause of 35 s, not for 6 s. | Measured by the tester, and unchanged. It is a [cost of the joiner's queue](bugs/successor-falls-behind-at-its-start.md). |
-| A joiner that resumed after 35 s exited with `LogUnavailableException`, which counted as `CRASHED` and not as `FELL_BEHIND`. | Seen once by the tester. Not tried again, and unchanged. By reading, the replica exits when it cannot fetch a batch below the older checkpoint, and the wormhole sees only the exit. A suspect needs 3 crashes, each within 60 s of the last. A cause that the replica reports would let a hostile one evade that count. |
-| A watermark whose inode stays unreadable is never written again, and raises no alarm. | True by reading. Not tried, and unchanged: its deletion fails too, and an alarm needs a new field in the status. Each start logs `cannot read file`, and [counts the host's log as incomplete](bugs/unreadable-watermark-hides-restore.md), so 4 such hosts make a cold start wait for the operator. |
-| A rebuild took 35 s beside members that withhold state. | Not settled; see below. |
+| A joiner that resumed after 35 s exited with `LogUnavailableException`, which counted as `CRASHED` and not as `FELL_BEHIND`. | Seen once by the tester, and not tried again. It breaks no promise: both causes restart the replica with its directory, and the manual counts exits. By reading, the replica exits when it cannot fetch a batch below the older checkpoint, and the wormhole sees only the exit. A suspect needs 3 crashes, each within 60 s of the last. A cause that the replica reports would let a hostile one evade that count. |
+| A watermark whose inode stays unreadable is never written again, and raises no alarm. | True by reading. Not tried, and unchanged: its deletion fails too, and an alarm needs a new field in the status. Each start logs `cannot read file`, and [counts the host's log as incomplete](bugs/unreadable-watermark-hides-restore.md), so 4 such hosts make a cold start wait for the operator. That breaks no promise: an unaided start is promised for at most 2 bad disks, and no listed alarm is for this cause. |
+| A rebuild took 35 s beside members that withhold state. | Reproduced in the simulator with slower links, and [fixed](bugs/slow-sources-stall-successor.md). |
 | Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
 
 ## Transient read errors
@@ -50,7 +50,7 @@ Each handler of an I/O error in the modules `storage`, `replica`, `wormhole` and
 | 3,000 messages/s, 50 ms | keeps running | 1.5, 7.0 | over 8, over 8 |
 
 So the attack lengthens a rebuild whose successor is already near its lag limit of 100 ms. By reading, a third of its fetches go to an attacker first, and wait for a retry whose delay grows with the
-mean of those waits. The predecessor serves meanwhile. That does not explain the real run, whose links were fast. The fix to try is to ask a slow source last for a second.
+mean of those waits. The predecessor serves meanwhile. That does not explain the real run, whose links were fast. Longer runs showed that the last row did not end, and a successor now [avoids a slow source](bugs/slow-sources-stall-successor.md) for a second.
 
 A joiner with [fast links](bugs/rebuilds-miss-two-test-limits.md) also reconnects for each compaction output, and a source grants new links one lease a second. That may be a cause, but was not shown.
 

@@ -7,6 +7,7 @@ import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
@@ -45,6 +46,32 @@ class JoinerFetchScenarioTest {
     assertThat(scenario.getReplica(slot).getCounter(ReplicaCounter.FETCHED_BATCHES))
         .as("fetches, which end with the admission")
         .isLessThan(3L * ratePerSecond / 2);
+  }
+
+  @Test
+  void distantSuccessorCatchesUpBesideMembersThatDelayItsFetches() {
+    AttackedGroup group =
+        new AttackedGroup(
+            CellSettings.DEFAULT.withCheckpointIntervalMicros(
+                ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS),
+            AttackedGroup.CLIENT_COUNT);
+    Scenario scenario = group.scenario;
+    // In a view that lacks a member, an order starts a swap.
+    scenario.faults.killWormhole(6);
+    scenario.waitUntil("the removal", () -> !scenario.shard.getLog().getView().isMember(6));
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW_STATE));
+    Faults.delayTraffic(scenario.environment.getLinks().getConditions(), 4, 50 * Nanos.MILLISECOND);
+    scenario.workload.setRate(1000);
+    scenario.cell.runFor(Nanos.SECOND);
+
+    scenario.faults.orderRebuild(4, 0, 4);
+
+    assertThat(
+            scenario.cell.runUntil(
+                () -> scenario.shard.getMembership().getFinishedRebuildCount(4) > 0,
+                10 * Nanos.SECOND))
+        .isTrue();
+    assertThat(group.countActions(AttackKind.SLOW_STATE)).isPositive();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,9 @@ public final class BatchFetcher {
 
   private static final long MAX_LOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /** For this long, a successor avoids a source that another has overtaken. */
+  private static final long SLOW_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The state of the search for one batch. */
   private static final class Search {
     final long creationNanos;
@@ -68,6 +72,7 @@ public final class BatchFetcher {
     long timeoutNanos;
     int attemptCount;
     int askedSlots;
+    int firstAskedSlots;
 
     Search(long timeoutNanos, long initialScanCount, long nowNanos) {
       this.creationNanos = nowNanos;
@@ -86,6 +91,9 @@ public final class BatchFetcher {
 
   /** For each slot, the fetches that it has not answered. An answer beyond that is waste. */
   private final int[] unansweredCounts = new int[Thresholds.SLOT_COUNT];
+
+  /** For each slot, until when a successor asks it only in a retry. */
+  private final long[] slowUntilNanos = new long[Thresholds.SLOT_COUNT];
 
   private int firstSourceSlot;
   private boolean hasUnsyncedBatch;
@@ -108,6 +116,7 @@ public final class BatchFetcher {
     this.context = context;
     this.peers = peers;
     this.batchLog = context.getPorts().batchLog();
+    Arrays.fill(slowUntilNanos, Long.MIN_VALUE);
   }
 
   /** Takes a batch that has arrived after its commit. */
@@ -151,6 +160,14 @@ public final class BatchFetcher {
     if (search.attemptCount > 0) {
       meanFetchNanos +=
           (Math.min(MAX_RETRY_NANOS, nowNanos - search.startNanos) - meanFetchNanos) / 8;
+    }
+    // A successor replaces its predecessor only while it hardly lags, so few fetches may be late.
+    if (context.isSuccessor()
+        && search.attemptCount > 1
+        && Integer.bitCount(search.firstAskedSlots) == 1
+        && search.firstAskedSlots != 1 << slot) {
+      slowUntilNanos[Integer.numberOfTrailingZeros(search.firstAskedSlots)] =
+          nowNanos + SLOW_SOURCE_NANOS;
     }
     context.getCounters().increment(ReplicaCounter.FETCHED_BATCHES);
     // A member asks its last supplier first. A joiner spreads its many fetches over the peers.
@@ -261,6 +278,18 @@ public final class BatchFetcher {
         : BACKLOG_WAIT_NANOS;
   }
 
+  /** Returns whether a successor has a better source than {@code slot}. */
+  private boolean isAvoided(int slot, long nowNanos) {
+    return nowNanos < slowUntilNanos[slot]
+        && context.isSuccessor()
+        && IntStream.range(0, Thresholds.SLOT_COUNT)
+            .anyMatch(
+                other ->
+                    other != context.getSlot()
+                        && nowNanos >= slowUntilNanos[other]
+                        && peers.isResponsive(other, nowNanos));
+  }
+
   private void attemptFetch(Digest digest, Search search, long nowNanos) {
     if (search.attemptCount == 0) {
       search.startNanos = nowNanos;
@@ -287,13 +316,15 @@ public final class BatchFetcher {
 
       if (slot != context.getSlot()
           && (search.askedSlots & 1 << slot) == 0
-          && (peers.isResponsive(slot, nowNanos) || !isFirstAttempt)) {
+          && (!isFirstAttempt
+              || (peers.isResponsive(slot, nowNanos) && !isAvoided(slot, nowNanos)))) {
         peers.send(slot, frame);
         search.askedSlots |= 1 << slot;
         unansweredCounts[slot] = Math.min(unansweredCounts[slot] + 1, MAX_UNANSWERED_COUNT);
         sourceCount--;
       }
     }
+    search.firstAskedSlots = isFirstAttempt ? search.askedSlots : search.firstAskedSlots;
     if (!isLatencyCritical) {
       firstSourceSlot = (firstSourceSlot + 1) % Thresholds.SLOT_COUNT;
     }
