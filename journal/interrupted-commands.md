@@ -14,6 +14,17 @@ For the administrator's directory, the first 14 points were run, and passed. No 
 
 **Wrong guess.** With `--seccomp-bpf`, strace 6.1 does not inject the signal reliably, so a campaign on the online commands ended after one point of each.
 
+## What no process test covers
+
+| | omitted |
+| --- | --- |
+| killed and repeated | `group move`, whose steps only the simulator interrupts; `format`; `image build` and `image pin`; an `init` that changes an existing deployment; `client add` of a substation; `client rotate --all` |
+| from a copy before an added group and a move (`OutdatedDirectoryIT`) | `init`; a successful `group move` or `restore`; `key rotate --host` and `--cell`; `image` |
+| from a copy before an added cell (`GrowthIT`) | `group move`; `restore`; `--finish`; `key rotate --host` and `--cell`; `image` |
+| from a copy before a new authority key (`OutdatedDirectoryIT`) | `init`; `restore`; `key rotate --host` and `--cell`; `image` |
+
+No single copy precedes all of these changes, since one from before an added cell or a new authority key is refused.
+
 ## Do the tests of an outdated directory fail without the fixes?
 
 On the product code of 0.4.0, 14 of the 16 cases that `OutdatedDirectoryIT` then had failed, each at an assertion of its own. The other two are
