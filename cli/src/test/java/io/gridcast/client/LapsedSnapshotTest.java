@@ -18,6 +18,7 @@ import io.gridcast.grid.message.SnapshotPoint;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -67,6 +68,31 @@ class LapsedSnapshotTest extends FleetFixture {
     takeSnapshot(FleetCursor.parse(takeElement(endCursors).toString()));
   }
 
+  @Test
+  void alarmBeforeTheFirstAnswerPrecedesTheSnapshot() throws Exception {
+    runInGroup(() -> group.isCommitting = false);
+    createFleet(bundle)
+        .subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, FleetCursor.START, this::addLine);
+    Thread.sleep(500);
+
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 7));
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));
+    runInGroup(() -> group.isCommitting = true);
+
+    expectLines("change", "1 not_topical", "2 not_topical", "end");
+  }
+
+  @Test
+  @ExpectedFailure("snapshot-omits-alarms-before-first-answer")
+  void groupThatTheCursorLacksHasAGapBeforeItsSnapshot() throws Exception {
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));
+    FleetCursor saved = FleetCursor.parse(FleetCursor.START.toString());
+
+    createFleet(bundle).subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, saved, this::addLine);
+
+    expectLines("gap", "1 not_topical", "2 not_topical", "end");
+  }
+
   private Subscription takeSnapshot(FleetCursor start) throws InterruptedException {
     Subscription subscription =
         createFleet(bundle).subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, start, this::addLine);
@@ -83,6 +109,8 @@ class LapsedSnapshotTest extends FleetFixture {
       lines.add("end");
     } else if (event instanceof FleetEvent.Change) {
       lines.add("change");
+    } else if (event instanceof FleetEvent.Gap) {
+      lines.add("gap");
     }
   }
 

@@ -62,7 +62,7 @@ final class GroupFollower implements EventListener {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Either outcome subscribes.
   void startFollowing() {
-    if (position == null && first == Start.NOW && !selection.hasSnapshot()) {
+    if (position == null && first == Start.NOW) {
       new StartLocator(client, selection.stream(), getFilter(), owner.getSubscribedAtNanos())
           .locateStart()
           .whenComplete(
