@@ -23,6 +23,7 @@ The steps are a rollout by rebuilds, a kill of the active gateways, a move, a ki
 Two runs took 6 and 11 minutes on a loaded machine. The extension refused 4,991 and 6,469 commands, and accepted none. In each, one more had an unknown outcome at the kill, and was never executed.
 
 A third run, of 5c851b4c, took 8 minutes at a load average of up to 80, and needed no change of the script. The extension refused 5,120 commands, and accepted none. 4 more failed or timed out at the kill, and 867 found `serve` stopped for the restore.
+A fourth, of b3430164, refused 4,699 and accepted none. The example's [repeated command](bugs/feeder-opens-upstream-breaker-at-takeover.md) came after it.
 
 **Wrong first version.** The permitted command had `--feedback`, and was `unknown` after the takeover. That is right, since a connection needs 40 s to settle after a kill.
 
@@ -35,8 +36,9 @@ An earlier run had 14 violations while its rollout was halted. 6 were bugs of 0.
 | --- | --- | --- |
 | 41 | 46,351 | 3 violations. Each was a receipt of `tag set` that [omitted an earlier epoch's command](bugs/tag-omits-command-of-earlier-epoch.md), in a group that still ran the application of 0.4.0. |
 | 42 | 59,680 | No violation. Both groups activated the extension's new version, and a third power failure followed. |
+| 43 | 33,027 | No violation, and no failed call. With `SKIP_FAULTS`, both groups activated under load, and the longest gap was 0.8 s. |
 
 **The script was wrong.** It ended the checker's exemption for the rules of 0.4.0 after a fixed time, also in a group that had not activated. It now ends that for each group once `status` shows the activation,
 fails if that does not come, and then cuts the power again. With group 0 exempt, the history of seed 41 has no violation. The same mistake may explain the 8, but nothing shows that.
 
-In both runs the power failure raised `rollout_halted`: a replica on the new image missed the script's rebuild deadline of 4 s, at a load average of about 80.
+Each run raised `rollout_halted`, the first two at a power failure: a replica on the new image missed the script's rebuild deadline of 4 s, at a load average of 80 or more.

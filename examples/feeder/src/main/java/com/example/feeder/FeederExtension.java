@@ -130,6 +130,9 @@ public final class FeederExtension implements GridExtension {
     long retryCount = readNumber("retries/" + substation, grid);
     if (retryCount > 0 && awaitsPosition(substation, grid)) {
       writeNumber("retries/" + substation, retryCount - 1, grid);
+      if (retryCount == MAX_RETRY_COUNT && !isReportedOpen(substation, grid)) {
+        openSwitch(substation, BREAKER, grid); // A waiting command makes a standby take over.
+      }
       grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
       return;
     }
@@ -172,13 +175,17 @@ public final class FeederExtension implements GridExtension {
     if (position == null || !isOnlyNotTopical(position.quality())) {
       return false;
     }
-    boolean isReportedOpen =
-        position.type().findSwitchState(position.value()) == SwitchState.OFF
-            && position.timestampMicros() >= readNumber("fault/" + substation, grid);
-    return isReportedOpen
+    return isReportedOpen(substation, grid)
         || grid.readPoint(substation, FAULT_SIGNAL)
             .filter(signal -> isOnlyNotTopical(signal.quality()))
             .isPresent();
+  }
+
+  private static boolean isReportedOpen(int substation, GridView grid) {
+    return grid.readPoint(substation, BREAKER.position)
+        .filter(state -> state.type().findSwitchState(state.value()) == SwitchState.OFF)
+        .filter(state -> state.timestampMicros() >= readNumber("fault/" + substation, grid))
+        .isPresent();
   }
 
   private static void continueIsolation(int substation, GridContext grid) {

@@ -225,9 +225,10 @@ class FeederExtensionTest {
                 new PointUpdate(BREAKER.position(), ON),
                 new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
-    for (int second = 0; second < durationSeconds; second++) {
+    for (int second = 1; second <= durationSeconds; second++) {
       group.advanceTime(Duration.ofSeconds(1));
-      assertEquals(List.of(), takeCommandedPoints());
+      // The repeated command starts a standby's takeover.
+      assertEquals(second == 5 ? List.of(BREAKER.control()) : List.of(), takeCommandedPoints());
     }
     return lease;
   }
