@@ -22,7 +22,7 @@ The checks of the view and of the previous event stay, because a snapshot of run
 
 - A position before the last 256 forks [is refused](bugs/old-cursor-misses-fork.md).
 - If the restored hosts' clocks are behind a cursor's last event, and the cursor's branch is an ancestor, the event looks
-  like a later one. A running client also checks its last certificate's index, which needs no clock.
+  like a later one, so [the stream must show it](bugs/cursor-misses-rollback-with-slow-clocks.md). A running client also checks its last certificate's index, which needs no clock.
 - Two commands that differ only in their attachments, with one number and one expiry, have the same identity.
 - A number alone means the command that the runtime's listener was given, also if the program read it from an earlier process's file.
 - An offline upgrade starts from a genesis without forks. A later one must carry them over, or it invalidates cursors.

@@ -37,6 +37,22 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
   }
 
   /**
+   * Returns whether only its time can place this entry on a descendant of its branch. That time
+   * proves nothing if the descendant began under wall clocks that were behind.
+   */
+  boolean dependsOnClocks(List<Fork> forks) {
+    return !resolveBranch(forks).equals(this);
+  }
+
+  /** Also compares an entry that depends on clocks with {@code end}, which was committed later. */
+  boolean isWithdrawn(List<Fork> forks, BranchPosition end) {
+    return isWithdrawn(forks)
+        || (dependsOnClocks(forks)
+            && (logIndex > end.logIndex
+                || timestampMicros > end.timestampMicros + CellClock.MAX_STEP_MICROS));
+  }
+
+  /**
    * Returns this entry, which was read on the branch of {@code forks}, with the id of the branch
    * that committed it. A backup of a sibling branch lists no fork by which to date the entry.
    */

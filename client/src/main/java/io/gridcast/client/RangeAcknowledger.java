@@ -28,7 +28,7 @@ final class RangeAcknowledger implements ResultListener {
               maxMicros == StreamCursor.NO_TIMESTAMP ? Acknowledgement.ANY_TIMESTAMP : maxMicros,
               List.of()),
           lease ->
-              cursor.lastEntry().isWithdrawn(lease.getForks())
+              cursor.lastEntry().isWithdrawn(lease.getForks(), lease.getCommittedEntry())
                       || !lease.getGroupLog().isOfCurrentHistory(cursor.lastEntry())
                   ? new HistoryChangedException(cursor.historyId())
                   : null);

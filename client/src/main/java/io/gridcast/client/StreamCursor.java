@@ -295,7 +295,8 @@ public final class StreamCursor {
           + ": "
           + (restore == null ? "a format or a forced cold start has replaced its stream" : restore);
     }
-    if (entry.isWithdrawn(forks) || !(isInherited || log.isOfCurrentHistory(entry))) {
+    if (entry.isWithdrawn(forks, end.lastEntry)
+        || !(isInherited || log.isOfCurrentHistory(entry))) {
       return "the cursor follows logIndex="
           + lastEntry.logIndex()
           + ", which a restore from backups or a replay has withdrawn"

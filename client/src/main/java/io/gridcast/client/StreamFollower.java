@@ -127,10 +127,35 @@ final class StreamFollower {
     }
     verifyPosition();
     if (isVerifying) {
-      entryListener = listener;
+      entryListener =
+          entry -> {
+            isRolledBack = entry.isWithdrawn(lease.getForks());
+            if (!isRolledBack) {
+              listener.accept(entry);
+            }
+          };
     } else {
       listener.accept(BranchPosition.START);
     }
+  }
+
+  /**
+   * Runs {@code action} before any event is delivered, unless the members send a previous event
+   * whose time differs from the cursor's.
+   */
+  void verifyExactPosition(Runnable action) {
+    verifyPosition();
+    if (!isVerifying) {
+      action.run();
+      return;
+    }
+    entryListener =
+        entry -> {
+          isRolledBack = entry.logIndex() > 0 && entry.timestampMicros() != maxPreviousMicros;
+          if (!isRolledBack) {
+            action.run();
+          }
+        };
   }
 
   /** Returns whether a gap waits for an ordered read, which the caller must then submit. */
@@ -366,11 +391,8 @@ final class StreamFollower {
     isVerifying = false;
     Consumer<BranchPosition> waiting = entryListener;
     entryListener = null;
-    if (waiting != null) {
-      isRolledBack |= entry.isWithdrawn(lease.getForks());
-      if (!isRolledBack) {
-        waiting.accept(entry);
-      }
+    if (waiting != null && !isRolledBack) {
+      waiting.accept(entry);
     }
   }
 

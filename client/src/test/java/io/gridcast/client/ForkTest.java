@@ -143,6 +143,73 @@ class ForkTest extends CursorFixture {
     assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
   }
 
+  /** The new branch overtakes the cursor's index and time, and has an older event at its number. */
+  @Test
+  void refusesWithdrawnCursorAfterRestoreWithSlowClocks() {
+    StreamCursor saved = withdrawCursorWithSlowClocks();
+    group.cellOffsetMicros += 120_000_000;
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void refusesWithdrawnCursorOfDroppedEventThatIsAheadOfTheAgreedTime() {
+    StreamCursor saved = withdrawCursorWithSlowClocks();
+    group.firstSequence = 4;
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  @ExpectedFailure("cursor-misses-rollback-with-slow-clocks")
+  void refusesWithdrawnCursorOfDroppedEventThatTheAgreedTimeHasPassed() {
+    StreamCursor saved = withdrawCursorWithSlowClocks();
+    group.firstSequence = 4;
+    group.cellOffsetMicros += 120_000_000;
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void refusesAcknowledgementOfWithdrawnCursorThatIsAheadOfTheAgreedTime() {
+    StreamCursor saved = withdrawCursorWithSlowClocks();
+    fixture.submitSpaced(1, SECOND);
+
+    assertThat(RangeAcknowledger.Range.createHandled(saved).check().apply(fixture.core.getLease()))
+        .isInstanceOf(HistoryChangedException.class);
+  }
+
+  /** As in release 0.4.0, the cursor names the branch on which its subscription began. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void resumesFromCursorThatNamesAnAncestorOfItsBranch(int firstSequence) {
+    subscribe(StreamStart.OLDEST);
+    forkLog(group.logIndex);
+    commitEvents(2);
+    StreamCursor saved = cursor;
+    commitEvents(1);
+    group.firstSequence = firstSequence;
+
+    assertThat(saved.lastEntry().branchMicros()).isZero();
+    assertThat(resumeAt(saved)).isEqualTo(EventRecorder.listCalls(3, 3));
+    assertThat(RangeAcknowledger.Range.createHandled(saved).check().apply(fixture.core.getLease()))
+        .isNull();
+  }
+
+  /** Returns a cursor after event 3, which is 60 s later than the fork that withdraws it. */
+  private StreamCursor withdrawCursorWithSlowClocks() {
+    long backupIndex = group.logIndex;
+    subscribe(StreamStart.OLDEST);
+    group.cellOffsetMicros += 60_000_000;
+    commitEvents(3);
+    StreamCursor saved = cursor;
+    fixture.core.unsubscribe(StreamId.ROLE);
+    group.cellOffsetMicros -= 60_000_000;
+    forkLog(backupIndex);
+    commitEvents(4);
+    return saved;
+  }
+
   @Test
   void replayInvalidatesOnlyCursorsThatWereSavedBeforeIt() {
     subscribe(StreamStart.OLDEST);
