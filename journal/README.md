@@ -717,6 +717,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A repeated move drops the writes of a source whose freeze was undone](bugs/repeated-move-drops-writes.md)
 - [`upgrade` failed once a move had emptied a shard](bugs/repeated-upgrade-fails-after-move.md)
 - [A replay with an older time tag overwrote the newer value](bugs/replay-overwrites-newer-value.md)
+- [After a rollback under slow clocks, a hostile member replayed an expired command](bugs/withdrawn-command-replays-after-rollback.md)
 - [One faulty member in each shard of a move made both shards delete the group](bugs/replayed-orders-delete-moved-group.md)
 - [A TCP reset counted as a clean close](bugs/reset-taken-for-clean-close.md)
 - [A restart just after a move's adoption stops the target shard](bugs/restart-after-adoption-stops-shard.md)

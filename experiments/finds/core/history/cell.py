@@ -56,6 +56,7 @@ class CellSettings:
     seed: int = 1
     application: str = "grid"
     has_hostile_clients: bool = False
+    hostile_sources: tuple[Path, ...] = ()
     file_system: str = os.environ.get("FILE_SYSTEM", "ext4")
 
 
@@ -149,6 +150,7 @@ class Cell:
         self.launcher = directory / "product/gridcast"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.control_namespace = self.get_namespace("control")
+        self.hostile_options: list[str] = []
         self._table_numbers = itertools.count()
         self._cleanup = contextlib.ExitStack()
         self.correct_hosts = [host for host in ALL_HOSTS if host not in settings.hostile_hosts]
@@ -200,7 +202,7 @@ class Cell:
         run_command("gcc", "-O2", "-shared", "-fPIC", "-o", self.directory / "clock_step.so", TOOL_DIRECTORY / "clock_step.c")
         if self.settings.hostile_hosts or self.settings.has_hostile_clients:
             class_directory, java_bin = self.directory / "hostile-classes", find_java_home() / "bin"
-            sources = (TOOL_DIRECTORY / "hostile").glob("*.java")
+            sources = [*(TOOL_DIRECTORY / "hostile").glob("*.java"), *self.settings.hostile_sources]
             run_command(java_bin / "javac", "-proc:none", "-cp", self._get_hostile_class_path(), "-d", class_directory, *sources)
             run_command(java_bin / "jar", "cf", self.directory / "product/lib/tools/history-hostile.jar", "-C", class_directory, ".")
         for node in [*ALL_HOSTS, CLIENT_NODE]:
@@ -371,7 +373,7 @@ class Cell:
         command += ["-Djdk.lang.Process.launchMechanism=FORK", "--enable-native-access=ALL-UNNAMED"]
         command += ["-cp", self._get_hostile_class_path(), "history.HostileHostMain", str(self.get_host_directory(host))]
         slots = ",".join(map(str, settings.hostile_hosts))
-        return [*command, f"-Dhistory.seed={settings.seed}", f"-Dhistory.slots={slots}", f"-Dhistory.attacks={settings.attacks}"]
+        return [*command, f"-Dhistory.seed={settings.seed}", f"-Dhistory.slots={slots}", f"-Dhistory.attacks={settings.attacks}", *self.hostile_options]
 
     def count_hostile_actions(self) -> Counter[str]:
         """Sums each hostile process's last report in the saved logs. A power failure loses reports, so it is a lower bound."""

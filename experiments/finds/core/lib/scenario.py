@@ -18,14 +18,14 @@ def raise_interruption(signal_number: int, _frame: object) -> None:
     raise SetupError(f"interrupted by {signal.Signals(signal_number).name}")
 
 
-def run_scenario(scenario: Callable[[Cell, bool], int], group_count: int, shard_count: int, rebuild_interval_s: int = 170, application: str = "grid") -> int:
+def run_scenario(scenario: Callable[[Cell, bool], int], group_count: int, shard_count: int, rebuild_interval_s: int = 170, application: str = "grid", **options: object) -> int:
     """Calls scenario(cell, is_control) on a ready cell. KEEP_DIRECTORY names a work directory that is not deleted."""
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, raise_interruption)
     kept_directory = os.environ.get("KEEP_DIRECTORY")
     directory = Path(kept_directory or tempfile.mkdtemp(prefix="history-")).resolve()
     base_port, prefix = int(os.environ.get("BASE_PORT", 17000)), os.environ.get("NAMESPACE_PREFIX", "history")
-    settings = CellSettings(group_count, base_port, rebuild_interval_s, prefix, substations_per_group=2, shard_count=shard_count, application=application)
+    settings = CellSettings(group_count, base_port, rebuild_interval_s, prefix, substations_per_group=2, shard_count=shard_count, application=application, **options)
     try:
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o755)

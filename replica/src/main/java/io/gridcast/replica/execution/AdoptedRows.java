@@ -20,6 +20,11 @@ import java.util.Objects;
 final class AdoptedRows {
   private AdoptedRows() {}
 
+  static GroupOrigin readOrigin(RowStore store) {
+    byte[] row = store.get(StateKeys.ORIGIN);
+    return row == null ? GroupOrigin.INITIAL : Decoder.decode(row, GroupOrigin::readFrom);
+  }
+
   /**
    * Returns the origin under which indexes and view numbers continue those of the snapshot. Its
    * epoch expires every command and request from before the adoption.

@@ -1,7 +1,6 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Expiry;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
@@ -336,9 +335,7 @@ public final class Executor {
   }
 
   private void restoreOrigin() {
-    byte[] originRow = store.get(StateKeys.ORIGIN);
-    groupOrigin =
-        originRow == null ? GroupOrigin.INITIAL : Decoder.decode(originRow, GroupOrigin::readFrom);
+    groupOrigin = AdoptedRows.readOrigin(store);
     adoption.restoreState(groupOrigin);
   }
 
@@ -554,8 +551,8 @@ public final class Executor {
     if (request.sequence() == 1) {
       sessions.applyRosterEntry(Sessions.createSenderEntry(request));
     }
-    if (Expiry.hasPassed(
-        request.epochMicros(), request.expiryMicros(), batch.timestampMicros(), epochMicros)) {
+    if (RequestExpiry.hasPassed(
+        request, batch.timestampMicros(), epochMicros, store, hasRevisedRules)) {
       answerRequest(signed, batch, ReplicaFrame.Status.EXPIRED, List.of(), listener);
     } else {
       Origin origin =

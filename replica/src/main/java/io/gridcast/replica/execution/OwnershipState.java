@@ -1,6 +1,5 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.api.Expiry;
 import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
@@ -115,8 +114,7 @@ public final class OwnershipState {
   void followOrders(Request request, long nowMicros, long epochMicros, boolean hasRevisedRules) {
     if (!isTransferRequest(request)
         || !request.credential().permitsOperation(Operation.Kind.TRANSFER)
-        || Expiry.hasPassed(
-            request.epochMicros(), request.expiryMicros(), nowMicros, epochMicros)) {
+        || RequestExpiry.hasPassed(request, nowMicros, epochMicros, store, hasRevisedRules)) {
       return;
     }
     for (Operation operation : request.operations()) {

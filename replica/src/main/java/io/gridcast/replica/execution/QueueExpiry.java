@@ -1,12 +1,13 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.api.Expiry;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.storage.RowStore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides which queued requests have expired, as replicated state. The answer for a request does
@@ -18,6 +19,8 @@ final class QueueExpiry implements Encodable {
   private static final long MIN_MARGIN_MICROS = TimeUnit.MILLISECONDS.toMicros(16);
 
   private final RequestQueue queue;
+  private final RowStore store;
+  private final BooleanSupplier hasRevisedRules;
 
   /** A request with an earlier expiry has expired. */
   private long cutoffMicros;
@@ -34,8 +37,10 @@ final class QueueExpiry implements Encodable {
   /** See {@link #isReplayed}. */
   private long replayedEndNumber;
 
-  QueueExpiry(RequestQueue queue) {
+  QueueExpiry(RequestQueue queue, RowStore store, BooleanSupplier hasRevisedRules) {
     this.queue = queue;
+    this.store = store;
+    this.hasRevisedRules = hasRevisedRules;
   }
 
   /**
@@ -59,11 +64,12 @@ final class QueueExpiry implements Encodable {
 
   boolean hasExpired(RequestQueue.Item item, Request request, long epochMicros) {
     boolean isReplayed = isReplayed(item.firstNumber());
-    return Expiry.hasPassed(
-        request.epochMicros(),
-        request.expiryMicros(),
+    return RequestExpiry.hasPassed(
+        request,
         isReplayed ? item.timestampMicros() : Math.max(item.timestampMicros(), cutoffMicros),
-        isReplayed ? item.epochMicros() : epochMicros);
+        isReplayed ? item.epochMicros() : epochMicros,
+        store,
+        hasRevisedRules.getAsBoolean());
   }
 
   boolean hasDecision() {

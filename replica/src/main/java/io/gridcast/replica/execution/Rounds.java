@@ -132,7 +132,7 @@ public final class Rounds {
     this.limits = limits;
     this.epochMicros = epochMicros;
     queue = new RequestQueue(store);
-    expiry = new QueueExpiry(queue);
+    expiry = new QueueExpiry(queue, store, hasRevisedRules);
     revocations = new QueueRevocations(queue, sessions);
     applier =
         new QueueApplier(

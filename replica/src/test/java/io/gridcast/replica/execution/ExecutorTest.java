@@ -17,6 +17,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
@@ -30,6 +31,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -69,6 +71,7 @@ class ExecutorTest {
   private Executor executor = new Executor(store, counter, 0);
   private long generation = 1;
   private long nowMicros = 1000;
+  private long requestEpochMicros;
 
   @Test
   void appliesEachRequestOnceAndInSessionOrder() {
@@ -150,6 +153,28 @@ class ExecutorTest {
     applyEntry(new LogEntry.ViewCommitted(1, nowMicros, nowMicros, View.INITIAL, 0));
 
     assertThat(commit(request).get(0).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void expiresRequestOfAnEpochThatARollbackHasWithdrawn() {
+    applyEntry(new LogEntry.ViewCommitted(1, nowMicros, nowMicros, View.INITIAL, 0));
+    requestEpochMicros = nowMicros + 1;
+    nowMicros += 2;
+
+    assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.EXPIRED);
+    executor.setRevisedRules(false);
+    assertThat(commit(createUpdate(1, 2)).get(0).status()).isEqualTo(Status.APPLIED);
+  }
+
+  /** A client of release 0.4.0 names the shard's epoch, also if the group has kept its own. */
+  @Test
+  void appliesRequestOfTheShardsEpochFromBeforeTheGroupsArrival() {
+    GroupOrigin origin = GroupOrigin.INITIAL.enterShard(List.of(), new Fork(0, 900), 0, 0, 100);
+    store.put(StateKeys.ORIGIN, origin.withOwnEpoch().encode());
+    requestEpochMicros = 500;
+    executor.resumeFrom(0, requestEpochMicros, GroupLimits.DEFAULT);
+
+    assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.APPLIED);
   }
 
   @Test
@@ -399,7 +424,7 @@ class ExecutorTest {
             session,
             sequence,
             nowMicros + 1_000_000,
-            0,
+            requestEpochMicros,
             false,
             List.of(new Operation(kind, payload)));
     return new SignedRequest(

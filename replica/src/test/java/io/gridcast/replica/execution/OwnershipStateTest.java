@@ -36,6 +36,7 @@ class OwnershipStateTest {
   private final ExecutorFixture fixture = new ExecutorFixture();
   private final List<Long> epochsMicros = new ArrayList<>();
   private final OwnershipState ownership = fixture.executor.getOwnership();
+  private long orderEpochMicros;
 
   @Test
   void onlyAnAdministratorFreezesAndOnlyForTheAssignedMove() {
@@ -92,6 +93,16 @@ class OwnershipStateTest {
         ClientId.ofConsole(0), (message, transaction) -> epochsMicros.add(message.epochMicros()));
 
     assertThat(epochsMicros).containsExactly(expectedMicros);
+  }
+
+  @Test
+  void orderOfAnEpochThatARollbackHasWithdrawnFreezesNothing() {
+    ownership.followAssignment(OUTBOUND, 0, 0, 0);
+    orderEpochMicros = 1;
+
+    sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.FREEZE, 2);
+
+    assertThat(ownership.isServing()).isTrue();
   }
 
   @Test
@@ -184,7 +195,7 @@ class OwnershipStateTest {
     Credential credential = Credential.issue(signer, 0, new ClientId(role, 0), 0, signer.getKey());
     Operation operation = new Operation(Operation.Kind.TRANSFER, order.encode());
     ownership.followOrders(
-        new Request(credential, 1, 1, 1, 0, false, List.of(operation)),
+        new Request(credential, 1, 1, 1, orderEpochMicros, false, List.of(operation)),
         0,
         0,
         fixture.executor.hasRevisedRules());

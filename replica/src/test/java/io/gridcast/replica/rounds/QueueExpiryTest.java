@@ -225,6 +225,17 @@ class QueueExpiryTest {
     assertThat(member.listOutcomes()).containsExactly("EXPIRED", "EXPIRED");
   }
 
+  @Test
+  void expiresQueuedRequestOfAnEpochThatARollbackHasWithdrawn() {
+    member.epochMicros = 1;
+    commitUpdate(SENDER, "a", 60_000_000);
+    member.epochMicros = 0;
+    commitUpdate(SENDER, "b", 60_000_000);
+    member.decideAllRounds();
+
+    assertThat(member.listOutcomes()).containsExactly("EXPIRED", "b");
+  }
+
   /** The log of a direct version has no records, and a replay ends with a view of no members. */
   @Test
   void replayLosesNoConfirmedWriteToAThrottleOrAnExpiry() {

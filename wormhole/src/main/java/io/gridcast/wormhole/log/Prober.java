@@ -18,6 +18,7 @@ final class Prober {
   /** A cold start waits this many timeouts, so that an ordinary election comes first. */
   private static final int COLD_TIMEOUT_COUNT = 3;
 
+  private static final long MAX_EPOCH_JITTER_MICROS = 100_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   long forcedUntilNanos = Long.MIN_VALUE;
@@ -178,6 +179,9 @@ final class Prober {
     if (!clock.isKnown()
         || (isCold
             && startMicros - clock.getMicros() > settings.maxClockSkew().toMillis() * 1000)) {
+      if (startMicros == lastMicros + 1) { // Two restores of one copy must not share an epoch.
+        startMicros += Math.floorMod(ports.getRandomLong(), MAX_EPOCH_JITTER_MICROS);
+      }
       clock.adoptReading(startMicros, startMicros);
     } else if (kind == LogRecord.Kind.NEW_HISTORY || (isCold && mayLackSyncedRecord())) {
       long agreedMicros = Math.max(lastMicros + 1, clock.getMicros());

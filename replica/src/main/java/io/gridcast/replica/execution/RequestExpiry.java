@@ -1,0 +1,24 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.Expiry;
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Request;
+import io.gridcast.storage.RowStore;
+
+/** Applies {@link Expiry} to a request, which a hostile member may have kept through a rollback. */
+final class RequestExpiry {
+  private RequestExpiry() {}
+
+  /**
+   * A rollback under wall clocks that are behind begins an epoch before those that it withdraws. A
+   * client of release 0.4.0 may name a shard's epoch from before the group's arrival.
+   */
+  static boolean hasPassed(
+      Request request, long nowMicros, long epochMicros, RowStore store, boolean hasRevisedRules) {
+    return Expiry.hasPassed(request.epochMicros(), request.expiryMicros(), nowMicros, epochMicros)
+        || (hasRevisedRules
+            && request.expiryMicros() != Transaction.NO_EXPIRY
+            && request.epochMicros() > epochMicros
+            && request.epochMicros() > AdoptedRows.readOrigin(store).getArrival().startMicros());
+  }
+}
