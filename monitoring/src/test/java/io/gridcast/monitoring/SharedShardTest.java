@@ -209,6 +209,10 @@ class SharedShardTest {
 
     assertThat(status.listMovedGroupsWithoutData(1)).hasToString(expected);
     assertThat(status.listMovedGroupsWithoutData(0)).isEmpty();
+    assertThat(status.listMovedGroupsWithOlderCopy(1))
+        .hasSize(state == Ownership.State.FROZEN ? 1 : 0);
+    assertThat(status.listDepartedGroups(0)).containsExactly(0);
+    assertThat(status.listDepartedGroups(1)).isEmpty();
   }
 
   @Test

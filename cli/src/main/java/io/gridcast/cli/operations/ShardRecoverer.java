@@ -48,6 +48,9 @@ final class ShardRecoverer {
   /** By shard, the groups that have moved there, and of which no local replica has any rows. */
   private final Map<Integer, List<Integer>> emptiedGroups = new HashMap<>();
 
+  /** By shard, what a truncation means for the groups that have a copy in a former shard. */
+  private final Map<Integer, String> moveNotes = new HashMap<>();
+
   private String lastError = "";
 
   /** Without {@code namedShards} it covers all shards, but truncates only those of one group. */
@@ -107,6 +110,8 @@ final class ShardRecoverer {
         int shard = entry.getKey();
         // A step is printed before it is ordered, since the order's answer can be lost.
         ShardRecovery planned = wormhole.recoverShard(shard, false);
+        recordMoves(
+            shard, status.listDepartedGroups(shard), status.listMovedGroupsWithOlderCopy(shard));
         boolean isOrdered =
             planStep(shard, planned, status.listMovedGroupsWithoutData(shard), acceptsDataLoss);
         if (isOrdered && needsOrder(planned)) {
@@ -116,6 +121,23 @@ final class ShardRecoverer {
         lastError = "; " + e.getMessage(); // An election or a restart ends before the timeout.
       }
     }
+  }
+
+  /** A group whose move is undone continues from its source's copy, whose loss may be earlier. */
+  void recordMoves(int shard, List<Integer> departedGroups, List<Integer> groupsWithOlderCopy) {
+    String note = "";
+    if (!departedGroups.isEmpty()) {
+      note +=
+          "; groups=%s have moved away, and lose the same messages if their move is undone"
+              .formatted(departedGroups);
+    }
+    if (!groupsWithOlderCopy.isEmpty()) {
+      note +=
+          ("; groups=%s have rows only in a former shard, so they also lose the earlier messages"
+                  + " that its copy lacks, as after a truncation of that shard")
+              .formatted(groupsWithOlderCopy);
+    }
+    moveNotes.put(shard, note);
   }
 
   /** Takes the shard's next step, and returns whether it may be ordered. */
@@ -186,6 +208,7 @@ final class ShardRecoverer {
     return formatName(shard)
         + " "
         + describeStep(recovery)
+        + (recovery.step() == Step.TRUNCATE_LOG ? moveNotes.getOrDefault(shard, "") : "")
         + describeEmptiedGroups(shard)
         + (needsOrder(recovery) && lacksConfirmation(shard)
             ? "; that affects all those groups, and needs --shard " + shard

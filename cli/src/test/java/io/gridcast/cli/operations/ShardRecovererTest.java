@@ -33,6 +33,22 @@ class ShardRecovererTest {
   }
 
   @Test
+  void truncationNamesTheGroupsThatMayReturnToAnOlderCopy() {
+    List<String> lines = new ArrayList<>();
+    DeploymentStatus status = new DeploymentStatus(List.of(), new TreeMap<>(), List.of());
+    ShardRecoverer recoverer = new ShardRecoverer(List.of(), status, List.of(1), lines::add);
+
+    recoverer.recordMoves(1, List.of(3), List.of(5));
+    recoverer.planStep(
+        1, new ShardRecovery(Step.TRUNCATE_LOG, Map.of(0, 20L), 19, 49, 1), List.of(), true);
+
+    assertThat(lines)
+        .singleElement()
+        .asString()
+        .contains("groups=[3] have moved away", "groups=[5] have rows only in a former shard");
+  }
+
+  @Test
   void truncatesToBeforeAMoveOnlyIfItsGroupIsNamed() {
     List<String> lines = new ArrayList<>();
     ShardRecoverer recoverer =

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.TreeMap;
 
 /**
@@ -38,15 +39,43 @@ public record DeploymentStatus(
 
   /** Returns the groups that have moved to {@code shard}, and whose rows no local replica has. */
   public List<Integer> listMovedGroupsWithoutData(int shard) {
+    return listMovedGroups(move -> move.getRoutedShard() == shard && !hasGroupData(move.group()));
+  }
+
+  /** Returns the groups that have moved to {@code shard}, and whose rows only another one has. */
+  public List<Integer> listMovedGroupsWithOlderCopy(int shard) {
+    return listMovedGroups(
+        move ->
+            move.getRoutedShard() == shard
+                && hasGroupData(move.group())
+                && !hasGroupData(shard, move.group()));
+  }
+
+  /** Returns the groups that have left {@code shard}, which may still have a copy of them. */
+  public List<Integer> listDepartedGroups(int shard) {
+    return listMovedGroups(
+        move ->
+            move.getRoutedShard() != shard
+                && (move.sourceShard() == shard || hasGroupData(shard, move.group())));
+  }
+
+  private List<Integer> listMovedGroups(Predicate<GroupAssignment> condition) {
     return hosts.stream()
         .filter(host -> host.status() != null)
         .flatMap(host -> host.bundle().getPlacement().assignments().stream())
-        .filter(assignment -> assignment.isMove() && assignment.getRoutedShard() == shard)
+        .filter(assignment -> assignment.isMove() && condition.test(assignment))
         .map(GroupAssignment::group)
         .distinct()
-        .filter(group -> hosts.stream().noneMatch(host -> host.hasGroupData(group)))
         .sorted()
         .toList();
+  }
+
+  private boolean hasGroupData(int group) {
+    return hosts.stream().anyMatch(host -> host.hasGroupData(group));
+  }
+
+  private boolean hasGroupData(int shard, int group) {
+    return hosts.stream().anyMatch(host -> host.hasGroupData(shard, group));
   }
 
   public Health getHealth() {

@@ -72,9 +72,12 @@ public record HostReport(
 
   /** Returns whether one of the host's replicas claims to have rows of {@code group}. */
   boolean hasGroupData(int group) {
+    return shards.stream().anyMatch(shard -> hasGroupData(shard.id(), group));
+  }
+
+  boolean hasGroupData(int shard, int group) {
     WormholeStatus answer = status;
-    return answer != null
-        && shards.stream().anyMatch(shard -> counters.hasGroupData(answer, shard.id(), group));
+    return answer != null && counters.hasGroupData(answer, shard, group);
   }
 
   public boolean isCoordinator() {
