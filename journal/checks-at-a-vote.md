@@ -48,6 +48,7 @@ Two gaps remain. Neither was reproduced, and by reading neither changes a row wr
 | --- | --- |
 | Forged `FREEZE` and `RELEASE` under a used number; a forgery while an added group is absent | The same skipped signature, and the same fix. |
 | An accusation of flooding sustains itself | [Reproduced and fixed](bugs/fetches-prolong-accusation.md). |
+| A replayed offer of a restore stalls a move | [Reproduced and fixed](bugs/replayed-offer-stalls-move.md#the-offer-of-a-restore). |
 | Replayed exports displace the staging transfer | [Ruled out](bugs/replayed-orders-delete-moved-group.md). |
 | A slower member pays for the chunks of a large `RESULT` record, since a commit explains only 2 fetches | Not reproduced. By reading it takes over 125 fetched chunks a second, which is the whole rate of bytes that a peer serves. Retries could lower that. |
 | A group that returns with the same open compaction step gets no vote for it | [Reproduced and fixed](bugs/returning-group-stops-compacting.md). |

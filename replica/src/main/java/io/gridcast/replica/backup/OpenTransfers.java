@@ -31,6 +31,9 @@ public final class OpenTransfers {
   /** Bounds the disk space of replaced files. A longer backup continues with a newer checkpoint. */
   private static final long MAX_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** The expiry of the client's default options, with which administrators send orders. */
+  private static final long ORDER_LIFETIME_MICROS = TimeUnit.SECONDS.toMicros(10);
+
   private static final class Transfer {
     final Credential credential;
     final long openedNanos;
@@ -72,12 +75,21 @@ public final class OpenTransfers {
     for (int index = 0; index < reply.outcomes().size(); index++) {
       Operation operation = request.operations().get(index);
       if (operation.kind() == Operation.Kind.TRANSFER && reply.outcomes().get(index).succeeded()) {
-        followOrder(
-            request.credential(),
-            Decoder.decode(operation.payload(), TransferOrder::readFrom),
-            nowNanos);
+        TransferOrder order = Decoder.decode(operation.payload(), TransferOrder::readFrom);
+        if (!isRestoreBeforeReservation(order, request)) {
+          followOrder(request.credential(), order, nowNanos);
+        }
       }
     }
+  }
+
+  /** Such an offer was meant for the move's source, and a hostile member has replayed it here. */
+  private boolean isRestoreBeforeReservation(TransferOrder order, Request request) {
+    long reservedMicros = executor.getOwnership().getReservedMicros();
+    return order.snapshot() != null
+        && order.moveId() == 0
+        && reservedMicros != 0
+        && request.expiryMicros() < reservedMicros + ORDER_LIFETIME_MICROS;
   }
 
   /** Takes a committed checkpoint whose root this replica has computed too, and still holds. */

@@ -22,6 +22,9 @@ public final class OwnershipState {
   /** The id of the group's committed assignment if this shard is its target, or else 0. */
   private long targetedMoveId;
 
+  /** When this replica applied the group's last reservation, or 0. It is not replicated. */
+  private long reservedMicros;
+
   OwnershipState(RowStore store) {
     this.store = store;
   }
@@ -37,6 +40,10 @@ public final class OwnershipState {
 
   public boolean isAbsent() {
     return ownership.state() == Ownership.State.ABSENT;
+  }
+
+  public long getReservedMicros() {
+    return reservedMicros;
   }
 
   /** Returns the move whose snapshot the group awaits, 0 for a restore, or -1 if it takes none. */
@@ -94,6 +101,7 @@ public final class OwnershipState {
     long id = assignment.id();
     boolean isTarget = assignment.targetShard() == shard;
     if (isAbsent() && isTarget && id > ownership.moveId()) {
+      reservedMicros = assignment.isMove() ? nowMicros : 0;
       writeValue(
           new Ownership(
               assignment.isMove() ? Ownership.State.RESERVED : Ownership.State.SERVING, id));
