@@ -812,6 +812,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A disk counted as full for 30 s after it had inodes again](bugs/free-inodes-are-noticed-late.md)
 - [Exits on a disk with a few free inodes counted as crashes](bugs/last-inodes-make-suspects.md)
 - [An unreadable replica directory counted as absent](bugs/unreadable-directory-counts-as-absent.md)
+- [After a forced start, a restore can count one cell twice](bugs/forced-start-counts-cell-twice.md)
 - [A truncation printed too late a time of loss for a moved group](bugs/truncation-understates-loss-of-moved-group.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
 - [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)

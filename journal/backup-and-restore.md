@@ -37,6 +37,10 @@ The figures are for 4.8 GB, with 7 hosts on one disk and a load average of 27 to
 The check before a repeated backup compared only history ids. A truncation or a rollback of the hosts keeps the history, so the next scheduled backup deleted the files
 that still held the lost entries. A reviewer (a model) found it by reading. A backup is now also refused after a new fork below the earlier backup's last index.
 
+## A lead on counting cells
+
+An added group's history from before a forced cold start counts as a second cell: [reproduced, and open](bugs/forced-start-counts-cell-twice.md).
+
 ## Rules in detail
 
 ### How it works

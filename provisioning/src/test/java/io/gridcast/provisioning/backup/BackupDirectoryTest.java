@@ -30,6 +30,7 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableWriter;
 import io.gridcast.storage.table.ValueReference;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -249,6 +250,13 @@ class BackupDirectoryTest {
   void historyBeforeARestoreCountsAsNoCell() throws IOException {
     GroupOrigin restored = GroupOrigin.INITIAL.withEarlierHistory(new HistoryId(2));
     assertRetiresNoCell(writeBackupOfThreeCells(restored, 1, 1, 3, 2));
+  }
+
+  /** Groups 2 and 3 are in one cell, whose forced start lay between their partial backups. */
+  @Test
+  @ExpectedFailure("forced-start-counts-cell-twice")
+  void historyBeforeAForcedStartCountsAsNoCell() throws IOException {
+    assertRetiresNoCell(writeBackupOfThreeCells(GroupOrigin.INITIAL, 1, 1, 3, 2));
   }
 
   /** With this bundle, an attempt to retire a cell throws before it uses the network. */
