@@ -63,10 +63,14 @@ public record GroupOrigin(
 
   /** Returns the group's epoch in a shard whose own is {@code shardEpochMicros}. */
   public long getGroupEpochMicros(long shardEpochMicros) {
-    boolean hasOwnEpoch = forks.size() > 1 && forks.get(forks.size() - 2).equals(getArrival());
-    return hasOwnEpoch && shardEpochMicros < getArrival().startMicros()
+    return hasOwnEpoch() && shardEpochMicros < getArrival().startMicros()
         ? epochMicros
         : Math.max(shardEpochMicros, epochMicros);
+  }
+
+  /** See {@link #withOwnEpoch}. */
+  public boolean hasOwnEpoch() {
+    return forks.size() > 1 && forks.get(forks.size() - 2).equals(getArrival());
   }
 
   /**

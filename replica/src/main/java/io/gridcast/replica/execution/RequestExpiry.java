@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.Expiry;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Request;
 import io.gridcast.storage.RowStore;
 
@@ -10,8 +11,7 @@ final class RequestExpiry {
   private RequestExpiry() {}
 
   /**
-   * A rollback under wall clocks that are behind begins an epoch before those that it withdraws. A
-   * client of release 0.4.0 may name a shard's epoch from before the group's arrival.
+   * A rollback under wall clocks that are behind begins an epoch before those that it withdraws.
    */
   static boolean hasPassed(
       Request request, long nowMicros, long epochMicros, RowStore store, boolean hasRevisedRules) {
@@ -19,6 +19,11 @@ final class RequestExpiry {
         || (hasRevisedRules
             && request.expiryMicros() != Transaction.NO_EXPIRY
             && request.epochMicros() > epochMicros
-            && request.epochMicros() > AdoptedRows.readOrigin(store).getArrival().startMicros());
+            && !mayBeShardEpoch(request.epochMicros(), AdoptedRows.readOrigin(store)));
+  }
+
+  /** A client of release 0.4.0 names the shard's epoch, also if the group has kept its own. */
+  private static boolean mayBeShardEpoch(long epochMicros, GroupOrigin origin) {
+    return origin.hasOwnEpoch() && epochMicros <= origin.getArrival().startMicros();
   }
 }

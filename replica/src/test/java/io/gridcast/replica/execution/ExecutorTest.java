@@ -31,6 +31,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
@@ -175,6 +176,27 @@ class ExecutorTest {
     executor.resumeFrom(0, requestEpochMicros, GroupLimits.DEFAULT);
 
     assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.APPLIED);
+  }
+
+  @Test
+  void expiresRequestOfAWithdrawnEpochAfterAMove() {
+    assertWithdrawnEpochExpires(
+        GroupOrigin.INITIAL.enterShard(List.of(), new Fork(0, 900), 0, 0, 500));
+  }
+
+  @Test
+  @ExpectedFailure("withdrawn-command-replays-after-rollback")
+  void expiresRequestOfAWithdrawnEpochAfterAMoveIntoAShardOfAnotherEpoch() {
+    assertWithdrawnEpochExpires(
+        GroupOrigin.INITIAL.enterShard(List.of(), new Fork(0, 900), 0, 0, 100).withOwnEpoch());
+  }
+
+  private void assertWithdrawnEpochExpires(GroupOrigin origin) {
+    store.put(StateKeys.ORIGIN, origin.encode());
+    executor.resumeFrom(0, 500, GroupLimits.DEFAULT);
+    requestEpochMicros = 700;
+
+    assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.EXPIRED);
   }
 
   @Test
