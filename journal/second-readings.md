@@ -54,6 +54,38 @@ The simulator's application calls neither `getRollbackMicros` nor `keepEffectsOn
 **Not covered.** From reading, no test in the build notices if `FleetSubscription` gives its probes no pings. Only the script `fixes-of-clients/unreachable-comes-late` does.
 Nor does one notice if `ImageRules` omits `WrappedRowCalls`, which `SerializedRandomTest` calls itself.
 
+## The last batch
+
+Another reader took the changes since 5c851b4c, and earlier ones that nobody had read. It ran no real cell, so its verdicts on process tests, scripts and the audit come from reading.
+
+| test or checker | verdict |
+| --- | --- |
+| `resumesOnceBothShardsHaveActivatedAVersion` | **It required the open bug:** that no shard serves, where the expected failure requires one. It now requires only that the target does not. Its former order, target first, is a passing test of its own. |
+| `faultPulseCountsBeforeTheGatewaysConnectionHasSettled` | **Weaker:** a shared helper had split the pulse into two updates. It is one record again. The feeder's other tests keep their assertions, and the repeated command is intended. |
+| The audit's `readCommands` | **Too lax:** it accepted a jump of the numbers after any outage. `NUMBER_JUMP` now allows one only after a forced start. That check has not run. |
+| `run-upgrade` | Accepted. A group's exemption ends once it is seen to activate, which it must, and a power failure follows without it. |
+| `RestoredNumbersTest` | Its expected failure has only a new name. `ForcedStartScenarioTest` and `RollbackTimeTest` together cover the forced start. |
+| The 3 removed expected failures | `InitialImagesTest` only lost the annotation. The others are stricter: the move must complete, and the generators' values are compared. |
+| `KeyRotationIT` | Stricter: the client that a forced finish locks out must be revoked. |
+| `StreamInterfacesTest`, `ExecutorTest`, `OwnershipStateTest`, `SimulatedHost`, `Scenario`, `numbers-repeat-after-truncation`, the scripts' `cell.py` and `scenario.py` | They gain a helper or a parameter, whose default is the old value. |
+| `BackupIT` | Accepted. It drops a refused update before the restore, which needs groups that were never written. The same refusal is still required after it. |
+| `FileTamperingTest` | Stricter: it always checks one sealed file's owner. |
+| The simulator's operator | Accepted. It pins only at the answer for which the runbook says so, and durability and convergence are still required. It would hide a wrong `IMPOSSIBLE` that any new pin ends. |
+| The time of an epoch | Accepted, with the same limits. While no host knows the time, it checks the coordinator's clock, so it would miss a first view that is dated too early by a correct clock. |
+| The history check's rules above | Both are stricter. `list_fallback_times` gives the expected times for 5 samples in the command's format. It does not exempt a moved group for its former shard's fallbacks, which errs on the strict side. |
+
+The tests of four fixes had never been seen to fail:
+
+| fix | mutation | fails |
+| --- | --- | --- |
+| 6fb8becd | The old query has bases, or the new query has its code; the client has no fallback | `RestoredNumbersTest`; `HistoryReadTest` |
+| 9a45709b | An added cell ignores the selected image, or lacks the later ones; the bundle's image is not checked | `InitialImagesTest` |
+| | `format` omits the check; it ignores `--image` | `GridcastCommandTest`; **only its new assertion** |
+| 145681f0 | No count is recorded, or `init` compares with its own inventory; the keys are not checked | `ClientListTest`; `CellPlacementsTest` |
+| 159ae782 | Silent hosts count; a silent host's address needs a quorum of answers | `CellPlacementsTest`; **only its new case** |
+
+**Not covered.** From reading, only scripts notice if `InitCommand` omits `checkQuorumKeepsAddresses`, `checkKeysBeforeAddressChange` or `selectAddedCellImage`. The unit tests call what lies beneath.
+
 ## Replacements for older scripts
 
 These 27 reproductions of bugs of 0.2.0 gave no valid verdict on 0.4.0. Each test was read against its bug. A star means that it also failed with the fix removed.

@@ -85,6 +85,11 @@ class GridcastCommandTest {
     assertThat(outcome.exitCode()).isEqualTo(GridcastCommand.EXIT_ERROR);
     assertThat(outcome.errors()).contains("--image", laterImage.toString());
     assertThat(host.getWormholeDataDirectory()).doesNotExist();
+
+    outcome = runCommand("format --dir " + host.directory() + " --image " + laterImage);
+
+    assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
+    assertThat(HostBundle.open(host.directory()).image()).isEqualTo(laterImage);
   }
 
   /** A host of the added cell needs 11 ports for its 5 shards, and one of the first cell 3. */

@@ -186,7 +186,9 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
   @Test
   void resumesOnceBothShardsHaveActivatedAVersion() {
     GroupMove move = activateVersionAt(GroupMove.Step.FREEZING, 0);
-    assertThat(countServingShards()).as("shards that take rows of a later version").isZero();
+    assertThat(scenario.cell.getShard(1).getReplicas())
+        .as("the target must not run rows of a later version")
+        .noneMatch(replica -> replica.servesGroup(scenario.group.getId()));
 
     activatePinnedVersion(1);
 

@@ -91,6 +91,7 @@ public final class CommandScenario {
     int initialHistoryNumber = load.readHistoryNumber();
     int initialInvalidationCount = load.getInvalidationCount();
     int initialWithdrawnCount = withdrawn.size();
+    int initialBaseCount = history.listNumberBases().size();
     List<Runnable> heldReports = load.takeHeldReports();
     applyOutage(outage);
     load.sendCommands(2 * PHASE_COMMAND_COUNT, TIMEOUT); // These may reuse held reports' numbers.
@@ -101,6 +102,9 @@ public final class CommandScenario {
         && (load.readHistoryNumber() != initialHistoryNumber
             || load.getInvalidationCount() != initialInvalidationCount)) {
       violations.add("FALSE_INVALIDATION after a restart");
+    }
+    if (outage != Outage.FORCED_START && history.listNumberBases().size() > initialBaseCount) {
+      violations.add("NUMBER_JUMP after outage=" + outage + " bases=" + history.listNumberBases());
     }
     System.out.printf(
         "outage=%s commands=%d withdrawn=%d held_reports=%d violations=%d%n",

@@ -202,11 +202,14 @@ class FeederExtensionTest {
 
   @Test
   void faultPulseCountsBeforeTheGatewaysConnectionHasSettled() {
-    connectGateway(
-        Evidence.REPORT,
+    GatewayLeaseState lease = connectGateway(List.of());
+    List<PointUpdate> pulse =
         Stream.of(1, 0)
             .map(value -> new PointUpdate(FAULT_SIGNAL, value).withType(PointType.SINGLE))
-            .toList());
+            .toList();
+
+    // Both values are in one record, so the stored signal is 0 before and after the update.
+    appendRecord(lease, 0, new ConnectionRecord.Values(Evidence.REPORT, false, pulse));
 
     assertRefused("locked out", BREAKER.createCommand(7, ON));
     group.advanceTime(Duration.ofSeconds(6));
@@ -220,7 +223,6 @@ class FeederExtensionTest {
   private GatewayLeaseState loseGatewayAfterFault(int durationSeconds) {
     GatewayLeaseState lease =
         connectGateway(
-            Evidence.INTERROGATION,
             List.of(
                 new PointUpdate(BREAKER.position(), ON),
                 new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
@@ -233,13 +235,15 @@ class FeederExtensionTest {
     return lease;
   }
 
-  private GatewayLeaseState connectGateway(Evidence evidence, List<PointUpdate> values) {
+  private GatewayLeaseState connectGateway(List<PointUpdate> values) {
     GatewayLeaseState lease =
         group.submitUpdate(
             SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 1));
     for (int index = 0; index < values.size(); index++) {
       appendRecord(
-          lease, index, new ConnectionRecord.Values(evidence, false, List.of(values.get(index))));
+          lease,
+          index,
+          new ConnectionRecord.Values(Evidence.INTERROGATION, false, List.of(values.get(index))));
     }
     return lease;
   }

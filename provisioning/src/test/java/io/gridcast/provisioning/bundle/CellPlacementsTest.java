@@ -1,6 +1,7 @@
 package io.gridcast.provisioning.bundle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.protocol.GroupAssignment;
@@ -255,20 +256,35 @@ class CellPlacementsTest {
 
   @Test
   void addressChangeCountsOnlyHostsThatListenAtTheirAddress() throws IOException {
+    Placement running = changePortsWithoutRestart(3);
+    List<InetSocketAddress> hosts = running.hosts();
+
+    placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 0));
+
+    assertThatThrownBy(() -> placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 3)))
+        .hasMessageContaining("hostCount=3");
+  }
+
+  @Test
+  void addressOfASilentHostCanChangeWithoutAQuorumOfAnswers() throws IOException {
+    Placement running = changePortsWithoutRestart(4);
+
+    assertThatCode(
+            () -> placements.checkQuorumKeepsAddresses(running, changeAddress(running.hosts(), 0)))
+        .doesNotThrowAnyException();
+  }
+
+  /** Returns the running placement, at whose first {@code hostCount} addresses no host listens. */
+  private Placement changePortsWithoutRestart(int hostCount) throws IOException {
     List<InetSocketAddress> hosts = new ArrayList<>(replicas.placement.hosts());
-    for (int slot = 0; slot < 3; slot++) { // These hosts have not been restarted.
+    for (int slot = 0; slot < hostCount; slot++) {
       hosts.set(
           slot, InetSocketAddress.createUnresolved(hosts.get(slot).getHostString(), BASE_PORT + 8));
     }
     replicas.placement = replicas.placement.withHosts(hosts).signVersion(authority, 2);
     placements.fetchPlacement();
     placements = new CellPlacements(Deployment.open(directory), 0);
-    Placement running = placements.fetchPlacement();
-
-    placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 0));
-
-    assertThatThrownBy(() -> placements.checkQuorumKeepsAddresses(running, changeAddress(hosts, 3)))
-        .hasMessageContaining("hostCount=3");
+    return placements.fetchPlacement();
   }
 
   @Test
