@@ -14,6 +14,6 @@ Each call compares its own epoch with that row, so a replayed call gets the numb
 **Cost.** One row. Those numbers have 16 digits after any cold start that begins an epoch, also if nothing was lost. A client of 0.4.0 [gets the history's counts instead](released-client-omits-alarms-after-epoch.md).
 
 **Not covered.** A format without a restore, a truncation to before the group's first view, and a rollback to before the activation of this release or into the pause of a move.
-The state that remains has no record of an earlier epoch then.
+The state that remains has no record of an earlier epoch then. An added group [is covered](restore-repeats-numbers-of-added-group.md) in the first two cases.
 
 **Tests.** `RollbackTimeTest`, and `RestoredNumbersTest.truncationRepeatsNoTagOrOccurrence`.

@@ -31,7 +31,8 @@ public interface StateReader {
   /**
    * Returns the agreed time at which this group was last restored from a backup, truncated or
    * started by force, or 0 if it never was. Each resets the state's counters, so add this to a
-   * number that must not repeat.
+   * number that must not repeat. An added group starts with the time at which it began empty, and
+   * so does a moved group after a format, since either may have had an earlier state.
    */
   default long getRestoreMicros() {
     return 0;

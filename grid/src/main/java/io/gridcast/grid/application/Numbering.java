@@ -19,8 +19,8 @@ final class Numbering {
   }
 
   /**
-   * A command's base rises only at a restore, a truncation or a forced start, so it outlasts a
-   * power failure.
+   * A command's base rises only at a restore, a truncation, a forced start or the group's addition,
+   * so it outlasts a power failure.
    */
   static long createCommandNumber(long count, StateReader state) {
     return state.getRestoreMicros() / BASE_STEP * BASE_STEP + count;

@@ -60,7 +60,7 @@ public record Command(
    * Confirms that a command is in the substation's outbox.
    *
    * @param commandNumber counts the accepted commands to the substation, from 1. It jumps after a
-   *     restore, a truncation or a forced start.
+   *     restore, a truncation or a forced start, and begins with such a jump in an added group.
    * @param checksum the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0. It is not
    *     encoded: the sender adds it.
    */

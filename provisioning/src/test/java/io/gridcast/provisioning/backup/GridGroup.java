@@ -39,6 +39,13 @@ final class GridGroup implements Executor.Listener {
     executor.setRevisedRules(true);
   }
 
+  /** Returns a group that a placement with its assignment founds at {@code startMicros}. */
+  static GridGroup createAdded(long startMicros) {
+    GridGroup group = new GridGroup(startMicros);
+    group.executor.getAdoptionState().recordFounding(startMicros);
+    return group;
+  }
+
   SnapshotValidator.Rows getRows() {
     return (fromKey, toKey, action) ->
         store

@@ -198,6 +198,9 @@ public final class GroupAdopter {
     }
     if (assignment != null) {
       executor.applyAssignment(entry, assignment, context.getShard().getSettings().shard());
+      if (wasAbsent && ownership.isServing()) {
+        executor.getAdoptionState().recordFounding(entry.timestampMicros());
+      }
     }
     // A restart from an earlier checkpoint would delete the staged files as unknown ones.
     reservationIndex = wasAbsent ? entry.index() : reservationIndex;

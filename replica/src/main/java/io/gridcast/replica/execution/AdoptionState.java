@@ -120,6 +120,21 @@ public final class AdoptionState {
     store.put(StateKeys.ACTIVATION, new Encoder(Long.BYTES).putLong(timestampMicros).toBytes());
   }
 
+  /**
+   * Stores when an added or moved group began empty, as the base of its numbers. A format or a
+   * rollback may have erased an earlier state of that group, and no remaining row would show it.
+   */
+  public void recordFounding(long timestampMicros) {
+    if (hasRevisedRules()) {
+      store.put(StateKeys.FOUNDING, new Encoder(Long.BYTES).putLong(timestampMicros).toBytes());
+    }
+  }
+
+  /** Returns the time in the row of {@link #recordFounding}, or 0 if {@code row} is null. */
+  static long decodeFoundingMicros(byte @Nullable [] row) {
+    return row == null ? 0 : Decoder.decode(row, Decoder::getLong);
+  }
+
   /** See {@link io.gridcast.api.StateReader#getRollbackMicros}. */
   void recordEndOfEpoch(long epochMicros, LogEntry.ViewCommitted change) {
     if (epochMicros == 0) {

@@ -133,8 +133,11 @@ final class BufferedTransaction implements Transaction {
     checkLimits();
     try {
       byte[] row = store.get(StateKeys.ORIGIN);
+      long restoreMicros =
+          row == null ? 0 : Decoder.decode(row, GroupOrigin::readFrom).getRestoreMicros();
+      long foundingMicros = AdoptionState.decodeFoundingMicros(store.get(StateKeys.FOUNDING));
       return Math.max(
-          row == null ? 0 : Decoder.decode(row, GroupOrigin::readFrom).getRestoreMicros(),
+          Math.max(restoreMicros, foundingMicros),
           Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS))
               .getLastMicros(origin.epochMicros()));
     } catch (RuntimeException e) {

@@ -62,6 +62,7 @@ public final class RowServer {
   private byte @Nullable [] readValue(byte[] key) {
     if (Arrays.equals(key, StateKeys.ORIGIN)
         || Arrays.equals(key, StateKeys.FIRST_EPOCH)
+        || Arrays.equals(key, StateKeys.FOUNDING)
         || Arrays.equals(key, StateKeys.TRUNCATIONS)) {
       return store.get(key);
     }

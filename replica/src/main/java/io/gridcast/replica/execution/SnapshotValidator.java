@@ -68,6 +68,8 @@ public final class SnapshotValidator {
     for (long timeMicros : Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS)).timesMicros()) {
       checkCounter("truncationMicros", timeMicros);
     }
+    checkCounter(
+        "foundingMicros", AdoptionState.decodeFoundingMicros(store.get(StateKeys.FOUNDING)));
     checkClients();
     checkUsages();
     checkTimers();

@@ -40,6 +40,9 @@ final class StateKeys {
   /** See {@link Truncations}. Absent until the first under the revised rules. */
   static final byte[] TRUNCATIONS = {14, 4};
 
+  /** See {@link AdoptionState#recordFounding}. Absent if the group began without an assignment. */
+  static final byte[] FOUNDING = {14, 5};
+
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {

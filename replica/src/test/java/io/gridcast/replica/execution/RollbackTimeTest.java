@@ -96,6 +96,29 @@ class RollbackTimeTest {
     assertThat(readRestoreMicros(truncateLog())).isZero();
   }
 
+  @Test
+  void restoreTimeIsTheFoundingUntilATruncation() {
+    long epochMicros = beginEpoch();
+    long foundingMicros = fixture.nowMicros;
+    fixture.executor.getAdoptionState().recordFounding(foundingMicros);
+
+    assertThat(readRollbackMicros()).isEqualTo(foundingMicros);
+    assertThat(readRestoreMicros(epochMicros)).isEqualTo(foundingMicros);
+    assertThat(readRestoreMicros(beginEpoch())).isEqualTo(foundingMicros);
+    long truncationMicros = truncateLog();
+    assertThat(readRestoreMicros(truncationMicros)).isEqualTo(truncationMicros);
+  }
+
+  @Test
+  void ignoresAFoundingThatTheOldRulesHaveApplied() {
+    long epochMicros = beginEpoch();
+    fixture.executor.setRevisedRules(false);
+    fixture.executor.getAdoptionState().recordFounding(fixture.nowMicros);
+    fixture.executor.setRevisedRules(true);
+
+    assertThat(readRestoreMicros(epochMicros)).isZero();
+  }
+
   /** The epoch of a cold start precedes its first record. */
   private long beginEpoch() {
     fixture.nowMicros += 5_000_000;
