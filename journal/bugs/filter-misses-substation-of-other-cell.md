@@ -11,6 +11,6 @@ which names those groups and has the first as its `group`.
 
 **Rejected.** Ending the subscription. The console cannot tell this case from a substation that has yet to be added, and the manual promises to follow that one.
 
-**Cost.** One query for each such substation, and a `failure` also for one that is added to a followed group later. `watch` keeps running after it.
+**Cost.** [A repeated query](filter-misses-reassigned-substation.md) for each such substation, and a `failure` also for one that is added to a followed group later. `watch` keeps running after it.
 
 **Tests.** `AssignedSubstationTest.filterReportsASubstationThatMayBeInACellThatTheBundleLacks` failed before. The script is `clients/filter-misses-substation-of-other-cell`.

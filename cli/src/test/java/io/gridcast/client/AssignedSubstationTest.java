@@ -165,17 +165,10 @@ class AssignedSubstationTest extends FleetFixture {
   @CsvSource({"4,false,true", "4,true,false", "2,false,false"})
   void filterReportsASubstationThatMayBeInACellThatTheBundleLacks(
       int groupCount, boolean isInDefaultGroup, boolean isReported) throws Exception {
-    runInGroup(
-        () -> {
-          group.placement =
-              group
-                  .placement
-                  .withGroupCount(groupCount)
-                  .signVersion(group.wormhole, group.placement.version() + 1);
-          if (isInDefaultGroup) {
-            group.application = operation -> new Outcome(true, new byte[1]);
-          }
-        });
+    setGroupCount(groupCount);
+    if (isInDefaultGroup) {
+      runInGroup(() -> group.application = operation -> new Outcome(true, new byte[1]));
+    }
     SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
 
     Subscription subscription = followAlarms(groups, FleetCursor.START);
@@ -187,6 +180,25 @@ class AssignedSubstationTest extends FleetFixture {
     assertThat(events.poll(1, TimeUnit.SECONDS)).isNull();
     assertThat(waitForEvent(0)).isInstanceOf(FleetEvent.Change.class);
     assertThat(subscription.getTermination()).isNotDone();
+  }
+
+  @Test
+  void filterReportsASubstationThatLeavesItsDefaultGroup() throws Exception {
+    setGroupCount(4);
+    AtomicInteger queryCount = new AtomicInteger();
+    Outcome absence = new Outcome(false, "it is not provisioned here".getBytes(UTF_8));
+    runInGroup(
+        () ->
+            group.application =
+                operation ->
+                    queryCount.incrementAndGet() == 1 ? new Outcome(true, new byte[1]) : absence);
+    SubstationGroups groups = new SubstationGroups(fleetBundle).fetchAssignments(FETCH_TIMEOUT);
+
+    followAlarms(groups, FleetCursor.START);
+
+    assertThat(takeElement(events))
+        .matches(event -> event instanceof FleetEvent.Failure && event.group() == 2);
+    assertThat(queryCount).hasValue(2);
   }
 
   @Test
@@ -377,6 +389,16 @@ class AssignedSubstationTest extends FleetFixture {
     request.setDoOutput(true);
     request.getOutputStream().write("{\"point\": 1, \"value\": \"on\"}".getBytes(UTF_8));
     return request.getResponseCode();
+  }
+
+  private void setGroupCount(int groupCount) {
+    runInGroup(
+        () ->
+            group.placement =
+                group
+                    .placement
+                    .withGroupCount(groupCount)
+                    .signVersion(group.wormhole, group.placement.version() + 1));
   }
 
   private Subscription followAlarms(SubstationGroups groups, FleetCursor start) {

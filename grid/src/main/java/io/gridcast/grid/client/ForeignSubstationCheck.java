@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * cell lists such an assignment, so the evidence is that the default group lacks the substation.
  */
 final class ForeignSubstationCheck {
-  private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MIN_INTERVAL_SECONDS = 5;
 
   private record Probe(CompletableFuture<Boolean> isAbsent, long sentAtNanos) {}
 
   private final GroupSelector selector;
   private final Map<Integer, Probe> probes = new HashMap<>();
-  private final Set<Integer> answeredSubstations = new HashSet<>();
+  private final Set<Integer> reportedSubstations = new HashSet<>();
 
   ForeignSubstationCheck(GroupSelector selector) {
     this.selector = selector;
@@ -39,16 +39,20 @@ final class ForeignSubstationCheck {
     SubstationGroups assignments = selector.assignments();
     List<Integer> substations =
         selector.substations().stream()
-            .filter(each -> !assignments.isAssigned(each) && !answeredSubstations.contains(each))
+            .filter(each -> !assignments.isAssigned(each) && !reportedSubstations.contains(each))
             .toList();
     List<Integer> groups = substations.isEmpty() ? List.of() : assignments.listForeignGroups();
     if (groups.isEmpty()) {
       return List.of();
     }
+    // That is at most one query a second, on average.
+    long intervalNanos =
+        TimeUnit.SECONDS.toNanos(Math.max(MIN_INTERVAL_SECONDS, substations.size()));
     List<FleetEvent.Failure> failures = new ArrayList<>();
     for (int substation : substations) {
       GridClient grid = clients.apply(assignments.getGroup(substation));
-      if (grid != null && pollAbsence(grid, substation)) {
+      if (grid != null && pollAbsence(grid, substation, intervalNanos)) {
+        reportedSubstations.add(substation);
         String reason =
             "substation-%s is not in its default group, and may be in one of groups=%s, which the bundle lacks"
                 .formatted(substation, groups);
@@ -58,16 +62,18 @@ final class ForeignSubstationCheck {
     return failures;
   }
 
-  private boolean pollAbsence(GridClient grid, int substation) {
+  /** Any other outcome is asked for again, since a substation can leave its default group. */
+  private boolean pollAbsence(GridClient grid, int substation, long intervalNanos) {
     Probe probe = probes.get(substation);
+    if (probe != null && probe.isAbsent().getNow(false)) {
+      return true;
+    }
     long nowNanos = BootClock.getNanos();
     if (probe == null
-        || (probe.isAbsent().isCompletedExceptionally()
-            && nowNanos - probe.sentAtNanos() >= RETRY_INTERVAL_NANOS)) {
-      probes.put(substation, new Probe(grid.probeAbsence(substation), nowNanos));
-    } else if (probe.isAbsent().isDone() && !probe.isAbsent().isCompletedExceptionally()) {
-      answeredSubstations.add(substation);
-      return probe.isAbsent().join();
+        || (probe.isAbsent().isDone() && nowNanos - probe.sentAtNanos() >= intervalNanos)) {
+      CompletableFuture<Boolean> isAbsent =
+          grid.probeAbsence(substation).exceptionally(failure -> false);
+      probes.put(substation, new Probe(isAbsent, nowNanos));
     }
     return false;
   }
