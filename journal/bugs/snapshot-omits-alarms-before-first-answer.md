@@ -1,6 +1,6 @@
 # A snapshot omits the alarms before a group's first answer
 
-Found by an independent tester (a model), in a check of [the fix for unlisted points](resumed-snapshot-omits-alarms.md). Fixed for a running follower, and **open** for one that restarts before that answer.
+Found by an independent tester (a model), in a check of [the fix for unlisted points](resumed-snapshot-omits-alarms.md). Fixed for a running follower, and for one that restarts after `unreachable`. It is **open** for a cursor that has neither a position nor an outage of the group.
 
 **Symptom.** `watch --snapshot` started while its group was down. A point tripped and reset before the follower's first answer. It printed the point's state, and neither alarm nor a `gap`.
 
@@ -8,11 +8,15 @@ Found by an independent tester (a model), in a check of [the fix for unlisted po
 
 **Fix.** `StartLocator` now finds the subscription's start for a snapshot too. The updates that the snapshot includes are dropped as before.
 
-**Cost.** A snapshot begins after that search, which takes a few round trips.
+**Fix for a restart.** A cursor lists the unreachable groups. One of those that has no position starts with a `gap`, which ends at the new subscription's start. A restart among healthy groups has none.
+
+**Cost.** A snapshot begins after that search, which takes a few round trips. The gap counts all earlier events, also if none was an alarm.
 
 **Tried for the restart, and not kept.** Starting such a group with a `gap`, as without a snapshot, passes the test below. But any restart before all groups have started then reports a gap of all earlier events,
 also when nothing was missed. `FleetIT` requires that such restarts have none, as in release 0.4.0. An exact answer needs the start time in the cursor, which is a new format,
 and [a group that never answered has given no agreed time](resume-loses-alarms-of-omitted-group.md).
 
-**Tests.** `LapsedSnapshotTest.alarmBeforeTheFirstAnswerPrecedesTheSnapshot` failed before. `groupThatTheCursorLacksHasAGapBeforeItsSnapshot` is expected to fail.
-The script `clients/snapshot-omits-alarms-before-first-answer` has one running follower and two that resume, so it still exits with 1.
+**Rejected**, by reading. Starting at the oldest event would repeat the alarms from before the first subscription, and read the whole stream. The other groups' positions advance, so they do not date the start.
+
+**Tests.** `LapsedSnapshotTest.alarmBeforeTheFirstAnswerPrecedesTheSnapshot` and `groupThatWasUnreachableBeforeItsFirstAnswerResumesWithAGap` failed before. `groupThatTheCursorLacksHasAGapBeforeItsSnapshot` is expected to fail.
+The script `clients/snapshot-omits-alarms-before-first-answer` has one running follower and two that resume. That over HTTP has an id from before `unreachable`, so it still exits with 1.

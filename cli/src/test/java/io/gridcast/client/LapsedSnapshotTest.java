@@ -83,6 +83,29 @@ class LapsedSnapshotTest extends FleetFixture {
   }
 
   @Test
+  void groupThatWasUnreachableBeforeItsFirstAnswerResumesWithAGap() throws Exception {
+    runInGroup(() -> group.isCommitting = false);
+    BlockingQueue<FleetCursor> outageCursors = new LinkedBlockingQueue<>();
+    Subscription first =
+        createFleet(bundle)
+            .subscribe(
+                FleetSelection.SNAPSHOT_AND_CHANGES,
+                FleetCursor.START,
+                (event, cursor) -> outageCursors.add(cursor));
+    FleetCursor saved = FleetCursor.parse(takeElement(outageCursors).toString());
+    first.close();
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));
+    Thread.sleep(500);
+
+    createFleet(bundle).subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, saved, this::addLine);
+    Thread.sleep(500);
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 0).withAlarm(true));
+    runInGroup(() -> group.isCommitting = true);
+
+    expectLines("gap", "change", "1 not_topical", "2 not_topical", "end");
+  }
+
+  @Test
   @ExpectedFailure("snapshot-omits-alarms-before-first-answer")
   void groupThatTheCursorLacksHasAGapBeforeItsSnapshot() throws Exception {
     emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));

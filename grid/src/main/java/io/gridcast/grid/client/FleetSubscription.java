@@ -126,7 +126,10 @@ final class FleetSubscription implements Subscription {
     followAssignments(); // It reports the groups that are not allowed.
   }
 
-  /** {@code first} applies unless the selection has a snapshot, or starts at the oldest event. */
+  /**
+   * {@code first} applies unless the selection starts at the oldest event. With a snapshot, it only
+   * gives the gap of an outage that the cursor has recorded.
+   */
   private GroupFollower addGroup(int group, GroupFollower.Start first) {
     GridClient grid = fleet.connectGroup(group);
     GroupClient client = grid.getGroupClient();
@@ -136,7 +139,10 @@ final class FleetSubscription implements Subscription {
     members.put(group, new Member(grid, new Reachability(client, deadlineNanos), probe, pings));
     resetRevocationCheck(group);
     followedGroups.add(group);
-    GroupFollower.Start unlessOldest = selection.hasSnapshot() ? GroupFollower.Start.NOW : first;
+    boolean resumesOutage =
+        first == GroupFollower.Start.NOW_WITH_GAP && cursor.isUnreachable(group);
+    GroupFollower.Start unlessOldest =
+        selection.hasSnapshot() && !resumesOutage ? GroupFollower.Start.NOW : first;
     return new GroupFollower(
         this,
         client,

@@ -62,7 +62,9 @@ final class GroupFollower implements EventListener {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Either outcome subscribes.
   void startFollowing() {
-    if (position == null && first == Start.NOW) {
+    // With a snapshot, a gap ends at the subscription's start, so the later alarms are delivered.
+    if (position == null
+        && (first == Start.NOW || (first == Start.NOW_WITH_GAP && selection.hasSnapshot()))) {
       new StartLocator(client, selection.stream(), getFilter(), owner.getSubscribedAtNanos())
           .locateStart()
           .whenComplete(
