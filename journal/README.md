@@ -729,6 +729,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [After a restore, an executed command was reported as expired](bugs/restore-reports-executed-as-expired.md)
 - [After a restore, the lost connection had the cause `lease_expired`](bugs/restore-reports-lease-expired.md)
 - [A filter on a substation of another cell followed the wrong group in silence](bugs/filter-misses-substation-of-other-cell.md)
+- [A running filter missed the reassignment of its substation to another cell](bugs/filter-misses-reassigned-substation.md)
+- [Behind a backlog on a slow link, an outage is reported late](bugs/backlog-delays-unreachable.md)
 - [`--point 501,502` selected nothing, in silence](bugs/point-filter-list-matches-nothing.md)
 - [`serve` gave the administrator an alarm stream without alarms](bugs/administrator-alarm-stream-is-silent.md)
 - [A group's own backlog still made it unreachable at 512 kbit/s](bugs/own-backlog-reports-false-unreachable.md)

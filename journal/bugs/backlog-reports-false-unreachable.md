@@ -10,7 +10,7 @@ Found by an independent tester (a model). Caused or made worse by [ignoring old 
 no stream frame of the group has arrived for 1.5 s, or 3 members have answered a status check that was sent 1 s after the request, without a reply before it. Each link is FIFO, so a backlog delays that proof and cannot cause it.
 The 3 members that serve a backlog answer such checks, also under release 0.4.0, and the client already sent them.
 
-**Cost.** During a backlog, a true outage is reported later by the link's queueing delay. A hostile member's frames can delay a report to 10 s, if fewer than 3 members answer.
+**Cost.** During a backlog, a true outage is reported later by [up to three queueing delays](backlog-delays-unreachable.md). A hostile member's frames can delay a report to 10 s, if fewer than 3 members answer.
 
 **Rejected.** A smaller window limits the rate on a long round trip, and only moves the threshold. Counting another group's frames would let its load delay the report of a dead shard.
 

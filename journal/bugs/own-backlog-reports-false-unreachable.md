@@ -1,6 +1,6 @@
 # A group's own backlog still made it unreachable at 512 kbit/s
 
-Found by an independent tester (a model). [The earlier fix](backlog-reports-false-unreachable.md) held only at 1 Mbit/s. Fixed for replies; a lapse of the lease is still reported.
+Found by an independent tester (a model). [The earlier fix](backlog-reports-false-unreachable.md) held only at 1 Mbit/s. Fixed for replies; a lapse of the lease is still reported, which is **open**.
 
 **Symptom.** `watch --from oldest` reported a healthy group as unreachable up to 5 times a minute. Once, at 256 kbit/s, `reachable` came 8.6 s into a true outage.
 
@@ -14,9 +14,12 @@ An answer that took over 2 s counts from the sending of its read, so the next re
 
 **Tried, and not kept.** Deferring the report of a lapsed lease in the same way gave no report, in one run each at 512 and 256 kbit/s. But no event is delivered without a lease, and the manual promises `unreachable` for that.
 
+**What remains.** Each of the 7 members sends a window of 1,024 events whatever the link's rate, and a lease's grant waits behind them.
+
 **Cost.** A client polls every 250 ms while 3 links are within a frame. An outage whose members answer no status check can be reported after up to 10 s, while another group saturates the link.
 After an outage, `reachable` needs one more read, so a lapse at 256 kbit/s was shown for 15 s.
 
-**Tests.** `PartialInputTest`, and `GroupProbeTest.delayedAnswerEndsNoOutageThatBeganAfterItsRead`, which failed before. The script is `fixes-of-clients/own-backlog-reports-false-unreachable`.
+**Tests.** `PartialInputTest`, and `GroupProbeTest.delayedAnswerEndsNoOutageThatBeganAfterItsRead`, which failed before. `SlowDownlinkTest.leaseOutlastsABacklogAt256KilobitsPerSecond` is expected to fail.
+The script is `fixes-of-clients/own-backlog-reports-false-unreachable`.
 With one busy and one idle group at 512 kbit/s, it had 16 reports in 60 s before. It had 2 afterwards, both for a lapsed lease, so it can still exit with 1.
 At 256 kbit/s it had 4 of those, and at 4 Mbit/s none. The earlier script `backlog-reports-false-reachable` still passes.

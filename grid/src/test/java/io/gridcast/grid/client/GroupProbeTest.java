@@ -145,6 +145,35 @@ class GroupProbeTest {
     assertThat(probes.get(0).isSilent()).isFalse();
   }
 
+  /** The outage follows the first read's commit, and the members answer a check sent 1 s later. */
+  @Test
+  @ExpectedFailure("backlog-delays-unreachable")
+  void reportsOutageWithin3SecondsPlusOneQueueingDelay() {
+    int queueingSeconds = 3;
+    GroupProbe probe = new GroupProbe(() -> nowNanos, () -> 1);
+    CompletableFuture<Void> committedRead = new CompletableFuture<>();
+    List<Long> sendTimesNanos = new ArrayList<>();
+    polls.add(
+        () -> {
+          probe.pollIdleRead(
+              () -> {
+                sendTimesNanos.add(nowNanos);
+                return sendTimesNanos.size() == 1 ? committedRead : new CompletableFuture<>();
+              },
+              false,
+              () -> 0);
+          long checkedAtNanos = nowNanos - TimeUnit.SECONDS.toNanos(1 + queueingSeconds);
+          probe.recordLinkState(
+              true, sendTimesNanos.size() > 1 && sendTimesNanos.get(1) <= checkedAtNanos);
+        });
+    pollFor(queueingSeconds);
+    committedRead.complete(null);
+
+    pollFor(3);
+
+    assertThat(probe.isSilent()).isTrue();
+  }
+
   private void followGroups(int groupCount) {
     ShardProbes shards = new ShardProbes(() -> nowNanos);
     for (int first = 0; first < groupCount; first += GROUPS_PER_SHARD) {
