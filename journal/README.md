@@ -663,7 +663,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [The feeder example ignored a fault pulse after a takeover](bugs/feeder-ignores-fault-after-takeover.md)
 - [The feeder example never opened the upstream breaker](bugs/feeder-never-opens-upstream-breaker.md)
 - [The feeder example opened the upstream breaker after a restart](bugs/feeder-opens-upstream-breaker-after-restart.md)
-- [The feeder example can open the upstream breaker at a takeover (open)](bugs/feeder-opens-upstream-breaker-at-takeover.md)
+- [The feeder example opened the upstream breaker at a takeover](bugs/feeder-opens-upstream-breaker-at-takeover.md)
 - [The feeder example answers for another group's substation](bugs/feeder-status-from-other-group.md)
 - [A member that was accused of flooding stayed accused while it fetched batches](bugs/fetches-prolong-accusation.md)
 - [A substation filter followed the wrong group in silence](bugs/filter-follows-wrong-group.md)

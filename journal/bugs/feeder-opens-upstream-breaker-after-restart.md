@@ -12,7 +12,7 @@
 **Failed first version.** On the real cell the upstream breaker still opened. The breaker's report came before the next heartbeat, so it was not topical in its call, and became good without another one.
 The timer now continues the isolation in that case, and `isolationContinuesIfThePositionBecomesTopicalWithoutAnUpdate` tests it.
 
-**Cost.** If the outstation itself marks both points NT, the upstream breaker opens after 60 s, not 5 s. [Some takeovers](feeder-opens-upstream-breaker-at-takeover.md) are not covered.
+**Cost.** If the outstation itself marks both points NT, the upstream breaker opens after 60 s, not 5 s. [Some takeovers](feeder-opens-upstream-breaker-at-takeover.md) needed another fix.
 
 **Test.** In `FeederExtensionTest`: `upstreamBreakerWaitsForTheNextGatewaysPosition` and `upstreamBreakerOpensIfTheNextGatewayFindsTheBreakerClosed`. Both failed before.
 The script of this name is in `experiments/finds/clients`.

@@ -27,9 +27,14 @@ import java.util.Locale;
  *
  * <p>A disconnector cannot switch a current, so it moves only while the breaker is open. After a
  * fault, the extension opens the breaker and then the disconnector, and keeps both from closing
- * until an operator resets the feeder. If the breaker does not open in time, it opens the upstream
- * breaker: after 5 s, or after up to 60 s while a gateway may still confirm the position. A fault
- * that is reported as not topical may be a replay, so it only locks the feeder out.
+ * until an operator resets the feeder. A fault that is reported as not topical may be a replay, so
+ * it only locks the feeder out.
+ *
+ * <p>If the breaker is not open after 5 s, the extension opens the upstream breaker. It refuses
+ * that command, also at its claim, while a gateway may still confirm that the breaker is open, and
+ * repeats it after such a refusal or an expiry. After about 60 s without a topical position, it
+ * sends one command regardless. The interlock needs the gateway's {@code --feedback} for each
+ * switch.
  */
 public final class FeederExtension implements GridExtension {
   static final Switch UPSTREAM_BREAKER = new Switch("upstream breaker", 501, 2001);
@@ -42,9 +47,10 @@ public final class FeederExtension implements GridExtension {
    * A gateway's connection settles about 40 s after a takeover, but an outstation can mark a point
    * as not topical for ever. Unlike a deadline, a count is not used up while the cell is down.
    */
-  private static final int MAX_RETRY_COUNT = 11;
+  private static final int MAX_TIMEOUT_COUNT = 12;
 
   private static final String BREAKER_TIMER = "breaker";
+  private static final String UPSTREAM_REFUSAL = "the breaker is not known to have failed";
 
   /** The points that report and that command a switch. */
   record Switch(String name, PointId position, PointId control) {
@@ -71,6 +77,14 @@ public final class FeederExtension implements GridExtension {
   @Override
   public void validateCommand(Command command, int console, GridView grid) {
     int substation = command.substation();
+    if (command.point().equals(UPSTREAM_BREAKER.control)) {
+      checkCondition(
+          console != GridEvent.CommandIssued.EXTENSION_CONSOLE
+              || (readPhase(substation, grid) == Phase.BREAKER_FAILED
+                  && hasBreakerFailed(substation, grid)),
+          UPSTREAM_REFUSAL);
+      return;
+    }
     if (command.state() != SwitchState.OFF) {
       checkCondition(
           readPhase(substation, grid) == Phase.IN_SERVICE,
@@ -105,9 +119,19 @@ public final class FeederExtension implements GridExtension {
               .map(PointState::timestampMicros)
               .orElse(nowMicros);
       writeNumber("fault/" + substation, faultMicros, grid);
-      writeNumber("retries/" + substation, MAX_RETRY_COUNT, grid);
+      writeNumber("timeouts/" + substation, 0, grid);
+      long topicalVersion =
+          grid.readPoint(substation, BREAKER.position)
+              .filter(position -> isGood(position.quality()))
+              .map(PointState::version)
+              .orElse(0L);
+      writeNumber("version/" + substation, topicalVersion, grid);
       grid.setTimer(substation, BREAKER_TIMER, nowMicros + BREAKER_TIMEOUT_MICROS);
       openSwitch(substation, BREAKER, grid);
+    }
+    if (update.point().equals(BREAKER.position)
+        && readNumber("timeouts/" + substation, grid) > MAX_TIMEOUT_COUNT) {
+      writeNumber("timeouts/" + substation, 0, grid); // A gateway is back, so the bound restarts.
     }
     continueIsolation(substation, grid);
   }
@@ -115,9 +139,18 @@ public final class FeederExtension implements GridExtension {
   @Override
   public void onCommandResult(GridEvent.CommandCompleted completed, GridContext grid) {
     CommandResult result = completed.result();
-    if (completed.issued().isFromExtension() && result.status() != CommandResult.Status.SUCCEEDED) {
-      Command command = completed.issued().command();
+    if (!completed.issued().isFromExtension()) {
+      return;
+    }
+    Command command = completed.issued().command();
+    int substation = command.substation();
+    if (result.status() != CommandResult.Status.SUCCEEDED) {
       recordError(command, result.status().name().toLowerCase(Locale.ROOT), grid);
+    }
+    if (command.point().equals(UPSTREAM_BREAKER.control)
+        && readPhase(substation, grid) == Phase.BREAKER_FAILED
+        && !needsRepetition(substation, result, grid)) {
+      grid.cancelTimer(substation, BREAKER_TIMER);
     }
   }
 
@@ -127,17 +160,21 @@ public final class FeederExtension implements GridExtension {
       continueIsolation(substation, grid);
       return;
     }
-    long retryCount = readNumber("retries/" + substation, grid);
-    if (retryCount > 0 && awaitsPosition(substation, grid)) {
-      writeNumber("retries/" + substation, retryCount - 1, grid);
-      if (retryCount == MAX_RETRY_COUNT && !isReportedOpen(substation, grid)) {
-        openSwitch(substation, BREAKER, grid); // A waiting command makes a standby take over.
-      }
-      grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
+    grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
+    if (readPhase(substation, grid) == Phase.BREAKER_FAILED
+        && mayMove(substation, UPSTREAM_BREAKER, grid)) {
       return;
     }
-    writePhase(substation, Phase.BREAKER_FAILED, grid);
-    openSwitch(substation, UPSTREAM_BREAKER, grid);
+    long timeoutCount = readNumber("timeouts/" + substation, grid) + 1;
+    writeNumber("timeouts/" + substation, timeoutCount, grid);
+    if (hasBreakerFailed(substation, grid)) {
+      writePhase(substation, Phase.BREAKER_FAILED, grid);
+      if (!openSwitch(substation, UPSTREAM_BREAKER, grid)) {
+        grid.cancelTimer(substation, BREAKER_TIMER); // Clearing a tag must move no equipment.
+      }
+    } else if (timeoutCount == 1 && !isReportedOpen(substation, grid)) {
+      openSwitch(substation, BREAKER, grid); // A waiting command makes a standby take over.
+    }
   }
 
   /** {@code reset S} ends the lockout of substation S. */
@@ -166,9 +203,27 @@ public final class FeederExtension implements GridExtension {
         && isOnlyNotTopical(update.quality());
   }
 
+  /** Any other failure is final, such as a cancellation or the outstation's refusal. */
+  private static boolean needsRepetition(int substation, CommandResult result, GridView grid) {
+    return result.status() == CommandResult.Status.EXPIRED
+        || result.detail().endsWith(UPSTREAM_REFUSAL)
+        || (result.status() != CommandResult.Status.SUCCEEDED && awaitsPosition(substation, grid));
+  }
+
+  /**
+   * Only the command at {@link #MAX_TIMEOUT_COUNT} needs no position. A gateway that returns later
+   * would claim a repeated one before its interrogation.
+   */
+  private static boolean hasBreakerFailed(int substation, GridView grid) {
+    return !isOpen(substation, BREAKER, grid)
+        && (!awaitsPosition(substation, grid)
+            || readNumber("timeouts/" + substation, grid) == MAX_TIMEOUT_COUNT);
+  }
+
   /**
    * Returns whether the breaker's position is not topical, and a gateway may soon confirm that it
-   * is open: it was reported so since the fault, or the fault signal is out of date too.
+   * is open: it was reported so since the fault, it was topical at the fault and has had no update
+   * since, or the fault signal is out of date too.
    */
   private static boolean awaitsPosition(int substation, GridView grid) {
     PointState position = grid.readPoint(substation, BREAKER.position).orElse(null);
@@ -176,6 +231,7 @@ public final class FeederExtension implements GridExtension {
       return false;
     }
     return isReportedOpen(substation, grid)
+        || position.version() == readNumber("version/" + substation, grid)
         || grid.readPoint(substation, FAULT_SIGNAL)
             .filter(signal -> isOnlyNotTopical(signal.quality()))
             .isPresent();
@@ -202,15 +258,18 @@ public final class FeederExtension implements GridExtension {
     }
   }
 
-  private static void openSwitch(int substation, Switch target, GridContext grid) {
+  /** Returns whether a command was issued. */
+  private static boolean openSwitch(int substation, Switch target, GridContext grid) {
     if (isOpen(substation, target, grid)) {
-      return;
+      return false;
     }
     Command command = target.createCommand(substation, SwitchState.OFF);
     try {
       grid.sendCommand(command);
+      return true;
     } catch (RejectedMessageException e) { // The lockout must hold even if the switch is tagged.
       recordError(command, e.getMessage(), grid);
+      return false;
     }
   }
 

@@ -19,6 +19,8 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.Evidence;
@@ -186,6 +188,97 @@ class FeederExtensionTest {
   }
 
   @Test
+  void upstreamCommandIsRefusedIfTheBreakerOpensBeforeItsClaim() {
+    GridEvent.CommandIssued upstream = issueUpstreamCommand();
+    reportOpenBreakerAsNotTopical();
+    assertEquals(CommandClaim.Status.COMPLETED, claimCommand(upstream));
+
+    reportPosition(BREAKER, OFF);
+    advanceSeconds(70);
+    assertEquals(List.of(DISCONNECTOR.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamCommandIsRepeatedIfItsClaimPrecedesTheNextGatewaysPosition() {
+    GatewayLeaseState lease = connectGatewayWithFault();
+    advanceSeconds(3);
+    appendRecord(lease, 2, new ConnectionRecord.Heartbeat(group.getTimeMicros()));
+    takeCommands();
+    advanceSeconds(2);
+    GridEvent.CommandIssued upstream = takeCommands().get(0);
+    assertEquals(UPSTREAM_BREAKER.control(), upstream.command().point());
+    advanceSeconds(4);
+    assertEquals(CommandClaim.Status.COMPLETED, claimCommand(upstream));
+
+    reportPosition(BREAKER, ON);
+    advanceSeconds(1);
+    upstream = takeCommands().get(0);
+    assertEquals(UPSTREAM_BREAKER.control(), upstream.command().point());
+    assertEquals(CommandClaim.Status.GRANTED, claimCommand(upstream));
+  }
+
+  @Test
+  void upstreamBreakerWaitsIfAnInterrogationGivesTheFaultSignalFirst() {
+    GatewayLeaseState lease = connectGateway(List.of(new PointUpdate(BREAKER.position(), ON)));
+    appendRecord(lease, 1, new ConnectionRecord.Heartbeat(group.getTimeMicros()));
+    reportFault(1); // It stays topical, like a signal that the next gateway has interrogated.
+    advanceSeconds(15);
+    assertEquals(List.of(BREAKER.control(), BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamBreakerOpensIfTheGatewayReturnsAfterTheLastRetry() {
+    loseGatewayAfterFault(59);
+    advanceSeconds(1);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+    advanceSeconds(60);
+    assertEquals(List.of(), takeCommandedPoints());
+
+    reportPosition(BREAKER, ON);
+    advanceSeconds(5);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamBreakerOpensIfALateGatewayReportsAPositionThatStaysNotTopical() {
+    loseGatewayAfterFault(59);
+    advanceSeconds(1);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+    advanceSeconds(60);
+
+    reportOpenBreakerAsNotTopical();
+    advanceSeconds(59);
+    assertEquals(List.of(), takeCommandedPoints());
+    advanceSeconds(1);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void upstreamCommandIsGrantedAfterTheLastRetry() {
+    loseGatewayAfterFault(59);
+    advanceSeconds(9);
+    assertEquals(CommandClaim.Status.GRANTED, claimCommand(takeCommands().get(0)));
+  }
+
+  @Test
+  void upstreamCommandThatTheOutstationRefusesIsNotRepeated() {
+    GridEvent.CommandIssued upstream = issueUpstreamCommand();
+    assertEquals(CommandClaim.Status.GRANTED, claimCommand(upstream));
+    group.submitUpdate(SUBSTATION, new CommandResult(upstream, CommandResult.Status.FAILED, ""));
+    advanceSeconds(30);
+    assertEquals(List.of(), takeCommandedPoints());
+  }
+
+  @Test
+  void lockoutDoesNotCoverTheUpstreamBreaker() {
+    reportFault(1);
+    assertEquals(
+        2, group.submitUpdate(CONSOLE, UPSTREAM_BREAKER.createCommand(7, ON)).commandNumber());
+    assertEquals(
+        3, group.submitUpdate(CONSOLE, UPSTREAM_BREAKER.createCommand(7, OFF)).commandNumber());
+  }
+
+  @Test
   void tagStopsTheExtensionsCommand() {
     group.submitUpdate(CONSOLE, new TagSet(7, BREAKER.control(), "crew on site", "alice"));
     reportFault(1);
@@ -220,12 +313,32 @@ class FeederExtensionTest {
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
   }
 
+  private GridEvent.CommandIssued issueUpstreamCommand() {
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    advanceSeconds(5);
+    return takeCommands().get(0);
+  }
+
+  private CommandClaim.Status claimCommand(GridEvent.CommandIssued issued) {
+    return group.submitUpdate(SUBSTATION, new CommandClaim(issued)).status();
+  }
+
+  private void advanceSeconds(int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      group.advanceTime(Duration.ofSeconds(1));
+    }
+  }
+
+  private GatewayLeaseState connectGatewayWithFault() {
+    return connectGateway(
+        List.of(
+            new PointUpdate(BREAKER.position(), ON),
+            new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
+  }
+
   private GatewayLeaseState loseGatewayAfterFault(int durationSeconds) {
-    GatewayLeaseState lease =
-        connectGateway(
-            List.of(
-                new PointUpdate(BREAKER.position(), ON),
-                new PointUpdate(FAULT_SIGNAL, 1).withType(PointType.SINGLE)));
+    GatewayLeaseState lease = connectGatewayWithFault();
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
     for (int second = 1; second <= durationSeconds; second++) {
       group.advanceTime(Duration.ofSeconds(1));
@@ -273,10 +386,12 @@ class FeederExtensionTest {
   }
 
   private List<PointId> takeCommandedPoints() {
+    return takeCommands().stream().map(issued -> issued.command().point()).toList();
+  }
+
+  private List<GridEvent.CommandIssued> takeCommands() {
     return group.takeEvents(SUBSTATION, StreamId.OUTBOX).stream()
-        .map(
-            event ->
-                ((GridEvent.CommandIssued) GridEvent.decode(event.payload())).command().point())
+        .map(event -> (GridEvent.CommandIssued) GridEvent.decode(event.payload()))
         .toList();
   }
 
