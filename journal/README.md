@@ -795,6 +795,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A copy of `fleet` from during an authority rotation was locked out for good](bugs/finish-locks-out-copy-with-new-key.md)
 - [After a restore, a group that the backup lacked repeated its numbers](bugs/restore-repeats-numbers-of-added-group.md)
 - [After a forced start, a group whose addition was withdrawn repeated its numbers](bugs/forced-start-repeats-numbers-of-added-group.md)
+- [After a forced start, a group whose move was paused repeats its numbers](bugs/forced-start-repeats-numbers-of-paused-group.md)
 - [`status` called a serving group paused on a host of 0.4.0](bugs/status-misreads-released-host.md)
 - [`replay` accepted a serving shard whose first group was paused](bugs/replay-accepts-serving-shard.md)
 - [A delayed `group add` replaced another administrator's group with an empty one](bugs/delayed-group-add-replaces-group.md)

@@ -12,9 +12,11 @@ import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.backup.GroupMove;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +86,28 @@ class FoundingTimeScenarioTest extends GrowthFixture {
     runMoveUntil(GroupMove.Step.COMPLETE);
 
     assertThat(restoreMicrosByInstance.values()).containsOnly(0L);
+  }
+
+  @Test
+  @ExpectedFailure("forced-start-repeats-numbers-of-paused-group")
+  void forcedStartGivesAPausedGroupABase() {
+    formatCell(2, List.of());
+    signMove(1);
+    pauseMoveAt(GroupMove.Step.ADOPTING);
+    List<Fault> outages =
+        Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
+    List.of(4, 5, 6).forEach(host -> scenario.faults.loseHostDisk(host, false));
+    outages.forEach(Fault::end);
+    restoreMicrosByInstance.clear();
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    scenario.faults.forceColdStart(0);
+    scenario.cell.runFor(15 * Nanos.SECOND);
+
+    runMoveUntil(GroupMove.Step.COMPLETE);
+
+    assertThat(restoreMicrosByInstance.values())
+        .hasSizeGreaterThanOrEqualTo(2 * Thresholds.SLOT_COUNT)
+        .doesNotContain(0L);
   }
 
   private void assertOneGroupHasBase() {

@@ -103,6 +103,14 @@ abstract class GrowthFixture implements AutoCloseable {
             scenario.group.getId(), placements.getNewest().version() + 1, source, target, phase));
   }
 
+  GroupMove pauseMoveAt(GroupMove.Step step) {
+    restartAdministrator();
+    administrator.pauseStep = step;
+    GroupMove move = administrator.startMove();
+    scenario.waitUntil("step=" + step, administrator.process::isPaused);
+    return move;
+  }
+
   GroupMove runMoveUntil(GroupMove.Step step) {
     restartAdministrator();
     GroupMove move = administrator.startMove();

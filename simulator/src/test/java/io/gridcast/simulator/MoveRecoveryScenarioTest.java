@@ -545,14 +545,6 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     }
   }
 
-  private GroupMove pauseMoveAt(GroupMove.Step step) {
-    restartAdministrator();
-    administrator.pauseStep = step;
-    GroupMove move = administrator.startMove();
-    scenario.waitUntil("step=" + step, administrator.process::isPaused);
-    return move;
-  }
-
   private List<GroupCounters> listPausedCounters() {
     return scenario.cell.getShards().stream()
         .flatMap(shard -> shard.getReplicas().stream())
