@@ -16,3 +16,5 @@ Either way, a bundle that any copy has issued since step 1 with a new key works 
 **Limit.** The clients that release 0.4.0 has locked out stay `active` until `--finish --force` is repeated.
 
 **Tests.** `AuthorityRotationTest.forcedFinishRevokesOnlyTheKeysBeforeTheRotation`, and `KeyRotationIT`, whose forged client is now revoked too.
+
+**Regression.** The fix [revoked clients that `init` had added](forced-finish-revokes-new-client.md).

@@ -69,7 +69,7 @@ public final class KeyCommand {
 
     private void rotateKey(Deployment deployment) throws IOException {
       if (finishes) {
-        AuthorityRotation.finishRotation(deployment, isForced);
+        AuthorityRotation.finishRotation(deployment, isForced, this::printNote);
         printNote("the old authority key is retired, and the administrator's bundle is replaced");
       } else if (key.isAuthority) {
         AuthorityRotation.beginRotation(deployment);

@@ -1,6 +1,7 @@
 package io.gridcast.provisioning.bundle;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.client.GroupAccess;
 import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -86,8 +89,10 @@ public final class AuthorityRotation {
    * Has every cell refuse all that the earlier keys have signed.
    *
    * @param isForced whether clients that have not used a new bundle are revoked
+   * @param log gets a line for each such client
    */
-  public static void finishRotation(Deployment opened, boolean isForced) throws IOException {
+  public static void finishRotation(Deployment opened, boolean isForced, Consumer<String> log)
+      throws IOException {
     Deployment deployment = CellPlacements.fetchPlacements(opened);
     if (deployment.getGroupDescriptor(0).rotatedKeys().successions().isEmpty()
         || Files.exists(deployment.getDirectory().resolve(Deployment.NEXT_AUTHORITY_FILE))) {
@@ -97,12 +102,12 @@ public final class AuthorityRotation {
     Provisioner provisioner = Provisioner.open(deployment);
     provisioner.synchronizeRosters();
     ClientList clients = new ClientList(deployment);
-    long firstGeneration = clients.getAuthorityGeneration();
-    List<ClientId> outdated = listOutdatedClients(clients);
+    long firstGeneration = deployment.getAuthorityGeneration();
+    List<ClientId> outdated = listOutdatedClients(clients, firstGeneration);
     if (!isForced) {
       checkClients(outdated);
     } else if (!outdated.isEmpty()) {
-      revokeOutdatedKeys(deployment, clients);
+      revokeOutdatedKeys(deployment, clients, log);
       provisioner.synchronizeRosters();
     }
 
@@ -123,25 +128,31 @@ public final class AuthorityRotation {
    * Revokes, in the directory, the keys that precede the authority's present one. Otherwise they
    * would count as valid, and {@code init} would sign them again. A later bundle stays usable.
    */
-  static void revokeOutdatedKeys(Deployment deployment, ClientList clients) throws IOException {
+  static void revokeOutdatedKeys(Deployment deployment, ClientList clients, Consumer<String> log)
+      throws IOException {
     ClientRegistry registry = deployment.getClientRegistry();
     Provisioner provisioner = new Provisioner(deployment);
-    long generation = clients.getAuthorityGeneration();
+    long generation = deployment.getAuthorityGeneration();
+    CellKeys keys = deployment.getGroupDescriptor(0).rotatedKeys();
     Map<Integer, List<RosterEntry>> raisedEntries = new TreeMap<>();
-    for (ClientId client : listOutdatedClients(clients)) {
+    for (ClientId client : listOutdatedClients(clients, generation)) {
       Set<Integer> groups = clients.getGenerations(client).keySet();
-      if (registry
-          .findBundle(client)
-          .filter(
-              bundle ->
-                  bundle.groups().stream()
-                      .allMatch(access -> access.credential().generation() >= generation))
-          .isPresent()) {
+      if (matchesCredentials(
+          registry, client, credential -> credential.generation() >= generation)) {
         for (int group : groups) {
           raisedEntries
               .computeIfAbsent(group, key -> new ArrayList<>())
               .add(new RosterEntry(client, generation, true));
         }
+        log.accept(client + " needs its rotated bundle, since its earlier key is revoked");
+      } else if (!keys.acceptsEarlierAuthority()
+          && deployment.hasCurrentBundle(client)
+          && matchesCredentials(registry, client, keys::acceptsIssuer)) {
+        // The retirement has not ended its access. Release 0.4.0 gave new clients generation 0.
+        log.accept(
+            client
+                + " stays valid, since the present authority key has signed its bundle; if its own"
+                + " key precedes the rotation, `gridcast client add` replaces it");
       } else {
         boolean isPending = provisioner.isRevocationPending(client);
         registry.recordRevocation(
@@ -149,6 +160,7 @@ public final class AuthorityRotation {
             Math.max(generation, registry.getMinimumGeneration(client)),
             List.copyOf(groups));
         new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
+        log.accept(client + " is revoked until `gridcast client add`");
       }
     }
     for (Map.Entry<Integer, List<RosterEntry>> entries : raisedEntries.entrySet()) {
@@ -157,8 +169,17 @@ public final class AuthorityRotation {
     deployment.writeRosters();
   }
 
-  private static List<ClientId> listOutdatedClients(ClientList clients) {
-    long firstGeneration = clients.getAuthorityGeneration();
+  /** Returns whether the directory has a bundle of {@code client} whose credentials all match. */
+  private static boolean matchesCredentials(
+      ClientRegistry registry, ClientId client, Predicate<Credential> condition)
+      throws IOException {
+    return registry
+        .findBundle(client)
+        .filter(bundle -> bundle.groups().stream().map(GroupAccess::credential).allMatch(condition))
+        .isPresent();
+  }
+
+  private static List<ClientId> listOutdatedClients(ClientList clients, long firstGeneration) {
     return clients.listClients().stream()
         .filter(
             client ->

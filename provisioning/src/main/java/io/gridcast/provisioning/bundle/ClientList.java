@@ -4,7 +4,6 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.grid.application.ConsoleMarkers;
-import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
@@ -119,23 +118,14 @@ public final class ClientList {
    */
   long getNextGeneration(Collection<ClientId> clients) throws IOException {
     long generation =
-        Math.max(getRosterGeneration(RosterMarkers.ISSUED_GENERATION), getAuthorityGeneration());
+        Math.max(
+            getRosterGeneration(RosterMarkers.ISSUED_GENERATION),
+            deployment.getAuthorityGeneration());
     for (ClientId client : clients) {
       generation = Math.max(generation, getRosterGeneration(client));
       generation = Math.max(generation, getBundleGeneration(client));
     }
     return Math.max(System.currentTimeMillis(), generation + 1);
-  }
-
-  /**
-   * Returns the generation from which all cells have the authority's present key, or 0. After an
-   * interrupted rotation, each cell has its own.
-   */
-  long getAuthorityGeneration() {
-    return deployment.getInventory().placements().values().stream()
-        .flatMap(placement -> placement.keys().successions().stream())
-        .mapToLong(CellKeys.Succession::firstGeneration)
-        .reduce(0, Math::max);
   }
 
   /**

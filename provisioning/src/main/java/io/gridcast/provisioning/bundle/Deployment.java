@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -294,6 +295,23 @@ public final class Deployment {
     return issueClientBundle(client, inventory.getClientGroups(client));
   }
 
+  /**
+   * Returns the first generation of each key of the authority, from 0. After an interrupted
+   * rotation, each cell has its own.
+   */
+  Set<Long> listAuthorityGenerations() {
+    Set<Long> generations = new TreeSet<>(Set.of(0L));
+    for (Placement placement : inventory.placements().values()) {
+      placement.keys().successions().forEach(next -> generations.add(next.firstGeneration()));
+    }
+    return generations;
+  }
+
+  /** Returns the generation from which all cells have the authority's present key, or 0. */
+  long getAuthorityGeneration() {
+    return Collections.max(listAuthorityGenerations());
+  }
+
   /** Returns the first generation of the authority's key once earlier ones are retired, or 0. */
   private long getFinishedRotationGeneration() {
     Placement placement = inventory.placements().get(0);
@@ -405,10 +423,13 @@ public final class Deployment {
   ClientBundle writeClientBundle(ClientId client, List<Integer> groups) throws IOException {
     Map<GroupDescriptor, Long> generations = new LinkedHashMap<>();
     Map<Integer, Long> issuedGenerations = getBundleGenerations(client);
+    // A new key must not seem to precede the authority's. The administrator's rises at --finish.
+    long newKeyGeneration =
+        Math.max(
+            clients.getMinimumGeneration(client),
+            client.role() == Role.ADMINISTRATOR ? 0 : getAuthorityGeneration());
     long keyGeneration =
-        issuedGenerations.values().stream()
-            .min(Long::compare)
-            .orElse(clients.getMinimumGeneration(client));
+        issuedGenerations.values().stream().min(Long::compare).orElse(newKeyGeneration);
     for (int group : groups) {
       long minimumGeneration = issuedGenerations.getOrDefault(group, keyGeneration);
       RosterEntry entry = getRosterStore(group).readEntries().get(client);

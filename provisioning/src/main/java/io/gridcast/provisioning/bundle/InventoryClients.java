@@ -9,6 +9,7 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,8 +81,8 @@ final class InventoryClients {
       if (generations.isEmpty() || (nextGroups.isEmpty() && appliedClients.contains(client))) {
         continue;
       }
-      // `client add` never issues generation 0 after a withdrawal.
-      if (!generations.containsValue(0L)) {
+      // `init` issues the first generation of an authority key, and `client add` a higher one.
+      if (Collections.disjoint(generations.values(), deployment.listAuthorityGenerations())) {
         log.accept(
             ("%s stays valid in groups=%s, which the inventory does not give it, since it may have"
                     + " been added again; `gridcast client revoke` revokes it")

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.CellKeys;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +64,7 @@ class AuthorityRotationTest {
     ClientList before = new ClientList(deployment);
     before.rotateBundle(rotating, before.recordRotation(List.of(rotating)));
 
-    AuthorityRotation.revokeOutdatedKeys(deployment, new ClientList(deployment));
+    revokeOutdatedKeys();
     changeKeys(CellKeys::retireEarlierAuthorities);
     deployment = Deployment.create(directory, INVENTORY, null);
 
@@ -71,6 +75,61 @@ class AuthorityRotationTest {
         .isEqualTo(outdatedBundle.getGroup(0).credential());
     assertThat(new Provisioner(deployment).listLatestGroups(outdated)).containsExactly(0, 1);
     assertThat(clients.awaitsFirstUse(deployment.getClientBundle(rotating))).isTrue();
+  }
+
+  @Test
+  void forcedFinishKeepsAClientThatInitHasAddedAndRevokesAKeyThatItHasSignedAgain()
+      throws IOException {
+    deployment = Deployment.create(directory, INVENTORY.withClients(1, 2, 2), null);
+
+    assertThat(revokeOutdatedKeys())
+        .containsExactly(
+            "console-0 is revoked until `gridcast client add`",
+            "console-1 is revoked until `gridcast client add`");
+
+    ClientList clients = new ClientList(deployment);
+    assertThat(clients.getGenerations(ClientId.ofConsole(0))).isEmpty();
+    assertThat(clients.getGeneration(ClientId.ofSubstation(0))).isEqualTo(FIRST_GENERATION);
+    assertThat(deployment.hasCurrentBundle(ClientId.ofSubstation(0))).isTrue();
+  }
+
+  @Test
+  void repeatedForcedFinishRevokesOnlyBundlesOfTheRetiredKey() throws IOException {
+    changeKeys(CellKeys::retireEarlierAuthorities);
+    // As `init` of release 0.4.0 issued a new client.
+    ClientId added = ClientId.ofSubstation(0);
+    deployment.getClientRegistry().issueBundle(added, Map.of(deployment.getGroupDescriptor(0), 0L));
+    deployment.writeRosters();
+
+    revokeOutdatedKeys();
+
+    assertThat(deployment.hasCurrentBundle(added)).isTrue();
+    assertThat(new ClientList(deployment).getGenerations(ClientId.ofConsole(0))).isEmpty();
+  }
+
+  @Test
+  void initWithdrawsAConsoleThatOnlyItsSupersededInventoryHasAdded(@TempDir Path scratch)
+      throws IOException {
+    Path copy = scratch.resolve("copy");
+    FileTrees.copyTree(directory, copy);
+    Inventory lowered = INVENTORY.withClients(0, 1, 2);
+    Deployment.create(copy, INVENTORY.withClients(0, 0, 2), null);
+    Map<ClientId, RosterEntry> entries =
+        Deployment.create(copy, lowered, null).getRosterStore(0).readEntries();
+    deployment = Deployment.create(directory, INVENTORY.withClients(0, 3, 2), null);
+    for (int group = 0; group < INVENTORY.groupCount(); group++) {
+      deployment.addRosterEntries(group, List.of(entries.get(RosterMarkers.getCountId(1))));
+    }
+
+    deployment = Deployment.create(directory, lowered, null);
+
+    assertThat(new ClientList(deployment).getGenerations(ClientId.ofConsole(2))).isEmpty();
+  }
+
+  private List<String> revokeOutdatedKeys() throws IOException {
+    List<String> lines = new ArrayList<>();
+    AuthorityRotation.revokeOutdatedKeys(deployment, new ClientList(deployment), lines::add);
+    return lines;
   }
 
   private void changeKeys(UnaryOperator<CellKeys> change) throws IOException {
