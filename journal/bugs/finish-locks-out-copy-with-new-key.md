@@ -12,5 +12,6 @@ Step 3 gives the administrator the new key's first generation, which is in the p
 **Rejected.** A generation from the copy's clock: the copies would revoke each other. Raising the generation at step 1 would stop scheduled backups two steps early.
 
 **Limits.** `restore` fetches no placement, so run `client list` in such a copy first. If release 0.4.0 ran step 1, delete the copy's `clients/administrator-0.bundle`. If it ran step 3, the copy stays locked out.
+An [interrupted step 3](interrupted-finish-locks-out-copy.md) needed another fix.
 
 **Tests.** `AuthorityRotationTest.copyRenewsItsAdministratorBundleOnceTheEarlierKeyIsRetired`, and `KeyRotationIT`, which lists the clients from such a copy.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.cli.CommandKiller.Breakpoint;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
+import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
@@ -21,6 +23,7 @@ import io.gridcast.host.Isolation;
 import io.gridcast.host.Ports;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.bundle.AuthorityRotation;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.Provisioner;
@@ -222,6 +225,7 @@ class KeyRotationIT {
                   .errors())
           .contains("[substation-9]");
       killCommand(3, "key rotate --authority --finish --force");
+      checkCopyAfterInterruptedFinish();
       runCommand("key rotate --authority --finish --force");
       assertThat(gridcast.getOutput("client", "list", "--dir", copy))
           .containsPattern("substation-9 +revoked");
@@ -241,6 +245,19 @@ class KeyRotationIT {
       }
     }
     return revoked;
+  }
+
+  /** The groups have the administrator's new generation, and the cell has the earlier placement. */
+  private void checkCopyAfterInterruptedFinish() throws Exception {
+    Path copy = scratch.resolve("copy-before-finish");
+    FileTrees.copyTree(fleet, copy);
+    CommandKiller.suspendCommand(
+            gridcast,
+            new Breakpoint(AuthorityRotation.class, "signRosters", 1),
+            splitCommand("key rotate --authority --finish --force"))
+        .close();
+
+    new CommandRun("client revoke --substation 1", "--dir", copy.toString()).expectExitCode(0);
   }
 
   private void createHosts() throws Exception {

@@ -5,6 +5,7 @@ import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.RevokedException;
 import io.gridcast.client.RosterCalls;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.application.SubstationMarkers;
@@ -463,6 +464,9 @@ public final class Provisioner {
   private <T> void callGroups(
       Collection<Integer> groups, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
     ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
+    long authorityGeneration = deployment.getAuthorityGeneration();
+    boolean isRenewable = ClientList.getHighestGeneration(administrator) < authorityGeneration;
+    List<Integer> retriedGroups = new ArrayList<>();
     Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
     try (ClientRuntime runtime = ClientRuntime.start()) {
       for (int group : groups) {
@@ -474,11 +478,19 @@ public final class Provisioner {
         try {
           handler.handleAnswer(result.getKey(), result.getValue().join());
         } catch (CompletionException e) {
-          failureCauses.put(
-              result.getKey(),
-              String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
+          Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+          if (isRenewable && cause instanceof RevokedException) {
+            retriedGroups.add(result.getKey());
+          } else {
+            failureCauses.put(result.getKey(), String.valueOf(cause.getMessage()));
+          }
         }
       }
+    }
+    if (!retriedGroups.isEmpty()) {
+      // Another copy's --finish has raised the generation, and not yet changed the placement.
+      new ClientList(deployment).renewAdministratorBundle(authorityGeneration);
+      callGroups(retriedGroups, call, handler);
     }
 
     List<Integer> failedGroups =
