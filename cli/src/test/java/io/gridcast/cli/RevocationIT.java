@@ -252,11 +252,26 @@ class RevocationIT {
     Path copy = copyAdministratorFiles("copy-32");
 
     Outcome replacement =
-        delayClientCommand(copy, "add", 32, "revokeClient", "add --console 32 --read-only");
+        delayClientCommand(copy, "add", 32, "revokeCredentials", "add --console 32 --read-only");
 
     assertThat(replacement.exitCode()).as(replacement.toString()).isZero();
     assertThat(ClientBundle.read(getBundleFile(copy, 32)).getGroup(0).credential().isReadOnly())
         .isTrue();
+  }
+
+  @Test
+  void repeatOfAKilledReplacementKeepsAllGroups() throws Exception {
+    runInProcess(directory, "add --console 35 --groups 0,1");
+    Object[] arguments = {"client", "add", "--dir", directory, "--console", 35, "--groups", 0};
+    CommandKiller.suspendCommand(
+            gridcast, new Breakpoint(Provisioner.class, "recordReadOnly", 1), arguments)
+        .close();
+
+    runInProcess(directory, "add --console 35 --groups 0");
+
+    assertThat(ClientBundle.read(getBundleFile(directory, 35)).groups())
+        .extracting(GroupAccess::getGroup)
+        .containsExactly(0, 1);
   }
 
   @Test

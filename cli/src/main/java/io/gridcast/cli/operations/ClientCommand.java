@@ -203,7 +203,7 @@ public final class ClientCommand {
       boolean keepsKey = !provisionedGroups.isEmpty() && keepsKey(provisioner, client);
       Set<Integer> announcedGroups = new TreeSet<>();
       if ((!provisionedGroups.isEmpty() && !keepsKey) || provisioner.isRevocationPending(client)) {
-        groups.addAll(provisioner.revokeClient(client));
+        groups.addAll(provisioner.revokeCredentials(client));
         isReadOnly |= requestedReadOnly == null && new ClientList(deployment).isReadOnly(client);
         printNote("the earlier bundle of " + client + " is revoked");
       } else if (provisionedGroups.isEmpty()) {

@@ -281,6 +281,16 @@ public final class Provisioner {
    * @throws IOException if a group did not confirm; repeating the call is safe
    */
   public Set<Integer> revokeClient(ClientId client) throws IOException {
+    Set<Integer> groups = revokeCredentials(client);
+    new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
+    return groups;
+  }
+
+  /**
+   * Like {@link #revokeClient}, but the revocation stays pending until the client's next bundle, so
+   * that the repeat of an interrupted replacement keeps all groups.
+   */
+  public Set<Integer> revokeCredentials(ClientId client) throws IOException {
     try {
       try {
         fetchEntries(client);
@@ -307,9 +317,7 @@ public final class Provisioner {
               + e.getMessage(),
           e);
     }
-    Set<Integer> groups = listLatestGroups(client);
-    new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
-    return groups;
+    return listLatestGroups(client);
   }
 
   /**
