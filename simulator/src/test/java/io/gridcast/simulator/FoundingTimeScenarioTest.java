@@ -12,6 +12,7 @@ import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Placement;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
@@ -89,7 +90,6 @@ class FoundingTimeScenarioTest extends GrowthFixture {
   }
 
   @Test
-  @ExpectedFailure("forced-start-repeats-numbers-of-paused-group")
   void forcedStartGivesAPausedGroupABase() {
     formatCell(2, List.of());
     signMove(1);
@@ -108,6 +108,35 @@ class FoundingTimeScenarioTest extends GrowthFixture {
     assertThat(restoreMicrosByInstance.values())
         .hasSizeGreaterThanOrEqualTo(2 * Thresholds.SLOT_COUNT)
         .doesNotContain(0L);
+  }
+
+  @Test
+  @ExpectedFailure("forced-start-repeats-numbers-of-paused-group")
+  void truncationOfTheTargetToBeforeTheAdoptionGivesTheGroupABase() {
+    formatCell(2, List.of());
+    signMove(1);
+    GroupMove move = pauseMoveAt(GroupMove.Step.STAGING);
+    Faults.ALL_HOSTS.forEach(scenario.faults::saveBackup);
+    administrator.pauseStep = GroupMove.Step.CHECKPOINTING;
+    administrator.process.resume();
+    waitForStep(move, GroupMove.Step.CHECKPOINTING);
+    administrator.process.kill();
+    scenario.sendMessages(50);
+
+    restoreDirectories(1);
+    SimulatedShard target = scenario.cell.getShard(1);
+    scenario.waitUntil(
+        "the truncation",
+        () -> {
+          scenario.faults.recoverShard(0, 1, answer -> {});
+          return scenario.cell.runUntil(
+              () -> !target.getTruncationIndexes().isEmpty(), 250 * Nanos.MILLISECOND);
+        });
+    scenario.cell.runFor(15 * Nanos.SECOND);
+    restoreMicrosByInstance.clear();
+    runMoveUntil(GroupMove.Step.COMPLETE);
+
+    assertThat(restoreMicrosByInstance.values()).isNotEmpty().doesNotContain(0L);
   }
 
   private void assertOneGroupHasBase() {

@@ -17,6 +17,8 @@ import io.gridcast.simulator.cluster.SharedPlacement;
 import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.cluster.SimulatedShard;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.backup.GroupMove;
 import io.gridcast.wormhole.api.Thresholds;
@@ -142,6 +144,12 @@ abstract class GrowthFixture implements AutoCloseable {
                         .count()
                     >= Thresholds.QUORUM)
         .count();
+  }
+
+  void restoreDirectories(int shard) {
+    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(shard, slot, true));
+    outages.forEach(Fault::end);
   }
 
   void cutAllPower() {

@@ -475,12 +475,6 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
     stall.end();
   }
 
-  private void restoreDirectories(int shard) {
-    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
-    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(shard, slot, true));
-    outages.forEach(Fault::end);
-  }
-
   /**
    * Lets the command run for 10 s after {@code shard} alone has activated a version at {@code
    * step}.

@@ -379,7 +379,10 @@ public final class Executor {
 
     if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
-      if (hasRevisedRules && ownership.isServing()) {
+      // A move carries the rows of a frozen copy to its target.
+      boolean isFrozen = ownership.getState() == Ownership.State.FROZEN;
+      if (hasRevisedRules
+          && (ownership.isServing() || (isFrozen && Truncations.isTruncation(change)))) {
         adoption.recordEndOfEpoch(epochMicros, change);
       }
     }
