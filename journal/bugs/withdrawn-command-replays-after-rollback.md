@@ -14,6 +14,7 @@ so no client of the present branch names a later one. An epoch that the wall clo
 The first fix allowed that for every moved group, so any move reopened the replay.
 
 **Cost.** Each request of such a client reads one more row. A request that was signed under an epoch which a move's source began after the adoption expires in the target.
+If a group has kept its own epoch and moves again, the requests of 0.4.0's clients that are in flight expire early: 4 at 20 messages/s, in a tester's run. They are not applied, and later ones are. The replay was worse, so the fix stays.
 
 **What remains.** A request of a withdrawn epoch applies again if its group is moved into a shard with another epoch, as after a truncation of that shard alone, between that epoch and the request's expiry.
 Accepting only the shard's present epoch was rejected from reading: the queue does not store it, so a `replay` would expire confirmed requests of 0.4.0's clients. Two restores share an epoch once in 100,000 times.
