@@ -662,8 +662,10 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A command whose validation timed out is executed later](bugs/faulty-claim-validation-retried.md)
 - [The feeder example ignored a fault pulse after a takeover](bugs/feeder-ignores-fault-after-takeover.md)
 - [The feeder example never opened the upstream breaker](bugs/feeder-never-opens-upstream-breaker.md)
+- [The feeder example opened the upstream breaker after the fault had ended](bugs/feeder-opens-upstream-breaker-after-fault-ended.md)
 - [The feeder example opened the upstream breaker after a restart](bugs/feeder-opens-upstream-breaker-after-restart.md)
 - [The feeder example opened the upstream breaker at a takeover](bugs/feeder-opens-upstream-breaker-at-takeover.md)
+- [The feeder example repeated a cancelled command](bugs/feeder-repeats-cancelled-command.md)
 - [The feeder example answers for another group's substation](bugs/feeder-status-from-other-group.md)
 - [A member that was accused of flooding stayed accused while it fetched batches](bugs/fetches-prolong-accusation.md)
 - [A substation filter followed the wrong group in silence](bugs/filter-follows-wrong-group.md)

@@ -33,8 +33,10 @@ import java.util.Locale;
  * <p>If the breaker is not open after 5 s, the extension opens the upstream breaker. It refuses
  * that command, also at its claim, while a gateway may still confirm that the breaker is open, and
  * repeats it after such a refusal or an expiry. After about 60 s without a topical position, it
- * sends one command regardless. The interlock needs the gateway's {@code --feedback} for each
- * switch.
+ * sends one command regardless. A tag or a cancellation ends the repetition, but one in the last
+ * 0.5 s of the command's lifetime may go unnoticed. A breaker that was reported open, and is closed
+ * again while the fault signal is off, has not failed: the feeder only stays locked out. The
+ * interlock needs the gateway's {@code --feedback} for each switch.
  */
 public final class FeederExtension implements GridExtension {
   static final Switch UPSTREAM_BREAKER = new Switch("upstream breaker", 501, 2001);
@@ -49,7 +51,11 @@ public final class FeederExtension implements GridExtension {
    */
   private static final int MAX_TIMEOUT_COUNT = 12;
 
+  /** A cancellation calls no hook, and the view lists its command only until the expiry. */
+  private static final long REFUSAL_CHECK_MICROS = (Command.DEFAULT_LIFETIME_MILLIS - 500) * 1000L;
+
   private static final String BREAKER_TIMER = "breaker";
+  private static final String REFUSAL_TIMER = "refusal";
   private static final String UPSTREAM_REFUSAL = "the breaker is not known to have failed";
 
   /** The points that report and that command a switch. */
@@ -107,6 +113,11 @@ public final class FeederExtension implements GridExtension {
     // A fault signal can be a short pulse, so the update counts, and not the point's present value.
     boolean isFault = update.point().equals(FAULT_SIGNAL) && update.value() == 1;
     Phase phase = readPhase(substation, grid);
+    if (isFault) {
+      grid.deleteValue("opened/" + substation);
+    } else if (phase != Phase.IN_SERVICE && isOpenBreakerReport(update)) {
+      writeNumber("opened/" + substation, 1, grid);
+    }
     if (isFault && phase == Phase.IN_SERVICE && isUnconfirmedReport(update)) {
       writePhase(substation, Phase.FAULT_UNCONFIRMED, grid);
     }
@@ -149,7 +160,8 @@ public final class FeederExtension implements GridExtension {
     }
     if (command.point().equals(UPSTREAM_BREAKER.control)
         && readPhase(substation, grid) == Phase.BREAKER_FAILED
-        && !needsRepetition(substation, result, grid)) {
+        && (isUpstreamCommandStopped(substation, grid)
+            || !needsRepetition(substation, result, grid))) {
       grid.cancelTimer(substation, BREAKER_TIMER);
     }
   }
@@ -158,6 +170,18 @@ public final class FeederExtension implements GridExtension {
   public void onTimer(int substation, String name, GridContext grid) {
     if (isOpen(substation, BREAKER, grid)) { // A position can become topical without an update.
       continueIsolation(substation, grid);
+      return;
+    }
+    if (isUpstreamCommandStopped(substation, grid)) {
+      grid.cancelTimer(substation, BREAKER_TIMER);
+      return;
+    }
+    if (name.equals(REFUSAL_TIMER)) {
+      return;
+    }
+    if (isReclosed(substation, grid)
+        && readState(substation, FAULT_SIGNAL, grid) == SwitchState.OFF) {
+      writePhase(substation, Phase.FAULT_UNCONFIRMED, grid); // The next fault starts again.
       return;
     }
     grid.setTimer(substation, BREAKER_TIMER, grid.getTimeMicros() + BREAKER_TIMEOUT_MICROS);
@@ -169,10 +193,15 @@ public final class FeederExtension implements GridExtension {
     writeNumber("timeouts/" + substation, timeoutCount, grid);
     if (hasBreakerFailed(substation, grid)) {
       writePhase(substation, Phase.BREAKER_FAILED, grid);
-      if (!openSwitch(substation, UPSTREAM_BREAKER, grid)) {
+      if (openSwitch(substation, UPSTREAM_BREAKER, grid)) {
+        grid.setTimer(substation, REFUSAL_TIMER, grid.getTimeMicros() + REFUSAL_CHECK_MICROS);
+      } else {
         grid.cancelTimer(substation, BREAKER_TIMER); // Clearing a tag must move no equipment.
       }
-    } else if (timeoutCount == 1 && !isReportedOpen(substation, grid)) {
+    } else if (timeoutCount == 1
+        && readPhase(substation, grid) == Phase.OPENING_BREAKER
+        && !isReclosed(substation, grid)
+        && !isReportedOpen(substation, grid)) {
       openSwitch(substation, BREAKER, grid); // A waiting command makes a standby take over.
     }
   }
@@ -203,7 +232,42 @@ public final class FeederExtension implements GridExtension {
         && isOnlyNotTopical(update.quality());
   }
 
-  /** Any other failure is final, such as a cancellation or the outstation's refusal. */
+  private static boolean isOpenBreakerReport(PointUpdate update) {
+    return update.point().equals(BREAKER.position)
+        && update.type().findSwitchState(update.value()) == SwitchState.OFF
+        && (isGood(update.quality()) || isOnlyNotTopical(update.quality()));
+  }
+
+  /** Returns whether the breaker has opened and closed, and the fault has ended, topical or not. */
+  private static boolean isReclosed(int substation, GridView grid) {
+    return readNumber("opened/" + substation, grid) == 1
+        && hasLastState(substation, BREAKER.position, SwitchState.ON, grid)
+        && hasLastState(substation, FAULT_SIGNAL, SwitchState.OFF, grid);
+  }
+
+  private static boolean hasLastState(
+      int substation, PointId point, SwitchState expected, GridView grid) {
+    return grid.readPoint(substation, point)
+        .filter(state -> isGood(state.quality()) || isOnlyNotTopical(state.quality()))
+        .filter(state -> state.type().findSwitchState(state.value()) == expected)
+        .isPresent();
+  }
+
+  /** Returns whether a tag or a cancellation has stopped an upstream command of this fault. */
+  private static boolean isUpstreamCommandStopped(int substation, GridView grid) {
+    long faultMicros = readNumber("fault/" + substation, grid);
+    return grid.listRecentCommands(substation).stream()
+        .filter(recent -> recent.issued().isFromExtension())
+        .filter(recent -> recent.issued().command().point().equals(UPSTREAM_BREAKER.control))
+        .filter(recent -> recent.issued().computeIssuedMicros() > faultMicros)
+        .map(CommandState::refusal)
+        .anyMatch(refusal -> !refusal.isEmpty() && !refusal.endsWith(UPSTREAM_REFUSAL));
+  }
+
+  /**
+   * Any other failure is final, such as the outstation's refusal. The caller checks for a tag or a
+   * cancellation.
+   */
   private static boolean needsRepetition(int substation, CommandResult result, GridView grid) {
     return result.status() == CommandResult.Status.EXPIRED
         || result.detail().endsWith(UPSTREAM_REFUSAL)
@@ -216,6 +280,7 @@ public final class FeederExtension implements GridExtension {
    */
   private static boolean hasBreakerFailed(int substation, GridView grid) {
     return !isOpen(substation, BREAKER, grid)
+        && !isReclosed(substation, grid)
         && (!awaitsPosition(substation, grid)
             || readNumber("timeouts/" + substation, grid) == MAX_TIMEOUT_COUNT);
   }

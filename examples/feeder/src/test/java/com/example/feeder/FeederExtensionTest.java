@@ -19,6 +19,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.grid.application.ExtendedGridStateMachine;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.ConnectionAppend;
@@ -270,6 +271,62 @@ class FeederExtensionTest {
   }
 
   @Test
+  void cancelledUpstreamCommandIsNotRepeatedAfterItsClaim() {
+    GridEvent.CommandIssued upstream = issueUpstreamCommand();
+    reportOpenBreakerAsNotTopical();
+    group.submitUpdate(CONSOLE, new CommandCancellation(upstream, "alice"));
+    assertEquals(CommandClaim.Status.COMPLETED, claimCommand(upstream));
+
+    reportPosition(BREAKER, ON);
+    advanceSeconds(70);
+    assertEquals(List.of(), takeCommandedPoints());
+  }
+
+  @Test
+  void cancelledUpstreamCommandIsNotRepeatedWithoutAClaim() {
+    assertCancellationIsFinal(1);
+  }
+
+  @Test
+  void upstreamCommandThatIsCancelledAfterTheLastTimeoutIsNotRepeated() {
+    assertCancellationIsFinal(9);
+  }
+
+  @Test
+  void breakerThatIsClosedAgainAfterTheFaultHasNotFailed() {
+    loseGatewayAfterFault(59);
+    advanceSeconds(1);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+    advanceSeconds(15);
+
+    reportOpenBreakerAsNotTopical();
+    reportFault(0);
+    reportPosition(BREAKER, ON);
+    advanceSeconds(70);
+    assertEquals(List.of(), takeCommandedPoints());
+    assertRefused("locked out", BREAKER.createCommand(7, ON));
+
+    reportFault(1);
+    assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
+    reportFault(0);
+    advanceSeconds(5);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+  }
+
+  @Test
+  void lateGatewayGetsNoCommandForTheBreaker() {
+    loseGatewayAfterFault(59);
+    advanceSeconds(1);
+    assertEquals(List.of(UPSTREAM_BREAKER.control()), takeCommandedPoints());
+    advanceSeconds(15);
+
+    Quality notTopical = Quality.GOOD.withFlag(Quality.Flag.NOT_TOPICAL);
+    group.submitUpdate(SUBSTATION, new PointUpdate(BREAKER.position(), ON).withQuality(notTopical));
+    advanceSeconds(10);
+    assertEquals(List.of(), takeCommandedPoints());
+  }
+
+  @Test
   void lockoutDoesNotCoverTheUpstreamBreaker() {
     reportFault(1);
     assertEquals(
@@ -318,6 +375,16 @@ class FeederExtensionTest {
     assertEquals(List.of(BREAKER.control()), takeCommandedPoints());
     advanceSeconds(5);
     return takeCommands().get(0);
+  }
+
+  private void assertCancellationIsFinal(int delaySeconds) {
+    GridEvent.CommandIssued upstream = issueUpstreamCommand();
+    advanceSeconds(delaySeconds);
+    group.submitUpdate(CONSOLE, new CommandCancellation(upstream, "alice"));
+    for (int step = 0; step < 200; step++) {
+      group.advanceTime(Duration.ofMillis(100));
+    }
+    assertEquals(List.of(), takeCommandedPoints());
   }
 
   private CommandClaim.Status claimCommand(GridEvent.CommandIssued issued) {
