@@ -726,6 +726,8 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A host did not start between the two copies of `key rotate --host`](bugs/restart-between-key-copies.md)
 - [A restart of all hosts in a move's pause makes clients report a change of history](bugs/restart-in-move-changes-history.md)
 - [After a rollback under slow clocks, a withdrawn cursor skipped alarms](bugs/cursor-misses-rollback-with-slow-clocks.md)
+- [After a rollback under slow clocks, a running subscription skipped alarms](bugs/running-watch-misses-rollback-with-slow-clocks.md)
+- [After a rollback under slow clocks, a message applies although its basis is withdrawn](bugs/withdrawn-basis-applies-with-slow-clocks.md)
 - [After a restore, a cursor of a withdrawn branch continued](bugs/restore-accepts-cursor-of-other-branch.md)
 - [A restore removes an extension](bugs/restore-drops-extension.md)
 - [After a restore, an executed command was reported as expired](bugs/restore-reports-executed-as-expired.md)

@@ -45,6 +45,9 @@ final class StreamFollower {
   /** See {@link StreamCursor#maxPreviousMicros}. */
   private long maxPreviousMicros;
 
+  /** Whether a {@code maxPreviousMicros} is the time of a delivered event, and not only a bound. */
+  private boolean hasDeliveredEvent;
+
   /** Whether the tally is at the event before the listener's position, to check its timestamp. */
   private boolean isVerifying;
 
@@ -329,10 +332,15 @@ final class StreamFollower {
       window.consumeEvent(event);
       lagDetector.recordEvent(event);
       if (isVerifying) {
-        isRolledBack = event.timestampMicros() > maxPreviousMicros;
+        // Under slow clocks, the event that reuses the number is earlier than the withdrawn one.
+        isRolledBack =
+            hasDeliveredEvent
+                ? event.timestampMicros() != maxPreviousMicros
+                : event.timestampMicros() > maxPreviousMicros;
         finishVerification(new BranchPosition(0, event.logIndex(), event.timestampMicros()));
       } else {
         maxPreviousMicros = event.timestampMicros();
+        hasDeliveredEvent = true;
         if (idleRestartNanos > nowNanos) {
           idleRestartNanos = nowNanos + MAX_RESTART_NANOS;
         }

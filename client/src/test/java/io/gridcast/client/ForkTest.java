@@ -11,6 +11,7 @@ import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,90 @@ class ForkTest extends CursorFixture {
     commitEvents(2);
 
     assertThat(recorder.calls).containsExactly("history change 1", "event 1", "event 2");
+  }
+
+  /** The last certificate precedes the backup, and the fork's time precedes the events. */
+  @Test
+  void runningSubscriberIsToldOfRestoreWithSlowClocks() {
+    subscribe(StreamStart.OLDEST);
+    long backupIndex = group.logIndex;
+    commitEvents(3);
+    recorder.calls.clear();
+
+    forkLogWithSlowClocks(backupIndex);
+    group.emitEvents(4);
+    fixture.runFor(3 * SECOND);
+
+    assertThat(recorder.calls)
+        .containsExactly("history change 1", "event 1", "event 2", "event 3", "event 4");
+  }
+
+  @Test
+  @ExpectedFailure("running-watch-misses-rollback-with-slow-clocks")
+  void runningSubscriberIsToldOfRestoreWithSlowClocksThatDropsItsLastNumber() {
+    subscribe(StreamStart.OLDEST);
+    long backupIndex = group.logIndex;
+    commitEvents(3);
+    recorder.calls.clear();
+
+    forkLogWithSlowClocks(backupIndex);
+    group.emitEvents(4);
+    group.firstSequence = 4;
+    fixture.runFor(3 * SECOND);
+
+    assertThat(recorder.calls).anyMatch(call -> call.startsWith("history change"));
+  }
+
+  @Test
+  void runningSubscriberContinuesAfterPowerFailureWithSlowClocks() {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(3);
+
+    forkLogWithSlowClocks(group.logIndex);
+    group.emitEvents(1);
+    fixture.runFor(3 * SECOND);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 4));
+  }
+
+  @Test
+  @ExpectedFailure("withdrawn-basis-applies-with-slow-clocks")
+  void refusesBasisOfAnotherClientAfterRestoreWithSlowClocks() {
+    long backupIndex = group.logIndex;
+    group.logIndex += 1000;
+    MessagePosition basis = fixture.submitSpaced(1, 100 * MILLI).get(0).result.position();
+    forkLogWithSlowClocks(backupIndex);
+    group.logIndex = backupIndex + 100;
+    CoreFixture other = new CoreFixture(fixture);
+
+    CoreFixture.Call call = other.submit(SendOptions.DEFAULT.withBasis(basis));
+    other.runFor(3 * SECOND);
+
+    assertThat(call.failure).isInstanceOf(HistoryChangedException.class);
+  }
+
+  /** A replica that outlives a cold start can reply under the lease of the previous branch. */
+  @Test
+  void appliesBasisOfAnotherClientThatNamesAnAncestorOfItsBranch() {
+    forkLog(group.logIndex);
+    fixture.submitSpaced(1, SECOND);
+    MessagePosition basis =
+        new MessagePosition(
+            ++group.logIndex, group.getCellMicros(), 1, 1, 0, 1, -1, group.historyId, 0);
+
+    CoreFixture.Call call = fixture.submit(SendOptions.DEFAULT.withBasis(basis));
+    fixture.runFor(SECOND);
+
+    assertThat(call.failure).isNull();
+    assertThat(call.result).isNotNull();
+  }
+
+  /** Keeps the sessions, as a backup does that follows their last requests. */
+  private void forkLogWithSlowClocks(long lastIndex) {
+    Map<Long, Long> nextSequences = Map.copyOf(group.nextSequences);
+    group.cellOffsetMicros -= 60_000_000;
+    group.forkLog(lastIndex);
+    group.nextSequences.putAll(nextSequences);
   }
 
   @Test
