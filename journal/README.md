@@ -803,6 +803,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [`--finish --force` revoked the clients that `init` had added under the new authority key](bugs/forced-finish-revokes-new-client.md)
 - [After an interrupted `--finish`, a copy of `fleet` could neither finish nor revoke](bugs/interrupted-finish-locks-out-copy.md)
 - [The repeat of a killed `client add --groups` dropped a console's other groups](bugs/killed-add-drops-console-groups.md)
+- [A killed `client add` that another copy repeats leaves the client `revoking`](bugs/superseded-add-stays-revoking.md)
 - [`status` called a serving group paused on a host of 0.4.0](bugs/status-misreads-released-host.md)
 - [`replay` accepted a serving shard whose first group was paused](bugs/replay-accepts-serving-shard.md)
 - [A delayed `group add` replaced another administrator's group with an empty one](bugs/delayed-group-add-replaces-group.md)

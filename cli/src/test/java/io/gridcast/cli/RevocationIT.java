@@ -22,6 +22,7 @@ import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -275,6 +276,27 @@ class RevocationIT {
   }
 
   @Test
+  void rotationOfAllClientsRefusesToOmitOneWithAPendingRevocation() throws Exception {
+    Path copy = supersedeInterruptedReplacement(36);
+
+    CommandRun rotation = new CommandRun("client rotate --all", "--dir", copy.toString());
+
+    assertThat(rotation.expectExitCode(2).getErrors())
+        .contains("no bundle was issued", "console-36");
+  }
+
+  @Test
+  @ExpectedFailure("superseded-add-stays-revoking")
+  void replacementInAnotherCopyEndsAPendingRevocation() throws Exception {
+    Path copy = supersedeInterruptedReplacement(37);
+    Provisioner provisioner = Provisioner.connect(Deployment.open(copy));
+
+    provisioner.fetchEntries(ClientId.ofConsole(37));
+
+    assertThat(provisioner.isRevocationPending(ClientId.ofConsole(37))).isFalse();
+  }
+
+  @Test
   void delayedFirstBundleKeepsAConsoleReadOnly() throws Exception {
     Path copy = copyAdministratorFiles("copy-33");
 
@@ -351,6 +373,15 @@ class RevocationIT {
       runInProcess(directory, otherCommand);
       return delayed.resumeUntilExit();
     }
+  }
+
+  /** Returns a copy whose {@code add} stopped after its revocation, and was repeated elsewhere. */
+  private static Path supersedeInterruptedReplacement(int console) throws Exception {
+    runInProcess(directory, "add --console " + console + " --groups 0");
+    Path copy = copyAdministratorFiles("copy-" + console);
+    Provisioner.connect(Deployment.open(copy)).revokeCredentials(ClientId.ofConsole(console));
+    runInProcess(directory, "add --console " + console);
+    return copy;
   }
 
   private static void runInProcess(Path path, String command) throws Exception {

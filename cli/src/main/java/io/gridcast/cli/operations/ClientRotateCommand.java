@@ -5,6 +5,7 @@ import io.gridcast.cli.DeploymentOption;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.util.List;
@@ -48,19 +49,30 @@ final class ClientRotateCommand extends OperatorCommand {
         provisioner.fetchEntries(named);
       }
 
-      ClientList clients = new ClientList(deployment);
-      List<ClientId> selected =
-          named != null
-              ? List.of(named)
-              : clients.listClients().stream()
-                  .filter(client -> !clients.getGenerations(client).isEmpty())
-                  .filter(client -> !provisioner.isRevocationPending(client))
-                  .toList();
+      List<ClientId> selected = named != null ? List.of(named) : selectAllClients(provisioner);
       provisioner.rotateClients(selected);
       for (ClientId client : selected) {
         printLine(deployment.getClientRegistry().getBundleFile(client).toString());
       }
     }
     return 0;
+  }
+
+  /** Omitting a client with a pending revocation would leave its accepted key in service. */
+  private static List<ClientId> selectAllClients(Provisioner provisioner) throws IOException {
+    ClientList clients = new ClientList(provisioner.getDeployment());
+    List<ClientId> provisioned =
+        clients.listClients().stream()
+            .filter(client -> !clients.getGenerations(client).isEmpty())
+            .toList();
+    List<ClientId> pending = provisioned.stream().filter(provisioner::isRevocationPending).toList();
+    if (!pending.isEmpty()) {
+      throw new ConfigurationException(
+          ("no bundle was issued, since this directory has an unfinished revocation of clients=%s,"
+                  + " which a group still accepts; first run `gridcast client add` or"
+                  + " `gridcast client revoke` for each, which revokes its present bundle")
+              .formatted(pending));
+    }
+    return provisioned;
   }
 }
