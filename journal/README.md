@@ -740,6 +740,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A group's own backlog still made it unreachable at 512 kbit/s](bugs/own-backlog-reports-false-unreachable.md)
 - [A first snapshot omitted the alarms of unlisted points](bugs/resumed-snapshot-omits-alarms.md)
 - [A snapshot omits the alarms before a group's first answer](bugs/snapshot-omits-alarms-before-first-answer.md)
+- [A snapshot that resumed at `reachable` omitted the outage's alarms](bugs/restart-at-reachable-omits-alarms.md)
 - [A read showed a command of an earlier epoch as unclaimed](bugs/read-shows-earlier-command-unclaimed.md)
 - [`watch --groups` saved no cursor before its first batch](bugs/watch-saves-no-first-cursor.md)
 - [A resumed stream skipped the alarms of a group that its id lacked](bugs/resume-loses-alarms-of-omitted-group.md)

@@ -46,6 +46,8 @@ abstract class FleetFixture extends LoopbackFixture {
   /** The slots below it answer placement queries. */
   volatile int answeringSlotCount = 7;
 
+  volatile boolean isDroppingSubscriptions;
+
   /** What the service knows of the placement, or null for nothing. */
   SubstationGroups serviceGroups;
 
@@ -91,7 +93,11 @@ abstract class FleetFixture extends LoopbackFixture {
 
       @Override
       public void onFrame(Link link, byte[] frame, long nowNanos) {
-        if (!(Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.PlacementQuery)) {
+        ClientFrame decoded = Decoder.decode(frame, ClientFrame::readFrom);
+        if (isDroppingSubscriptions && decoded instanceof ClientFrame.Subscribe) {
+          return;
+        }
+        if (!(decoded instanceof ClientFrame.PlacementQuery)) {
           group.linkListeners.get(link).onFrame(link, frame, nowNanos);
         } else if (slot < answeringSlotCount) {
           link.send(new PlacementStatus(group.placement.version(), group.placement).encode());

@@ -22,6 +22,7 @@ import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,35 @@ class LapsedSnapshotTest extends FleetFixture {
     runInGroup(() -> group.isCommitting = true);
 
     expectLines("gap", "change", "1 not_topical", "2 not_topical", "end");
+  }
+
+  @Test
+  void cursorKeepsAnOutageUntilTheGroupHasAPosition() throws Exception {
+    runInGroup(() -> group.isCommitting = false);
+    BlockingQueue<FleetCursor> cursors = new LinkedBlockingQueue<>();
+    Subscription first =
+        createFleet(bundle)
+            .subscribe(
+                FleetSelection.SNAPSHOT_AND_CHANGES,
+                FleetCursor.START,
+                (event, cursor) -> cursors.add(cursor));
+    FleetCursor outageCursor = takeElement(cursors);
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));
+    // Reads are answered, while the search for the subscription's start waits for its events.
+    isDroppingSubscriptions = true;
+    runInGroup(() -> group.isCommitting = true);
+    FleetCursor laterCursor = cursors.poll(1500, TimeUnit.MILLISECONDS);
+    first.close();
+    isDroppingSubscriptions = false;
+    Thread.sleep(500);
+
+    createFleet(bundle)
+        .subscribe(
+            FleetSelection.SNAPSHOT_AND_CHANGES,
+            laterCursor == null ? outageCursor : laterCursor,
+            this::addLine);
+
+    expectLines("gap");
   }
 
   @Test

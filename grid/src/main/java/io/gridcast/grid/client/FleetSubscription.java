@@ -411,6 +411,8 @@ final class FleetSubscription implements Subscription {
             listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
           } else if (reason == null
               && cursor.isUnreachable(group)
+              // Without a position, only the outage gives a resumed snapshot its gap.
+              && !(selection.hasSnapshot() && cursor.findPosition(group) == null)
               && member.reachability().pollRecovery(member.probe())) {
             reportReachable(group);
           }
