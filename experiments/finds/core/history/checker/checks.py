@@ -546,6 +546,16 @@ def may_be_revoked(analysis: GroupAnalysis, call: Call) -> bool:
     return False
 
 
+def repeats_revoked_refusal(analysis: GroupAnalysis, call: Call) -> bool:
+    """An idempotency key keeps its refusal, also after the substation has been added again."""
+    return call.operation == "keyed_attempt" and any(
+        (other.operation, other.value, other.outcome, other.error) == (call.operation, call.value, call.outcome, call.error)
+        and other.log_index <= call.log_index
+        and may_be_revoked(analysis, other)
+        for other in analysis.calls
+    )
+
+
 def check_rejections(analysis: GroupAnalysis) -> Iterator[str]:
     """A permitted call within the limits is rejected only for a documented state; check_refusals judges that state."""
     for call in analysis.calls:
@@ -554,7 +564,7 @@ def check_rejections(analysis: GroupAnalysis) -> Iterator[str]:
         reasons = ("is full", "expired before its commit")
         reasons += (" selected", "the point is tagged") * (call.operation == "keyed_attempt")
         reasons += ("used for a different command",) * (call.operation == "keyed_conflict")
-        reasons += ("revoked",) * may_be_revoked(analysis, call)
+        reasons += ("revoked",) * ("revoked" in call.error and (may_be_revoked(analysis, call) or repeats_revoked_refusal(analysis, call)))
         if call.operation not in {"command", *KEYED_OPERATIONS} or not any(reason in call.error for reason in reasons):
             yield f"{call} was rejected with error={call.error!r}"
 
