@@ -10,6 +10,6 @@
 
 **Rejected.** Renewing at the start of `--finish`: one that then refuses would have stopped the scheduled backups.
 
-**Cost.** None. **Limit.** `backup` and `restore` do not renew the bundle, so run `client list` in such a copy first.
+**Cost.** None. **Limit.** `backup`, `restore` and `group move` do not renew the bundle, so run `client list` in such a copy first.
 
 **Test.** `KeyRotationIT` kills `--finish` in that interval, and revokes from a copy.
