@@ -471,3 +471,19 @@ All 67 scripts that show a bug of 0.4.0 ran once at `6a14ed06`, on real cells of
 The history check passed seed 301 at `d73b0c21` (24,920 calls, 18 faults), and seed 302 at `7779545b` with `--restore` (380,628 calls, 30 faults). Both had 2 hostile hosts. Seed 301's self-test detected 65 of 65 mutations.
 
 A simulator run at `6a14ed06` passed seeds 1,000,000 to 1,000,399.
+
+## Runs of 946908c5
+
+The history check ran seeds 401 to 419, four at a time, with 4,018,531 calls and 10.5 million lies. All but seed 403 had 2 hostile hosts. They included an extension, a verified jar, timers, restores,
+moves, XFS and hostile clients, and three used `run-branches`. The load average was mostly over 200, so latency was not judged, and races can hide. 16 passed, and these did not:
+
+| seed | violation | cause |
+| --- | --- | --- |
+| 408, 415 | 3 and 1 keyed commands were refused as "revoked" after `client add`. | The checker lacked the rule that a key keeps its refusal. With `repeats_revoked_refusal`, which a second model read, both records pass. |
+| 413 | One final read ended at event 20,307 of 23,639. | The recorder ends that read after 8 s, and its last event came 0.1 ms before. That limit is unchanged, so the seed has no valid verdict. |
+
+The negative control, with 3 liars, had 21,192 violations in 87,637 calls. Seed 401's self-test detected 66 of 66 mutations.
+The reader found one hole: no check notices a key that is refused and later accepted.
+
+Of the 67 scripts of 0.4.0's bugs, the first 35 by name ran, and held. One of the older scripts ran, and held.
+The simulator passed seeds 2,000,000 to 2,009,999 at `5c851b4c`, in chunks of 1,000 over all options. No such run is of a later commit, and 100,000 seeds on one commit were not run.
