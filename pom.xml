@@ -21,6 +21,7 @@
     <module>worker</module>
     <module>replica</module>
     <module>client</module>
+    <module>grid-application</module>
     <module>grid</module>
     <module>json</module>
     <module>testkit</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>io.gridcast</groupId>
         <artifactId>gridcast-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-grid-application</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

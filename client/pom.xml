@@ -26,6 +26,9 @@
     <plugins>
       <plugin>
         <artifactId>maven-javadoc-plugin</artifactId>
+        <configuration>
+          <excludePackageNames>io.gridcast.client.internal:io.gridcast.client.internal.*</excludePackageNames>
+        </configuration>
       </plugin>
       <!-- The gateway's tests use this module's scripted group. -->
       <plugin>

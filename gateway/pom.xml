@@ -33,7 +33,7 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-grid</artifactId>
+      <artifactId>gridcast-grid-application</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

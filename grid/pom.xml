@@ -8,13 +8,13 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-grid</artifactId>
-  <name>Gridcast grid application</name>
-  <description>Telemetry, alarms and commands.</description>
+  <name>Gridcast grid client</name>
+  <description>The client of the grid application, for one group or the fleet.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-api</artifactId>
+      <artifactId>gridcast-grid-application</artifactId>
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
@@ -36,16 +36,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-javadoc-plugin</artifactId>
-      </plugin>
-      <!-- Other modules use this module's test fixtures. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals><goal>test-jar</goal></goals>
-            <configuration><skip>false</skip></configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

@@ -50,7 +50,8 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 | `worker` | instruments, loads and runs applications | `api`, `base` |
 | `replica` | ordering, sessions, streams, and the rounds of [verified execution](../docs/concepts/protocol.md#verified-execution) | `storage`, `worker` |
 | `client` | reply voting, leases, subscriptions | `protocol` |
-| `grid` | the bundled application and its client | `client` |
+| `grid-application` | the bundled application and its messages; its digest is the replicated version | `protocol` |
+| `grid` | the client of that application | `client`, `grid-application` |
 | `testkit` | runs an application or extension in a [unit test](../docs/tasks/applications.md#calling-and-testing) | `grid`, `replica` |
 | `gateway` | the IEC 104 [gateway](../docs/concepts/gateway.md) | `grid` |
 | `json` | the JSON and text forms of the grid's messages | `grid` |

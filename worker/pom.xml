@@ -30,7 +30,7 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-grid</artifactId>
+      <artifactId>gridcast-grid-application</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

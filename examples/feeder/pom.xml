@@ -20,7 +20,7 @@
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-grid</artifactId>
+      <artifactId>gridcast-grid-application</artifactId>
       <version>${gridcast.version}</version>
       <scope>provided</scope>
     </dependency>

@@ -53,6 +53,13 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>../grid-application/target</directory>
+      <outputDirectory>javadoc</outputDirectory>
+      <includes>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>../testkit/target</directory>
       <outputDirectory>javadoc</outputDirectory>
       <includes>

@@ -260,7 +260,7 @@ class Cell:
         """Returns the options of `init`. A grid jar with one more resource counts as the operator's own, and is verified."""
         jar_file, library = self.directory / "application.jar", self.directory / "product/lib"
         if self.settings.application == "verified":
-            shutil.copy(library / "gridcast-grid.jar", jar_file)
+            shutil.copy(library / "gridcast-grid-application.jar", jar_file)
             with zipfile.ZipFile(jar_file, "a") as jar:
                 jar.writestr("verified.txt", "")
         elif self.settings.application == "extension":

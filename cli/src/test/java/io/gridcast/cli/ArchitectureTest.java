@@ -31,12 +31,13 @@ class ArchitectureTest {
     "io.gridcast.wormhole.core",
     "io.gridcast.wormhole.log",
     "io.gridcast.protocol",
+    "io.gridcast.provisioning.move",
     "io.gridcast.replica",
     "io.gridcast.replica.backup",
     "io.gridcast.replica.batchlog",
     "io.gridcast.replica.clients",
     "io.gridcast.replica.delivery",
-    "io.gridcast.replica.execution",
+    "io.gridcast.replica.execution..",
     "io.gridcast.replica.ordering",
     "io.gridcast.replica.peers",
     "io.gridcast.replica.rounds",
@@ -69,6 +70,10 @@ class ArchitectureTest {
     checkDependencies("replica", PROTOCOL_MODULES + " storage worker");
     checkDependencies("client", PROTOCOL_MODULES);
     checkDependencies("grid", PROTOCOL_MODULES + " client");
+    for (String part : List.of("application", "extension", "message")) {
+      checkDependencies(
+          "grid." + part, PROTOCOL_MODULES + " grid.application grid.extension grid.message");
+    }
     checkDependencies("gateway", PROTOCOL_MODULES + " client grid");
     checkDependencies("json", PROTOCOL_MODULES + " client grid");
     checkDependencies("provisioning", PROVISIONING_MODULES);

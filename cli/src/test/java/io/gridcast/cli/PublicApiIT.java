@@ -41,6 +41,7 @@ class PublicApiIT {
           "io.gridcast.base.Encodable",
           "io.gridcast.client.GroupClient",
           "io.gridcast.grid.client.GridClient",
+          "io.gridcast.grid.message.Command",
           "io.gridcast.protocol.Event",
           "io.gridcast.wormhole.api.View");
 

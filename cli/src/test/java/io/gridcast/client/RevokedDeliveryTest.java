@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.Transaction;
 import io.gridcast.base.BootClock;
+import io.gridcast.client.internal.request.PendingMessage;
 import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.client.FleetEvent;
 import io.gridcast.grid.client.FleetSelection;

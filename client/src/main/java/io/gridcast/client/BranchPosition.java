@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.client.internal.lease.CellClock;
 import io.gridcast.wormhole.api.Fork;
 import java.util.List;
 
@@ -15,7 +16,7 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
   public static final BranchPosition START = new BranchPosition(0, 0, 0);
 
   /** Returns the id of the branch whose forks are {@code forks}. */
-  static long getBranchMicros(List<Fork> forks) {
+  public static long getBranchMicros(List<Fork> forks) {
     return forks.isEmpty() ? 0 : forks.get(forks.size() - 1).startMicros();
   }
 
@@ -23,7 +24,7 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
    * Returns whether the branch whose most recent forks are {@code forks} lacks this entry, or may
    * lack it because of a fork that is no longer listed.
    */
-  boolean isWithdrawn(List<Fork> forks) {
+  public boolean isWithdrawn(List<Fork> forks) {
     int branchIndex = forks.stream().map(Fork::startMicros).toList().lastIndexOf(branchMicros);
     boolean isUnlisted =
         forks.size() == Fork.MAX_COUNT
@@ -40,12 +41,12 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
    * Returns whether only its time can place this entry on a descendant of its branch. That time
    * proves nothing if the descendant began under wall clocks that were behind.
    */
-  boolean dependsOnClocks(List<Fork> forks) {
+  public boolean dependsOnClocks(List<Fork> forks) {
     return !resolveBranch(forks).equals(this);
   }
 
   /** Also compares an entry that depends on clocks with {@code end}, which was committed later. */
-  boolean isWithdrawn(List<Fork> forks, BranchPosition end) {
+  public boolean isWithdrawn(List<Fork> forks, BranchPosition end) {
     return isWithdrawn(forks)
         || (dependsOnClocks(forks)
             && (logIndex > end.logIndex
@@ -56,7 +57,7 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
    * Returns this entry, which was read on the branch of {@code forks}, with the id of the branch
    * that committed it. A backup of a sibling branch lists no fork by which to date the entry.
    */
-  BranchPosition resolveBranch(List<Fork> forks) {
+  public BranchPosition resolveBranch(List<Fork> forks) {
     for (int index = forks.size() - 1; index >= 0; index--) {
       Fork fork = forks.get(index);
       if (fork.startMicros() <= branchMicros) {
@@ -69,16 +70,16 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
     return this;
   }
 
-  BranchPosition withBranch(long value) {
+  public BranchPosition withBranch(long value) {
     return new BranchPosition(value, logIndex, timestampMicros);
   }
 
-  BranchPosition withTimestamp(long value) {
+  public BranchPosition withTimestamp(long value) {
     return new BranchPosition(branchMicros, logIndex, value);
   }
 
   /** Returns this entry for a position that no ancestor of its branch is known to hold. */
-  BranchPosition withoutAncestor() {
+  public BranchPosition withoutAncestor() {
     return logIndex == 0 ? this : withTimestamp(Math.max(timestampMicros, branchMicros));
   }
 }

@@ -2,7 +2,7 @@ package io.gridcast.client;
 
 /** The client is closed. The message was not sent. */
 public final class ClientClosedException extends GridcastException {
-  ClientClosedException() {
+  public ClientClosedException() {
     super("the client is closed");
   }
 }

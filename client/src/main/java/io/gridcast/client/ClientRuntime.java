@@ -2,6 +2,10 @@ package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.BootClock;
+import io.gridcast.client.internal.CoreDriver;
+import io.gridcast.client.internal.link.CellTransport;
+import io.gridcast.client.internal.link.RedialLimiter;
+import io.gridcast.client.internal.stream.OutboxObservers;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transport.EventLoop;

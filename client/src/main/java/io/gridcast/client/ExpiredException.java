@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpiredException extends GridcastException {
   private final @Nullable MessagePosition position;
 
-  ExpiredException(@Nullable MessagePosition position) {
+  public ExpiredException(@Nullable MessagePosition position) {
     super(
         position == null
             ? "the message expired before it could be sent, and was not applied"

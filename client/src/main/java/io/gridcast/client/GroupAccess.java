@@ -45,14 +45,14 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
     return Digest.compute(descriptor.authorityKey().encode()).toString().substring(0, 16);
   }
 
-  void checkKey(VerificationKey key) {
+  public void checkKey(VerificationKey key) {
     if (!credential.key().equals(key)) {
       throw new IllegalArgumentException(
           "the credential of " + credential.client() + " is for another key");
     }
   }
 
-  boolean isInCellOf(GroupAccess other) {
+  public boolean isInCellOf(GroupAccess other) {
     return descriptor.wormholeKeys().equals(other.descriptor.wormholeKeys())
         && descriptor.authorityKey().equals(other.descriptor.authorityKey());
   }

@@ -3,6 +3,16 @@ package io.gridcast.client;
 import io.gridcast.api.ClientId;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Decoder;
+import io.gridcast.client.internal.ClientCore;
+import io.gridcast.client.internal.CoreDriver;
+import io.gridcast.client.internal.Operations;
+import io.gridcast.client.internal.request.MessageBudget;
+import io.gridcast.client.internal.request.PendingMessage;
+import io.gridcast.client.internal.request.ResultListener;
+import io.gridcast.client.internal.stream.EventDispatcher;
+import io.gridcast.client.internal.stream.OutboxBinding;
+import io.gridcast.client.internal.stream.OutboxObservers;
+import io.gridcast.client.internal.stream.RangeAcknowledger;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
@@ -379,7 +389,7 @@ public final class GroupClient implements AutoCloseable {
   }
 
   /** Runs {@code task} on the I/O thread. Returns false if this client is closed. */
-  boolean postTask(Consumer<ClientCore> task) {
+  public boolean postTask(Consumer<ClientCore> task) {
     return driver.postTask(task);
   }
 

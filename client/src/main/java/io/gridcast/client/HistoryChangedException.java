@@ -12,7 +12,7 @@ public final class HistoryChangedException extends GridcastException {
     super(message);
   }
 
-  HistoryChangedException(HistoryId historyId) {
+  public HistoryChangedException(HistoryId historyId) {
     super(
         "a restore, a replay, a format or a forced cold start began history="
             + historyId

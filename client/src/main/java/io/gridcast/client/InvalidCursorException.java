@@ -2,7 +2,7 @@ package io.gridcast.client;
 
 /** A cursor or a subscription's start is past the stream's end, or in another stream or history. */
 public final class InvalidCursorException extends GridcastException {
-  InvalidCursorException(String message) {
+  public InvalidCursorException(String message) {
     super(message);
   }
 }

@@ -5,7 +5,7 @@ package io.gridcast.client;
  * expiry or after a later message of the same {@code GroupClient}.
  */
 public class OutcomeUnknownException extends GridcastException {
-  OutcomeUnknownException(String message) {
+  public OutcomeUnknownException(String message) {
     super(message);
   }
 }

@@ -2,7 +2,7 @@ package io.gridcast.client;
 
 /** Too many messages await a result. This one was not sent, so it is safe to submit it again. */
 public final class OverloadedException extends GridcastException {
-  OverloadedException(String message) {
+  public OverloadedException(String message) {
     super(message);
   }
 }

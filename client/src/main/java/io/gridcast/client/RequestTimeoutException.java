@@ -9,7 +9,7 @@ public final class RequestTimeoutException extends OutcomeUnknownException {
   private final boolean wasSent;
   private final int answeredCount;
 
-  RequestTimeoutException(
+  public RequestTimeoutException(
       Duration timeout,
       boolean wasSent,
       int answeredCount,

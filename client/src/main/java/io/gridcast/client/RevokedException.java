@@ -4,7 +4,7 @@ import io.gridcast.protocol.Credential;
 
 /** The client's credential is revoked. The message was not applied, and no later one will be. */
 public final class RevokedException extends GridcastException {
-  RevokedException(Credential credential) {
+  public RevokedException(Credential credential) {
     super(
         "the credential of "
             + credential.client()

@@ -31,7 +31,7 @@ public record SendOptions(
     int historyNumber,
     long basisMicros,
     @Nullable MessagePosition basis) {
-  static final Duration MAX_DURATION = Duration.ofDays(365);
+  public static final Duration MAX_DURATION = Duration.ofDays(365);
 
   /** An expiry of 10 s and a timeout of 15 s. */
   public static final SendOptions DEFAULT =

@@ -2,6 +2,9 @@ package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.client.internal.lease.GroupLog;
+import io.gridcast.client.internal.stream.Lineage;
+import io.gridcast.client.internal.stream.StreamProgress;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Fork;
@@ -67,7 +70,7 @@ public final class StreamCursor {
   }
 
   /** The result detects no restore until it has a timestamp and a log entry. */
-  static StreamCursor create(
+  public static StreamCursor create(
       GroupAccess access, HistoryId historyId, StreamId stream, long nextSequence) {
     return new StreamCursor(
         access.getDeploymentId(),
@@ -169,7 +172,7 @@ public final class StreamCursor {
   }
 
   /** Returns the position after {@code event}, which was read on {@code lineage}. */
-  StreamCursor advancePast(Event event, Lineage lineage) {
+  public StreamCursor advancePast(Event event, Lineage lineage) {
     return withPosition(event.sequence() + 1, event.timestampMicros())
         .withLastEntry(
             lineage.resolveEntry(
@@ -225,12 +228,12 @@ public final class StreamCursor {
     return createCopy(nextSequence, maxPreviousMicros, value, lastEntry);
   }
 
-  StreamCursor withLastEntry(BranchPosition value) {
+  public StreamCursor withLastEntry(BranchPosition value) {
     return createCopy(nextSequence, maxPreviousMicros, firstSequence, value);
   }
 
   /** Returns this position as one that was read in the history and on the branch of {@code end}. */
-  StreamCursor withBranchOf(StreamCursor end) {
+  public StreamCursor withBranchOf(StreamCursor end) {
     return end.withProgress(progress)
         .createCopy(
             nextSequence,
@@ -239,7 +242,7 @@ public final class StreamCursor {
             lastEntry.withBranch(end.lastEntry.branchMicros()));
   }
 
-  StreamCursor withProgress(@Nullable StreamProgress value) {
+  public StreamCursor withProgress(@Nullable StreamProgress value) {
     return new StreamCursor(
         deployment,
         historyId,
@@ -254,7 +257,7 @@ public final class StreamCursor {
   }
 
   /** Returns why {@code end} is a position of another stream, in any history, or null. */
-  @Nullable String findStreamMismatch(StreamCursor end) {
+  public @Nullable String findStreamMismatch(StreamCursor end) {
     if (!deployment.equals(end.deployment)) {
       return describeMismatch("deployment", deployment, end.deployment);
     }
@@ -276,7 +279,7 @@ public final class StreamCursor {
   /**
    * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
    */
-  @Nullable String findMismatch(StreamCursor end, GroupLog log) {
+  public @Nullable String findMismatch(StreamCursor end, GroupLog log) {
     String streamMismatch = findStreamMismatch(end);
     List<Fork> forks = log.getForks();
     BranchPosition entry =

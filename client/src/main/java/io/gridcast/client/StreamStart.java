@@ -37,16 +37,16 @@ public final class StreamStart {
   }
 
   /** Returns whether this is sequence 1, which every stream has, so that it needs no locating. */
-  boolean isFirstSequence() {
+  public boolean isFirstSequence() {
     return nextSequence == 1;
   }
 
-  boolean isCursor() {
+  public boolean isCursor() {
     return cursor != null;
   }
 
   /** Chooses the start in the stream that retains {@code firstSequence} and ends at {@code end}. */
-  StreamCursor resolveCursor(long firstSequence, StreamCursor end) {
+  public StreamCursor resolveCursor(long firstSequence, StreamCursor end) {
     if (cursor != null) {
       return cursor;
     }

@@ -2,6 +2,8 @@ package io.gridcast.client;
 
 import io.gridcast.api.Role;
 import io.gridcast.base.BootClock;
+import io.gridcast.client.internal.admin.PlacementCalls;
+import io.gridcast.client.internal.admin.PlacementExchange;
 import io.gridcast.protocol.Placement;
 import java.net.InetSocketAddress;
 import java.time.Duration;

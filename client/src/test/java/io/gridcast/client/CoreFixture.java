@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
+import io.gridcast.client.internal.ClientCore;
+import io.gridcast.client.internal.request.ResultListener;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.link.Link;
@@ -21,11 +23,11 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 
 /** A {@link ClientCore} and a {@link ScriptedGroup} in simulated time. */
-final class CoreFixture implements Network {
+public final class CoreFixture implements Network {
   /** A submitted message and what became of it. */
-  final class Call implements ResultListener {
+  public final class Call implements ResultListener {
     final long submittedAtNanos = scheduler.nowNanos;
-    Result result;
+    public Result result;
     GridcastException failure;
     long latencyNanos = Long.MAX_VALUE;
 
@@ -47,9 +49,9 @@ final class CoreFixture implements Network {
     }
   }
 
-  final Scheduler scheduler;
-  final ScriptedGroup group;
-  final GroupAccess access;
+  public final Scheduler scheduler;
+  public final ScriptedGroup group;
+  public final GroupAccess access;
 
   /** What each slot's address leads to. */
   IntFunction<ScriptedReplica> router = this::getReplica;
@@ -65,7 +67,7 @@ final class CoreFixture implements Network {
 
   private int messageCount;
 
-  CoreFixture() {
+  public CoreFixture() {
     this(1, ClientSettings.createDefault(ScriptedGroup.HEDGE_NANOS));
   }
 
@@ -104,7 +106,7 @@ final class CoreFixture implements Network {
   }
 
   /** Returns a fixture whose client has a lease. */
-  static CoreFixture createConnected() {
+  public static CoreFixture createConnected() {
     CoreFixture fixture = new CoreFixture();
     fixture.runFor(10 * MILLI);
     assertThat(fixture.getStatus().isReady()).isTrue();
@@ -126,7 +128,7 @@ final class CoreFixture implements Network {
         options);
   }
 
-  Call submit() {
+  public Call submit() {
     return submit(SendOptions.DEFAULT);
   }
 
@@ -154,7 +156,7 @@ final class CoreFixture implements Network {
   /**
    * Polls the core only after events and at its own deadlines, so a missing deadline fails tests.
    */
-  void runFor(long durationNanos) {
+  public void runFor(long durationNanos) {
     long endNanos = scheduler.nowNanos + durationNanos;
     int immediatePollCount = 0;
     while (true) {

@@ -4,6 +4,8 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.internal.lease.GroupLog;
+import io.gridcast.client.internal.stream.RangeAcknowledger;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;

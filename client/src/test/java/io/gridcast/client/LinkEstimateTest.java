@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.internal.link.LinkEstimate;
 import org.junit.jupiter.api.Test;
 
 class LinkEstimateTest {

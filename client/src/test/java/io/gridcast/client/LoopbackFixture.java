@@ -27,12 +27,12 @@ import org.junit.jupiter.api.Timeout;
 
 /** A {@link ClientRuntime} and a {@link ScriptedGroup} in real time, over TLS on loopback. */
 @Timeout(60)
-abstract class LoopbackFixture {
+public abstract class LoopbackFixture {
   private final EventLoop groupLoop = EventLoop.start("scripted-group");
   private final CoreHandle groupHandle = groupLoop.createHandle();
-  final ScriptedGroup group = new ScriptedGroup(new Scheduler(BootClock.getNanos()));
-  final ClientRuntime runtime = ClientRuntime.start(2);
-  ClientBundle bundle;
+  public final ScriptedGroup group = new ScriptedGroup(new Scheduler(BootClock.getNanos()));
+  public final ClientRuntime runtime = ClientRuntime.start(2);
+  public ClientBundle bundle;
 
   @BeforeEach
   void startReplicas() throws IOException {
@@ -70,7 +70,7 @@ abstract class LoopbackFixture {
   }
 
   /** Returns the sequence numbers that the first acknowledgement covers. */
-  List<Long> waitForAcknowledged() {
+  public List<Long> waitForAcknowledged() {
     while (true) {
       Optional<Acknowledgement> first =
           callGroup(
@@ -93,7 +93,7 @@ abstract class LoopbackFixture {
     }
   }
 
-  void runInGroup(Runnable action) {
+  public void runInGroup(Runnable action) {
     callGroup(
         () -> {
           action.run();
@@ -101,7 +101,7 @@ abstract class LoopbackFixture {
         });
   }
 
-  <T> T callGroup(Supplier<T> action) {
+  public <T> T callGroup(Supplier<T> action) {
     return CompletableFuture.supplyAsync(
             () -> {
               group.scheduler.nowNanos = BootClock.getNanos();

@@ -6,34 +6,34 @@ import io.gridcast.wormhole.api.VerificationKey;
 import java.util.function.Consumer;
 
 /** One end of an in-memory link with a fixed delay. */
-final class MemoryLink implements Link {
+public final class MemoryLink implements Link {
   static final long DELAY_NANOS = 100_000;
 
   private final Scheduler scheduler;
   private final LinkListener listener;
   private final VerificationKey remoteKey;
-  MemoryLink peer;
-  boolean isClosed;
+  public MemoryLink peer;
+  public boolean isClosed;
   boolean hasPartialFrame;
   long receivedBytes;
 
   /** While true, frames stay in this end's queue. */
-  boolean isBlocked;
+  public boolean isBlocked;
 
   /** The time for which each byte stays in this end's queue. */
-  long nanosPerByte;
+  public long nanosPerByte;
 
   private long drainedAtNanos = Long.MIN_VALUE;
   private int queuedBytes;
 
-  MemoryLink(Scheduler scheduler, LinkListener listener, VerificationKey remoteKey) {
+  public MemoryLink(Scheduler scheduler, LinkListener listener, VerificationKey remoteKey) {
     this.scheduler = scheduler;
     this.listener = listener;
     this.remoteKey = remoteKey;
   }
 
   /** Calls this end's listener after the delay, unless this end is closed by then. */
-  void scheduleEvent(Consumer<LinkListener> event) {
+  public void scheduleEvent(Consumer<LinkListener> event) {
     scheduler.schedule(
         DELAY_NANOS,
         () -> {

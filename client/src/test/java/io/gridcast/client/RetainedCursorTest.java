@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.internal.lease.GroupLog;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;

@@ -4,15 +4,15 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Runs tasks in time order, on a clock that its caller advances. */
-final class Scheduler {
+public final class Scheduler {
   private record Task(long dueNanos, long order, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long taskCount;
-  long nowNanos;
+  public long nowNanos;
 
-  Scheduler(long nowNanos) {
+  public Scheduler(long nowNanos) {
     this.nowNanos = nowNanos;
   }
 
@@ -20,11 +20,11 @@ final class Scheduler {
     tasks.add(new Task(nowNanos + delayNanos, taskCount++, action));
   }
 
-  long getNextDueNanos() {
+  public long getNextDueNanos() {
     return tasks.isEmpty() ? Long.MAX_VALUE : tasks.element().dueNanos;
   }
 
-  long runDueTasks(long atNanos) {
+  public long runDueTasks(long atNanos) {
     nowNanos = atNanos;
     while (getNextDueNanos() <= atNanos) {
       tasks.remove().action.run();

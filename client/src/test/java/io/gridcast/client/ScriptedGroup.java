@@ -38,16 +38,16 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A model of a group's wormholes and replicated state. An applied operation echoes its payload. */
-final class ScriptedGroup {
-  static final long MILLI = 1_000_000;
-  static final long SECOND = 1000 * MILLI;
+public final class ScriptedGroup {
+  public static final long MILLI = 1_000_000;
+  public static final long SECOND = 1000 * MILLI;
   static final long HEDGE_NANOS = 3 * MILLI;
-  static final int FIRST_SHARD_ID = 3;
+  public static final int FIRST_SHARD_ID = 3;
   static final byte[] REJECTED_PAYLOAD = {-1, -1};
 
   final Scheduler scheduler;
-  final Identity wormhole = Identity.generate();
-  final Identity clientIdentity = Identity.generate();
+  public final Identity wormhole = Identity.generate();
+  public final Identity clientIdentity = Identity.generate();
   final Credential credential =
       Credential.issue(wormhole, 0, ClientId.ofConsole(0), 1, clientIdentity.getKey());
   final ScriptedReplica[] replicas = new ScriptedReplica[Thresholds.SLOT_COUNT];
@@ -60,15 +60,15 @@ final class ScriptedGroup {
   final Map<Long, Long> nextSequences = new HashMap<>();
 
   /** The content of every stream. */
-  final List<Event> events = new ArrayList<>();
+  public final List<Event> events = new ArrayList<>();
 
   final List<Fork> forks = new ArrayList<>();
 
   Identity viewSigner = wormhole;
   GroupOrigin origin = GroupOrigin.INITIAL;
   int shardId = FIRST_SHARD_ID;
-  Placement placement;
-  HistoryId historyId = new HistoryId(1);
+  public Placement placement;
+  public HistoryId historyId = new HistoryId(1);
   View view = View.INITIAL;
   long epochMicros;
 
@@ -81,7 +81,7 @@ final class ScriptedGroup {
   Function<Operation, Outcome> application = operation -> new Outcome(true, operation.payload());
 
   /** The reason with which the next operation of a kind is rejected, once. */
-  final Map<Operation.Kind, String> nextRejectionReasons = new HashMap<>();
+  public final Map<Operation.Kind, String> nextRejectionReasons = new HashMap<>();
 
   boolean isCommitting = true;
   boolean isCommittingUpdates = true;
@@ -224,7 +224,7 @@ final class ScriptedGroup {
     replies.clear();
   }
 
-  Event createEvent(long sequence, Event.Kind kind, long expiryMicros, byte[] payload) {
+  public Event createEvent(long sequence, Event.Kind kind, long expiryMicros, byte[] payload) {
     return new Event(
         sequence,
         logIndex,
@@ -241,7 +241,7 @@ final class ScriptedGroup {
     streamListeners().forEach(ScriptedReplica::sendEvents);
   }
 
-  void emitEvents(int count) {
+  public void emitEvents(int count) {
     for (int index = 0; index < count; index++) {
       emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, new byte[] {1});
     }

@@ -92,8 +92,9 @@ final class Containment implements AutoCloseable {
             () -> statusClient.getStatus().cell(),
             this::readChargedMemoryBytes,
             onKill);
-    DiskGovernor governor =
-        new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, onKill);
+    DiskThrottler throttler =
+        new DiskThrottler(
+            bundle, adminClient, ioController, DiskThrottler::measureSyncTime, onKill);
     tasks.repeatTask(
         MONITOR_INTERVAL,
         () -> {
@@ -101,7 +102,7 @@ final class Containment implements AutoCloseable {
           monitor.raiseLimits(limits);
           monitor.enforceLimits(sandboxes);
         });
-    tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
+    tasks.repeatTask(GOVERNOR_INTERVAL, () -> throttler.adjustLimits(sandboxes));
     if (cpuGroups != null) {
       CpuShares cpuShares =
           new CpuShares(cpuGroups::setShare, bundle.inventory().recovery().getRebuildDeadline());

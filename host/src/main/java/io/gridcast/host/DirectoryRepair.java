@@ -58,6 +58,8 @@ final class DirectoryRepair {
 
   private static boolean isOrdered(WormholeStatus status, int shardId) {
     return status.cell().shards().stream()
-        .anyMatch(shard -> shard.shard() == shardId && shard.slots().get(status.host()).ordered());
+        .anyMatch(
+            shard ->
+                shard.shard() == shardId && shard.slots().get(status.host()).isRebuildRequested());
   }
 }

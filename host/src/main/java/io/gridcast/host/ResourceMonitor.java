@@ -193,14 +193,14 @@ final class ResourceMonitor {
 
   /**
    * An oversized replica may have been correct, and have the last copy of a commit. That is ruled
-   * out once {@code occupant} is a member, or 4 other slots have stored a checkpoint that includes
+   * out once {@code instance} is a member, or 4 other slots have stored a checkpoint that includes
    * the current view, and so every entry for which the replica could vote.
    */
-  private boolean isOtherDirectoryObsolete(ReplicaEndpoint occupant) throws IOException {
+  private boolean isOtherDirectoryObsolete(ReplicaEndpoint instance) throws IOException {
     CellStatus status = statusSource.getStatus();
-    int index = status.shards().stream().map(ShardStatus::shard).toList().indexOf(occupant.shard());
+    int index = status.shards().stream().map(ShardStatus::shard).toList().indexOf(instance.shard());
     ShardStatus.Slot slot = status.shards().get(index).slots().get(bundle.getSlot());
-    return slot.endpoint() == occupant.index()
+    return slot.endpoint() == instance.index()
         && (slot.state() == Member.State.MEMBER
             || status.diagnostics().shards().get(index).isViewCheckpointed());
   }

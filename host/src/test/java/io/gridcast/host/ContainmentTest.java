@@ -153,16 +153,16 @@ class ContainmentTest {
   @Test
   void erasesOnlyAPredecessorThatGrewPastTheLimit() throws Exception {
     HostBundle bundle = createStoppedBundle("stopped");
-    ReplicaEndpoint occupant =
+    ReplicaEndpoint instance =
         new ReplicaEndpoint(0, getReplica(cell.getStatus()).committed().endpoint());
     AdminClient adminClient = cell.getHosts().get(0).getAdminClient();
     ResourceMonitor.StatusSource statusSource = () -> adminClient.getStatus().cell();
     ResourceMonitor earlierMonitor =
         new ResourceMonitor(
             bundle, adminClient, statusSource, endpoint -> 0, (group, message) -> {});
-    Path file = createSparseFile(bundle, occupant.getOther().getDirectoryName());
+    Path file = createSparseFile(bundle, instance.getOther().getDirectoryName());
     List<SandboxProcesses> sandboxes =
-        List.of(new SandboxProcesses(occupant, ProcessHandle.current(), List.of()));
+        List.of(new SandboxProcesses(instance, ProcessHandle.current(), List.of()));
 
     new ResourceMonitor(bundle, adminClient, statusSource, endpoint -> 0, (group, message) -> {})
         .enforceLimits(sandboxes);
@@ -289,8 +289,8 @@ class ContainmentTest {
     try (ControlGroups groups = ControlGroups.create("io", 1, List.of(heavyName, lightName))) {
       IoController controller = new IoController(groups, BlockDevices.findDevice(directory));
       AtomicReference<Duration> syncTime = new AtomicReference<>(Duration.ofMillis(1));
-      DiskGovernor governor =
-          new DiskGovernor(
+      DiskThrottler throttler =
+          new DiskThrottler(
               getBundle(),
               cell.getHosts().get(0).getAdminClient(),
               controller,
@@ -298,12 +298,12 @@ class ContainmentTest {
               (group, message) -> LOG_LINES.add(message));
       String limitFile = groups.isVersion2() ? "io.max" : IoMetric.WRITE_BYTES.version1File;
 
-      simulateWrites(governor, endpoint, heavy, light);
+      simulateWrites(throttler, endpoint, heavy, light);
       assertThat(Files.readString(groups.getDirectory(heavyName).resolve(limitFile))).isEmpty();
       assertThat(LOG_LINES).isEmpty();
 
       syncTime.set(Duration.ofMillis(200));
-      simulateWrites(governor, endpoint, heavy, light);
+      simulateWrites(throttler, endpoint, heavy, light);
       assertThat(Files.readString(groups.getDirectory(heavyName).resolve(limitFile)))
           .contains(Long.toString(IoMetric.WRITE_BYTES.guaranteedRate));
       assertThat(Files.readString(groups.getDirectory(lightName).resolve(limitFile))).isEmpty();
@@ -316,7 +316,7 @@ class ContainmentTest {
   }
 
   /** Polls with procfs counters that grow by 1 TiB for group 0, and by one byte for group 1. */
-  private static void simulateWrites(DiskGovernor governor, int endpoint, Process... writers)
+  private static void simulateWrites(DiskThrottler throttler, int endpoint, Process... writers)
       throws IOException {
     for (long poll = 0; poll < 40; poll++) {
       List<SandboxProcesses> sandboxes = new ArrayList<>();
@@ -328,7 +328,7 @@ class ContainmentTest {
             new SandboxProcesses(
                 new ReplicaEndpoint(group, endpoint), writers[group].toHandle(), List.of(process)));
       }
-      governor.adjustLimits(sandboxes);
+      throttler.adjustLimits(sandboxes);
     }
   }
 

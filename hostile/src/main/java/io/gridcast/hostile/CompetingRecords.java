@@ -7,7 +7,7 @@ import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RecordHeader;
-import io.gridcast.replica.execution.Round;
+import io.gridcast.replica.execution.verified.Round;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -19,9 +19,9 @@ final class EvadeRebuild implements Behaviour {
 
   @Override
   public boolean allowCall(WormholeCall call) {
-    Member occupant = attacker.view.slots().get(attacker.getSlot());
+    Member instance = attacker.view.slots().get(attacker.getSlot());
     return !(call instanceof WormholeCall.Synced)
-        || (occupant.state() == Member.State.MEMBER && occupant.hasKey(attacker.ports.key()))
+        || (instance.state() == Member.State.MEMBER && instance.hasKey(attacker.ports.key()))
         || attacker.suppress(AttackKind.EVADE_REBUILD);
   }
 

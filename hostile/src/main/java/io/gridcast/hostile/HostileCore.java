@@ -58,7 +58,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.batchLog(),
                 ports.shardStore(),
                 ports.verifier(),
-                ports.spareThread(),
+                ports.backgroundExecutor(),
                 ports.clock(),
                 ports.coreWait(),
                 ports.random(),

@@ -8,7 +8,7 @@ import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Sessions.SequenceStatus;
+import io.gridcast.replica.execution.session.Sessions.SequenceStatus;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
 import java.util.List;

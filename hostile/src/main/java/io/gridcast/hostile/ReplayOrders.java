@@ -2,7 +2,7 @@ package io.gridcast.hostile;
 
 import io.gridcast.api.Role;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Sessions.SequenceStatus;
+import io.gridcast.replica.execution.session.Sessions.SequenceStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 

@@ -9,9 +9,10 @@ import io.gridcast.replica.backup.OpenTransfers;
 import io.gridcast.replica.clients.GroupClients;
 import io.gridcast.replica.delivery.DeliveryQueue;
 import io.gridcast.replica.delivery.GroupQueue;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.Sessions;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.session.Sessions;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.ordering.Backpressure;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.GroupStatus;
@@ -222,7 +223,7 @@ final class GroupReplica implements GroupStatus {
   }
 
   /** Routes the results of applying. A joiner answers nobody. */
-  private final class ExecutionRouter implements Executor.Listener {
+  private final class ExecutionRouter implements ApplyListener {
     private final RequestArrivals arrivals = new RequestArrivals();
     private final ReplicaContext replica = shard.context();
 

@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
  * Everything outside a replica's core. The process and the simulator each supply their own.
  *
  * @param key the public half of the incarnation's TLS key
- * @param spareThread runs optional work beside the core, or drops it; no result depends on which
+ * @param backgroundExecutor runs optional work beside the core, or drops it; no result depends on
+ *     which
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
@@ -24,7 +25,7 @@ public record ReplicaPorts(
     BatchLog batchLog,
     ShardStore shardStore,
     Verifier verifier,
-    Executor spareThread,
+    Executor backgroundExecutor,
     LongSupplier clock,
     LongSupplier coreWait,
     LongSupplier random,
@@ -38,7 +39,7 @@ public record ReplicaPorts(
         batchLog,
         shardStore,
         verifier,
-        spareThread,
+        backgroundExecutor,
         clock,
         coreWait,
         random,

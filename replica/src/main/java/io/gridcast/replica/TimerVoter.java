@@ -4,7 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.Timers;
+import io.gridcast.replica.execution.timer.Timers;
 import io.gridcast.replica.ordering.Backpressure;
 import io.gridcast.replica.ordering.RecordVoter;
 import java.util.concurrent.TimeUnit;

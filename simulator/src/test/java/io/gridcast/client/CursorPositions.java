@@ -1,5 +1,7 @@
 package io.gridcast.client;
 
+import io.gridcast.client.internal.ClientCore;
+
 /** Builds the cursor that a subscription passes on after a gap, which a test cannot time. */
 public final class CursorPositions {
   private CursorPositions() {}

@@ -1,14 +1,14 @@
 package io.gridcast.simulator;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.client.ClientCore;
 import io.gridcast.client.ClientSettings;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.Result;
-import io.gridcast.client.ResultListener;
 import io.gridcast.client.SendOptions;
-import io.gridcast.client.TransferCalls;
+import io.gridcast.client.internal.ClientCore;
+import io.gridcast.client.internal.admin.TransferCalls;
+import io.gridcast.client.internal.request.ResultListener;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.protocol.transfer.GroupSnapshot;

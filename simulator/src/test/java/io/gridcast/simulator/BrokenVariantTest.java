@@ -161,7 +161,7 @@ class BrokenVariantTest {
     BrokenVariant variant =
         new BrokenVariant(
             outputDirectory,
-            "io.gridcast.client.Lease",
+            "io.gridcast.client.internal.lease.Lease",
             "expiryNanos = nonce.createdAtNanos + Budgets.LEASE_NANOS;",
             "expiryNanos = nonce.createdAtNanos + 1000 * Budgets.LEASE_NANOS;");
     assertThatThrownBy(
@@ -303,7 +303,8 @@ class BrokenVariantTest {
   void patchThatNoLongerAppliesFailsTheTest() {
     assertThatThrownBy(
             () ->
-                new BrokenVariant(outputDirectory, "io.gridcast.client.Lease", "no such text", ""))
+                new BrokenVariant(
+                    outputDirectory, "io.gridcast.client.internal.lease.Lease", "no such text", ""))
         .hasMessageContaining("the patch must apply");
   }
 

@@ -2,7 +2,7 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.replica.execution.Truncations;
+import io.gridcast.replica.execution.snapshot.Truncations;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;

@@ -141,7 +141,7 @@ class HostRosterScenarioTest {
         ports.batchLog(),
         ports.shardStore(),
         ports.verifier(),
-        ports.spareThread(),
+        ports.backgroundExecutor(),
         ports.clock(),
         ports.coreWait(),
         ports.random(),

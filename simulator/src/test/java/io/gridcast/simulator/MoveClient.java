@@ -1,12 +1,13 @@
 package io.gridcast.simulator;
 
-import io.gridcast.client.ClientCore;
 import io.gridcast.client.ClientSettings;
 import io.gridcast.client.GroupAccess;
-import io.gridcast.client.PlacementExchange;
-import io.gridcast.client.TransferCalls;
+import io.gridcast.client.internal.ClientCore;
+import io.gridcast.client.internal.admin.PlacementExchange;
+import io.gridcast.client.internal.admin.TransferCalls;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.provisioning.move.GroupMove;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SharedPlacement;
 import io.gridcast.simulator.cluster.SimulatedGroup;
@@ -16,7 +17,6 @@ import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.Disk;
-import io.gridcast.storage.backup.GroupMove;
 import io.gridcast.storage.transfer.ShardConnection;
 import io.gridcast.storage.transfer.StatePorts;
 import io.gridcast.wormhole.api.Signer;

@@ -108,7 +108,7 @@ class ReadErrorScenarioTest {
                 log,
                 ports.shardStore(),
                 ports.verifier(),
-                ports.spareThread(),
+                ports.backgroundExecutor(),
                 ports.clock(),
                 ports.coreWait(),
                 ports.random(),

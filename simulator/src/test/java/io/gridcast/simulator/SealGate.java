@@ -40,7 +40,7 @@ record SealGate(int group, BooleanSupplier isOpen) implements ReplicaWrapper {
             ports.batchLog(),
             store,
             ports.verifier(),
-            ports.spareThread(),
+            ports.backgroundExecutor(),
             ports.clock(),
             ports.coreWait(),
             ports.random(),

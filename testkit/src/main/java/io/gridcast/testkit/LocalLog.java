@@ -13,10 +13,11 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.MemoryStateStore;
-import io.gridcast.replica.execution.StreamKey;
-import io.gridcast.replica.execution.Streams;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Commits entries to a replica's executor, with no other member and no clock. */
-final class LocalLog implements Executor.Listener {
+final class LocalLog implements ApplyListener {
   private final Executor executor;
   private final Map<ClientId, Long> sequences = new HashMap<>();
   private View view = View.INITIAL;

@@ -15,7 +15,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.wormhole.api.Thresholds;
 import java.time.Duration;
 import java.time.Instant;

@@ -37,10 +37,11 @@ import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.MemoryStateStore;
-import io.gridcast.replica.execution.Round;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.verified.Round;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -55,7 +56,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * The grid application's direct part in a replica's executor, with records that the test writes.
  */
-class DeferredCallTest implements Executor.Listener {
+class DeferredCallTest implements ApplyListener {
   private static final ClientId SUBSTATION = ClientId.ofSubstation(1);
   private static final ClientId CONSOLE = ClientId.ofConsole(0);
   private static final int VALIDATED_POINT = 20;

@@ -116,8 +116,8 @@ final class GroupUpgrade implements Closeable {
     if (!isReplaced && StateMigration.hasGatewayRows(state)) {
       throw new ConfigurationException(
           ("group=%d has a gateway's data, which only the upgrade can convert, under a modified grid application."
-                  + " Build that with the new gridcast-grid.jar, and name the result with --application on every"
-                  + " host; if you never modified it, name gridcast-grid.jar itself")
+                  + " Build that with the new gridcast-grid-application.jar, and name the result with --application on every"
+                  + " host; if you never modified it, name gridcast-grid-application.jar itself")
               .formatted(replay.group()));
     }
     return isReplaced;

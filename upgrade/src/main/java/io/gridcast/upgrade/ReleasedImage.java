@@ -111,7 +111,7 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
           .accept(
               ("warning: application=%s contains the grid application of release %s, but is no known build of the bundled"
                       + " jar, so it is kept. It refuses messages of the new grid clients; build it with the new"
-                      + " gridcast-grid.jar, and name the result with --application or roll it out")
+                      + " gridcast-grid-application.jar, and name the result with --application or roll it out")
                   .formatted(version, release));
     }
     Map<String, byte[]> entries = readEntries(version);
@@ -124,7 +124,9 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     Map<String, byte[]> entries = Jars.readEntries(jar);
     if (!BundledGridJar.containsGridClasses(entries) || ReleasedJars.refersToMovedClass(entries)) {
       throw new ConfigurationException(
-          "application=" + jar + " must contain the classes of this release's gridcast-grid.jar");
+          "application="
+              + jar
+              + " must contain the classes of this release's gridcast-grid-application.jar");
     }
     return entries;
   }

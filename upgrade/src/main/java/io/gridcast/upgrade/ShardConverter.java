@@ -7,7 +7,7 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
-import io.gridcast.replica.delivery.ShardState;
+import io.gridcast.replica.delivery.ShardLogState;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.lsm.ShardManifest;
@@ -119,7 +119,7 @@ record ShardConverter(HostBundle bundle, List<ReleasedHost> hosts, UpgradeOption
       Path directory = requireNonNull(shardDirectories.get(shard.id()));
       shardRoots.put(
           shard.id(),
-          new ShardManifest(roots, ShardState.encodeInitial(limits))
+          new ShardManifest(roots, ShardLogState.encodeInitial(limits))
               .publishFile(FileSystemDisk.openWritable(directory), LsmOptions.DEFAULT));
     }
     return shardRoots;

@@ -16,7 +16,7 @@ import io.gridcast.provisioning.bundle.PlacementFile;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.replica.delivery.ShardState;
+import io.gridcast.replica.delivery.ShardLogState;
 import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
@@ -88,7 +88,7 @@ class ShardUpgradeTest {
         .isDirectoryContaining("glob:**/state-1-*");
     assertThat(replica.resolve(RosterExporter.getFileName(0))).hasBinaryContent(expectedRoster);
     assertThat(readManifest(replica).metadata())
-        .isEqualTo(ShardState.encodeInitial(GroupLimits.DEFAULT));
+        .isEqualTo(ShardLogState.encodeInitial(GroupLimits.DEFAULT));
   }
 
   @ParameterizedTest

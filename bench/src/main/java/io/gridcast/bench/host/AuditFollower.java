@@ -23,12 +23,12 @@ final class AuditFollower implements AutoCloseable {
   private final AuditReader reader;
   private final int slot;
   private final HostJournal journal;
-  private final Map<Integer, Occupant> occupants = new HashMap<>();
+  private final Map<Integer, ReplicaInstance> instances = new HashMap<>();
 
-  private final Map<Integer, Occupant> successors = new HashMap<>();
+  private final Map<Integer, ReplicaInstance> successors = new HashMap<>();
 
   /** The last incarnation that joined this host's slot, and the slot's present state. */
-  record Occupant(IncarnationId replica, Member.State state) {}
+  record ReplicaInstance(IncarnationId replica, Member.State state) {}
 
   AuditFollower(Path logDirectory, int slot, HostJournal journal) {
     reader = new AuditReader(logDirectory);
@@ -36,13 +36,13 @@ final class AuditFollower implements AutoCloseable {
     this.journal = journal;
   }
 
-  synchronized Optional<Occupant> findOccupant(int shard) {
-    return Optional.ofNullable(occupants.get(shard));
+  synchronized Optional<ReplicaInstance> findInstance(int shard) {
+    return Optional.ofNullable(instances.get(shard));
   }
 
-  /** Returns the slot's occupant and then its successor, without those that are down. */
-  synchronized List<Occupant> listIncarnations(int shard) {
-    return Stream.of(occupants, successors)
+  /** Returns the slot's instance and then its successor, without those that are down. */
+  synchronized List<ReplicaInstance> listIncarnations(int shard) {
+    return Stream.of(instances, successors)
         .flatMap(byShard -> Stream.ofNullable(byShard.get(shard)))
         .filter(found -> found.state != Member.State.DOWN)
         .toList();
@@ -61,16 +61,16 @@ final class AuditFollower implements AutoCloseable {
   private void applyEvent(AuditEvent event) {
     journal.append(new HostRecord.Audit(event.formatLine()));
     if (AuditViews.isView(event) && event.slot() == slot) {
-      Map<Integer, Occupant> byShard =
-          event.type() == AuditEvent.Type.VIEW ? occupants : successors;
+      Map<Integer, ReplicaInstance> byShard =
+          event.type() == AuditEvent.Type.VIEW ? instances : successors;
       Member.State state = AuditViews.parseState(event);
-      Occupant previous = byShard.get(event.shard());
+      ReplicaInstance previous = byShard.get(event.shard());
       IncarnationId replica =
           state == Member.State.DOWN && previous != null
               ? previous.replica
               : new IncarnationId(event.shard(), slot, event.incarnation());
-      successors.remove(event.shard(), new Occupant(replica, Member.State.JOINING));
-      byShard.put(event.shard(), new Occupant(replica, state));
+      successors.remove(event.shard(), new ReplicaInstance(replica, Member.State.JOINING));
+      byShard.put(event.shard(), new ReplicaInstance(replica, state));
     }
   }
 }

@@ -61,8 +61,8 @@ record HostContext(
   /** Returns the incarnations that occupy this host's slots now. */
   List<IncarnationId> listReplicas() {
     return getBundle().getShardIds().stream()
-        .flatMap(shard -> audit.findOccupant(shard).stream())
-        .map(AuditFollower.Occupant::replica)
+        .flatMap(shard -> audit.findInstance(shard).stream())
+        .map(AuditFollower.ReplicaInstance::replica)
         .toList();
   }
 

@@ -36,7 +36,7 @@ final class ReplicaFault extends ScheduledFault {
 
   @Override
   List<Path> listCandidateDirectories() {
-    return listOccupantProcesses().stream()
+    return listInstanceProcesses().stream()
         .filter(
             replica ->
                 isCandidate() && context.workload().listShards(fault).contains(replica.shard()))
@@ -84,7 +84,7 @@ final class ReplicaFault extends ScheduledFault {
     }
   }
 
-  private List<WormholeStatus.ReplicaProcess> listOccupantProcesses() {
+  private List<WormholeStatus.ReplicaProcess> listInstanceProcesses() {
     Map<Integer, WormholeStatus.ReplicaProcess> byShard = new LinkedHashMap<>();
     context
         .control()
@@ -97,7 +97,7 @@ final class ReplicaFault extends ScheduledFault {
 
   private void findTargets() {
     targets = new LinkedHashMap<>();
-    for (WormholeStatus.ReplicaProcess replica : listOccupantProcesses()) {
+    for (WormholeStatus.ReplicaProcess replica : listInstanceProcesses()) {
       if (replica.pid() != 0 && remainingShards.contains(replica.shard())) {
         IncarnationId id =
             new IncarnationId(replica.shard(), context.getSlot(), replica.incarnation());

@@ -1,7 +1,7 @@
 package io.gridcast.bench.host;
 
 import io.gridcast.bench.RunClock;
-import io.gridcast.bench.host.AuditFollower.Occupant;
+import io.gridcast.bench.host.AuditFollower.ReplicaInstance;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
@@ -32,7 +32,7 @@ final class SlotAttacker {
   /** The faults that may still take an incarnation. */
   private final List<Fault> pendingFaults = new ArrayList<>();
 
-  private final List<Infection> infections = new ArrayList<>();
+  private final List<InjectedFault> injectedFaults = new ArrayList<>();
   private final Map<Fault, Long> finishedActionCounts = new HashMap<>();
   private final Map<Fault, List<Integer>> accompliceSlots = new HashMap<>();
   private final Map<IncarnationId, AttackOrder> lastOrders = new HashMap<>();
@@ -42,7 +42,7 @@ final class SlotAttacker {
 
   private @Nullable KeyUse keyUse;
 
-  private record KeyTheft(Infection infection, StolenKeys keys, long removalMicros) {}
+  private record KeyTheft(InjectedFault injectedFault, StolenKeys keys, long removalMicros) {}
 
   private record KeyUse(KeyTheft theft, Impostor impostor) {}
 
@@ -62,24 +62,24 @@ final class SlotAttacker {
 
   long countActions(Fault fault) {
     return finishedActionCounts.getOrDefault(fault, 0L)
-        + infections.stream()
-            .filter(infection -> infection.getFault().equals(fault))
-            .mapToLong(Infection::getActionCount)
+        + injectedFaults.stream()
+            .filter(injectedFault -> injectedFault.getFault().equals(fault))
+            .mapToLong(InjectedFault::getActionCount)
             .sum();
   }
 
   void advanceTime(long nowMicros) throws IOException {
-    Occupant occupant = context.audit().findOccupant(shard).orElse(null);
-    if (occupant != null) {
-      List<Occupant> incarnations = context.audit().listIncarnations(shard);
-      List<IncarnationId> running = incarnations.stream().map(Occupant::replica).toList();
+    ReplicaInstance instance = context.audit().findInstance(shard).orElse(null);
+    if (instance != null) {
+      List<ReplicaInstance> incarnations = context.audit().listIncarnations(shard);
+      List<IncarnationId> running = incarnations.stream().map(ReplicaInstance::replica).toList();
       lastOrders.keySet().retainAll(running);
-      followInfections(running, nowMicros);
-      for (Occupant incarnation : incarnations) {
-        startInfections(incarnation, nowMicros);
+      followInjectedFaults(running, nowMicros);
+      for (ReplicaInstance incarnation : incarnations) {
+        startInjectedFaults(incarnation, nowMicros);
         writeOrder(incarnation.replica());
       }
-      useStolenKeys(occupant, nowMicros);
+      useStolenKeys(instance, nowMicros);
     }
   }
 
@@ -90,7 +90,7 @@ final class SlotAttacker {
       context
           .journal()
           .append(
-              keyUse.theft.infection.createStrike(
+              keyUse.theft.injectedFault.createStrike(
                   keyUse.theft.removalMicros,
                   impostor.getActionCount(),
                   impostor.getAcceptedCount(),
@@ -103,44 +103,46 @@ final class SlotAttacker {
     return nowMicros >= RunClock.toMicros(fault.endSeconds());
   }
 
-  private void followInfections(List<IncarnationId> running, long nowMicros) throws IOException {
-    for (Infection infection : List.copyOf(infections)) {
-      boolean wasIdle = infection.getActionCount() == 0;
-      infection.readProgress(context.listDirectories(shard));
-      boolean isRemoved = !running.contains(infection.getReplica());
+  private void followInjectedFaults(List<IncarnationId> running, long nowMicros)
+      throws IOException {
+    for (InjectedFault injectedFault : List.copyOf(injectedFaults)) {
+      boolean wasIdle = injectedFault.getActionCount() == 0;
+      injectedFault.readProgress(context.listDirectories(shard));
+      boolean isRemoved = !running.contains(injectedFault.getReplica());
       if (isRemoved) {
-        infection
+        injectedFault
             .findStolenKeys()
-            .ifPresent(keys -> unusedTheft = new KeyTheft(infection, keys, nowMicros));
+            .ifPresent(keys -> unusedTheft = new KeyTheft(injectedFault, keys, nowMicros));
       }
-      infection.sampleIdleTime(nowMicros);
-      if (isRemoved || hasEnded(infection.getFault(), nowMicros)) {
-        infections.remove(infection);
-        finishedActionCounts.merge(infection.getFault(), infection.getActionCount(), Long::sum);
-        recordStrike(infection, nowMicros);
-      } else if (wasIdle && infection.getActionCount() > 0) {
-        recordStrike(infection, nowMicros); // In case the host loses power before the end.
+      injectedFault.sampleIdleTime(nowMicros);
+      if (isRemoved || hasEnded(injectedFault.getFault(), nowMicros)) {
+        injectedFaults.remove(injectedFault);
+        finishedActionCounts.merge(
+            injectedFault.getFault(), injectedFault.getActionCount(), Long::sum);
+        recordStrike(injectedFault, nowMicros);
+      } else if (wasIdle && injectedFault.getActionCount() > 0) {
+        recordStrike(injectedFault, nowMicros); // In case the host loses power before the end.
       }
     }
   }
 
   /** An attack takes a member. A fault that {@link Fault#stallsJoiners} takes every incarnation. */
-  private void startInfections(Occupant occupant, long nowMicros) throws IOException {
+  private void startInjectedFaults(ReplicaInstance instance, long nowMicros) throws IOException {
     pendingFaults.removeIf(fault -> hasEnded(fault, nowMicros));
     for (Fault fault : List.copyOf(pendingFaults)) {
       boolean isAttack = fault.kind().isAttack();
       if (nowMicros >= RunClock.toMicros(fault.startSeconds())
-          && (occupant.state() == Member.State.MEMBER || fault.stallsJoiners())
-          && !listFaults(occupant.replica()).contains(fault)) {
-        IncarnationId replica = occupant.replica();
-        Infection infection =
-            new Infection(
+          && (instance.state() == Member.State.MEMBER || fault.stallsJoiners())
+          && !listFaults(instance.replica()).contains(fault)) {
+        IncarnationId replica = instance.replica();
+        InjectedFault injectedFault =
+            new InjectedFault(
                 fault,
                 replica,
                 nowMicros,
-                Infection.readReport(context.listDirectories(shard), replica));
-        infections.add(infection);
-        recordStrike(infection, nowMicros);
+                InjectedFault.readReport(context.listDirectories(shard), replica));
+        injectedFaults.add(injectedFault);
+        recordStrike(injectedFault, nowMicros);
         if (isAttack) {
           attackedReplicas.add(replica);
         }
@@ -152,9 +154,9 @@ final class SlotAttacker {
   }
 
   private List<Fault> listFaults(IncarnationId replica) {
-    return infections.stream()
-        .filter(infection -> infection.getReplica().equals(replica))
-        .map(Infection::getFault)
+    return injectedFaults.stream()
+        .filter(injectedFault -> injectedFault.getReplica().equals(replica))
+        .map(InjectedFault::getFault)
         .toList();
   }
 
@@ -171,7 +173,9 @@ final class SlotAttacker {
                 .map(
                     fault ->
                         new Attack(
-                            Infection.toAttackKind(fault), fault.delayMillis(), fault.multiplier()))
+                            InjectedFault.toAttackKind(fault),
+                            fault.delayMillis(),
+                            fault.multiplier()))
                 .toList(),
             attacks.size() < faults.size(),
             attacks.stream()
@@ -195,11 +199,11 @@ final class SlotAttacker {
   }
 
   /** Once the successor is a member, every member must refuse the old key. */
-  private void useStolenKeys(Occupant occupant, long nowMicros) {
+  private void useStolenKeys(ReplicaInstance instance, long nowMicros) {
     if (unusedTheft != null
-        && occupant.state() == Member.State.MEMBER
+        && instance.state() == Member.State.MEMBER
         && !mayViewsBeDelayed(unusedTheft.removalMicros, nowMicros)) {
-      if (!hasEnded(unusedTheft.infection.getFault(), nowMicros)) {
+      if (!hasEnded(unusedTheft.injectedFault.getFault(), nowMicros)) {
         stopImpostor();
         keyUse =
             new KeyUse(
@@ -212,7 +216,7 @@ final class SlotAttacker {
       }
       unusedTheft = null;
     }
-    if (keyUse != null && hasEnded(keyUse.theft.infection.getFault(), nowMicros)) {
+    if (keyUse != null && hasEnded(keyUse.theft.injectedFault.getFault(), nowMicros)) {
       stopImpostor();
     }
   }
@@ -232,11 +236,11 @@ final class SlotAttacker {
   }
 
   /** The strike of a partitioned host is recorded for the host as a whole. */
-  private void recordStrike(Infection infection, long nowMicros) {
-    if (infection.getFault().kind() != FaultKind.PARTITION_HOST) {
+  private void recordStrike(InjectedFault injectedFault, long nowMicros) {
+    if (injectedFault.getFault().kind() != FaultKind.PARTITION_HOST) {
       context
           .journal()
-          .append(infection.createStrike(nowMicros, infection.getActionCount(), 0, ""));
+          .append(injectedFault.createStrike(nowMicros, injectedFault.getActionCount(), 0, ""));
     }
   }
 }

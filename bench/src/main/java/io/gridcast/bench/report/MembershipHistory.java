@@ -27,7 +27,7 @@ final class MembershipHistory {
   private final Map<IncarnationId, Long> admissionMicros = new LinkedHashMap<>();
   private final List<Removal> removals = new ArrayList<>();
   private final List<Exclusion> exclusions = new ArrayList<>();
-  private final Map<List<Integer>, IncarnationId> occupants = new HashMap<>();
+  private final Map<List<Integer>, IncarnationId> instances = new HashMap<>();
 
   private final Map<List<Integer>, Rebuild> openRebuilds = new LinkedHashMap<>();
 
@@ -123,7 +123,7 @@ final class MembershipHistory {
   private void applyEvent(AuditEvent event) {
     List<Integer> slot = List.of(event.shard(), event.slot());
     IncarnationId named = new IncarnationId(event.shard(), event.slot(), event.incarnation());
-    IncarnationId occupant = occupants.getOrDefault(slot, named);
+    IncarnationId instance = instances.getOrDefault(slot, named);
     long timeMicros = getRunMicros(event);
 
     switch (event.type()) {
@@ -133,17 +133,17 @@ final class MembershipHistory {
           admissionMicros.putIfAbsent(named, timeMicros);
         }
         if (state == Member.State.DOWN
-            || (!occupant.equals(named) && !removalMicros.containsKey(occupant))) {
+            || (!instance.equals(named) && !removalMicros.containsKey(instance))) {
           removals.add(
               new Removal(
-                  state == Member.State.DOWN && removalMicros.containsKey(occupant)
+                  state == Member.State.DOWN && removalMicros.containsKey(instance)
                       ? named
-                      : occupant,
+                      : instance,
                   event));
-          removalMicros.putIfAbsent(occupant, timeMicros);
+          removalMicros.putIfAbsent(instance, timeMicros);
         }
         if (state != Member.State.DOWN) {
-          occupants.put(slot, named);
+          instances.put(slot, named);
         }
       }
       case SUCCESSOR -> {
@@ -157,7 +157,7 @@ final class MembershipHistory {
         openRebuilds.putIfAbsent(
             slot,
             new Rebuild(
-                occupant,
+                instance,
                 event.kind(),
                 timeMicros,
                 UNFINISHED,
@@ -176,7 +176,7 @@ final class MembershipHistory {
                   timeMicros,
                   open.startView,
                   event.viewNumber(),
-                  occupant.incarnation()));
+                  instance.incarnation()));
         }
       }
       default -> {}

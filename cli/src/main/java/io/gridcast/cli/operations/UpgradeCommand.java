@@ -33,7 +33,7 @@ public final class UpgradeCommand extends OperatorCommand {
       names = "--application",
       paramLabel = "JAR",
       description =
-          "Replaces a modified grid application. Build it with the new gridcast-grid.jar.")
+          "Replaces a modified grid application. Build it with the new gridcast-grid-application.jar.")
   private @Nullable Path gridApplication;
 
   @Option(

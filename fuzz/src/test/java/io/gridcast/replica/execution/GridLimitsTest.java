@@ -29,6 +29,7 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.execution.stream.StreamKey;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

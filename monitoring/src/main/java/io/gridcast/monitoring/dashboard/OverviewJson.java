@@ -125,7 +125,7 @@ final class OverviewJson {
     node.put(
         "suspicion", slot.suspicion().isEmpty() ? null : slot.suspicion().toLowerCase(Locale.ROOT));
     node.put("progress", Labels.formatLabel(slot.progress()));
-    node.put("ordered", slot.ordered()).put("overdue", slot.overdue());
+    node.put("ordered", slot.isRebuildRequested()).put("overdue", slot.overdue());
     node.put("remaining_bytes", replica.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES));
     node.put("missing_batch", replica.getCounter(ReplicaCounter.MISSING_BATCH) != 0);
     ReplicaReport.Successor successor = replica.successor();

@@ -25,7 +25,7 @@ public record ReplicaReport(
     @Nullable Path dataDirectory,
     ShardStatus.@Nullable Local local,
     @Nullable Successor successor) {
-  /** The joiner that will replace the slot's occupant. The components are as for the occupant. */
+  /** The joiner that will replace the slot's instance. The components are as for the instance. */
   public record Successor(
       ShardStatus.Successor committed,
       @Nullable Long pid,
@@ -41,7 +41,7 @@ public record ReplicaReport(
     return isMember()
         && committed.rebuildCount() > previousCount
         && committed.rebuildKind() == RebuildKind.NONE
-        && !committed.ordered();
+        && !committed.isRebuildRequested();
   }
 
   public boolean isMember() {

@@ -4,7 +4,7 @@ import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
-import io.gridcast.client.TransferCalls;
+import io.gridcast.client.internal.admin.TransferCalls;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Identity;

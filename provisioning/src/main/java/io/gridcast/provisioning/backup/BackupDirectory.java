@@ -7,7 +7,7 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.replica.execution.SnapshotValidator;
+import io.gridcast.replica.execution.snapshot.SnapshotValidator;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;

@@ -159,7 +159,7 @@ public final class AuthorityRotation {
             client,
             Math.max(generation, registry.getMinimumGeneration(client)),
             List.copyOf(groups));
-        new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
+        new PendingRevocation(List.copyOf(groups), isPending).writeFile(deployment, client);
         log.accept(client + " is revoked until `gridcast client add`");
       }
     }

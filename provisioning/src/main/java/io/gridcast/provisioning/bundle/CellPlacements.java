@@ -2,8 +2,8 @@ package io.gridcast.provisioning.bundle;
 
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
-import io.gridcast.client.PlacementCalls;
-import io.gridcast.client.PlacementExchange;
+import io.gridcast.client.internal.admin.PlacementCalls;
+import io.gridcast.client.internal.admin.PlacementExchange;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;

@@ -356,7 +356,7 @@ public final class Deployment {
     for (int group : groups) {
       addRosterEntries(group, List.of(clients.getRosterEntry(bundle, group)));
     }
-    Withdrawal.deleteFile(this, client);
+    PendingRevocation.deleteFile(this, client);
     return bundle;
   }
 

@@ -160,10 +160,11 @@ final class InventoryClients {
     List<RosterEntry> entries = listEntries(client);
     // Without a recorded withdrawal, a bundle may have been issued after the last revocation.
     if (entries.stream().anyMatch(RosterEntry::isProvisioned)
-        || (!entries.isEmpty() && Withdrawal.findWithdrawal(deployment, client).isEmpty())) {
+        || (!entries.isEmpty()
+            && PendingRevocation.findPendingRevocation(deployment, client).isEmpty())) {
       List<Integer> groups = List.copyOf(new Provisioner(deployment).listLatestGroups(client));
       registry.recordRevocation(client, clients.getNextGeneration(List.of(client)));
-      new Withdrawal(groups, false).writeFile(deployment, client);
+      new PendingRevocation(groups, false).writeFile(deployment, client);
       log.accept(
           client
               + " is revoked once a host of each of its groups has the new roster directory, or"
@@ -189,10 +190,10 @@ final class InventoryClients {
         .forEach(groups::add);
     boolean isPending = provisioner.isRevocationPending(client);
     if (isPending || !deployment.hasCurrentBundle(client)) {
-      new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
+      new PendingRevocation(List.copyOf(groups), isPending).writeFile(deployment, client);
     } else if (registry.findBundle(client).filter(clients::awaitsFirstUse).isPresent()) {
       // Roster entries would revoke the bundle that is in service.
-      new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
+      new PendingRevocation(List.copyOf(groups), false).writeFile(deployment, client);
       deployment.writeClientBundle(client, List.copyOf(groups));
     } else {
       deployment.issueClientBundle(client, List.copyOf(groups));

@@ -6,8 +6,8 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.RevokedException;
-import io.gridcast.client.RosterCalls;
 import io.gridcast.client.SendOptions;
+import io.gridcast.client.internal.admin.RosterCalls;
 import io.gridcast.grid.application.SubstationMarkers;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.config.ConfigurationException;
@@ -158,7 +158,8 @@ public final class Provisioner {
   /** Returns the groups that {@code client} has, and those that its next bundle is owed. */
   public Set<Integer> listLatestGroups(ClientId client) throws IOException {
     Set<Integer> groups = new TreeSet<>(listProvisionedGroups(client));
-    Optional<Withdrawal> withdrawal = Withdrawal.findWithdrawal(deployment, client);
+    Optional<PendingRevocation> withdrawal =
+        PendingRevocation.findPendingRevocation(deployment, client);
     if (withdrawal.isPresent()) {
       groups.addAll(withdrawal.get().groups());
     } else if (groups.isEmpty()) { // An earlier release, or `init`, has revoked it.
@@ -188,7 +189,9 @@ public final class Provisioner {
 
   /** Returns whether a revocation of {@code client} has begun, and not all groups confirmed it. */
   public boolean isRevocationPending(ClientId client) {
-    return Withdrawal.findWithdrawal(deployment, client).filter(Withdrawal::isPending).isPresent();
+    return PendingRevocation.findPendingRevocation(deployment, client)
+        .filter(PendingRevocation::isPending)
+        .isPresent();
   }
 
   /**
@@ -282,7 +285,7 @@ public final class Provisioner {
    */
   public Set<Integer> revokeClient(ClientId client) throws IOException {
     Set<Integer> groups = revokeCredentials(client);
-    new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
+    new PendingRevocation(List.copyOf(groups), false).writeFile(deployment, client);
     return groups;
   }
 
@@ -436,7 +439,8 @@ public final class Provisioner {
           client
               + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
     }
-    new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
+    new PendingRevocation(List.copyOf(listLatestGroups(client)), true)
+        .writeFile(deployment, client);
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(client), false);
     // A group without an entry would still accept a credential that was issued offline.
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);

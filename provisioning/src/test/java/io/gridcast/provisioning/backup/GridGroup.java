@@ -15,10 +15,11 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.MemoryStateStore;
-import io.gridcast.replica.execution.SnapshotValidator;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.snapshot.SnapshotValidator;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -26,7 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Group 1 of the grid application, on an executor with an in-memory store. */
-final class GridGroup implements Executor.Listener {
+final class GridGroup implements ApplyListener {
   static final int GROUP = 1;
 
   private final MemoryStateStore store = new MemoryStateStore();

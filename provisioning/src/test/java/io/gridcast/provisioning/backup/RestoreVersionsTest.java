@@ -10,10 +10,11 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.MemoryStateStore;
-import io.gridcast.replica.execution.SnapshotValidator;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.snapshot.SnapshotValidator;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-class RestoreVersionsTest implements RestoreVersions.RowReader, Executor.Listener {
+class RestoreVersionsTest implements RestoreVersions.RowReader, ApplyListener {
   private static final Digest RELEASED_GRID = StateSummary.GRID_APPLICATION;
   private static final Digest GRID = StateSummary.PLAIN_GRID_APPLICATION;
   private static final Digest OLD_VERSION = Digest.compute(new byte[] {1});

@@ -167,7 +167,7 @@ class DeploymentTest {
     ClientId console = ClientId.ofConsole(0);
     Deployment first = Deployment.create(directory, INVENTORY, null);
     if (isRevocationPending) {
-      new Withdrawal(List.of(0, 1), true).writeFile(first, console);
+      new PendingRevocation(List.of(0, 1), true).writeFile(first, console);
     } else {
       Files.delete(first.getClientRegistry().getBundleFile(console));
     }

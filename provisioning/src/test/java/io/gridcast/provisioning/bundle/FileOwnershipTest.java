@@ -31,7 +31,7 @@ class FileOwnershipTest {
 
     Provisioner.open(deployment).supersedeUnknownBundles(CLIENT);
     deployment.issueClientBundle(CLIENT, List.of(0));
-    new Withdrawal(List.of(0), true).writeFile(deployment, CLIENT);
+    new PendingRevocation(List.of(0), true).writeFile(deployment, CLIENT);
 
     for (Path path : FileTrees.listTree(directory)) {
       assertThat(Files.getOwner(path)).as("path=%s", path).isEqualTo(Files.getOwner(directory));

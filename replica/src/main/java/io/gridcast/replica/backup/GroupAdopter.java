@@ -9,8 +9,9 @@ import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.replica.GroupContext;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.OwnershipState;
+import io.gridcast.replica.execution.snapshot.OwnershipState;
 import io.gridcast.replica.ordering.RecordVoter;
 import io.gridcast.storage.TransferStore;
 import io.gridcast.wormhole.api.LogEntry;
@@ -135,7 +136,7 @@ public final class GroupAdopter {
       LogEntry entry,
       RecordHeader header,
       boolean isFounding,
-      Executor.Listener listener,
+      ApplyListener listener,
       long nowNanos) {
     boolean wasServing = executor.getOwnership().isServing();
     boolean isApplied =

@@ -16,8 +16,8 @@ import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.Sessions;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.session.Sessions;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.rounds.RoundDriver;
 import java.util.Collection;
@@ -44,7 +44,7 @@ public final class GroupClients {
   private final Executor executor;
   private final GroupOrdering ordering;
   private final RosterSynchronizer roster;
-  private final Subscriptions subscriptions;
+  private final Subscribers subscriptions;
   private final Map<ClientId, ClientAccount> accounts = new HashMap<>();
 
   /** A revoked key is told so on a budget of its own, which spares that of the client's new key. */
@@ -65,7 +65,7 @@ public final class GroupClients {
     this.ordering = ordering;
     roster = new RosterSynchronizer(group, executor.getSessions(), ordering);
     subscriptions =
-        new Subscriptions(
+        new Subscribers(
             group::pollBy,
             executor.getStreams(),
             roundDriver::checkAccess,

@@ -8,7 +8,7 @@ import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.GroupContext;
-import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.execution.session.Sessions;
 import io.gridcast.replica.ordering.GroupOrdering;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -14,7 +14,7 @@ final class AppliedReporter {
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ReplicaContext context;
-  private final ShardState shardState;
+  private final ShardLogState shardState;
 
   /** Each waits until all groups have applied the entries through its index. */
   private final ArrayDeque<WormholeCall.AppliedReport> unsentReports = new ArrayDeque<>();
@@ -23,7 +23,7 @@ final class AppliedReporter {
   private long lastEntrySecond;
   private long lastEntryNanos;
 
-  AppliedReporter(ReplicaContext context, ShardState shardState) {
+  AppliedReporter(ReplicaContext context, ShardLogState shardState) {
     this.context = context;
     this.shardState = shardState;
   }

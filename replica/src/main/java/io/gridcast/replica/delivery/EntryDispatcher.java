@@ -44,7 +44,7 @@ final class EntryDispatcher {
   private final ApplyScheduler scheduler;
   private final Checkpoints checkpoints;
   private final SyncReporter syncReporter;
-  private final ShardState shardState;
+  private final ShardLogState shardState;
   private final BatchLoader loader;
   private final AppliedReporter appliedReporter;
   private final BatchRetention retention = new BatchRetention();
@@ -79,7 +79,7 @@ final class EntryDispatcher {
     this.syncReporter = syncReporter;
     batchLog = context.getPorts().batchLog();
     shardState =
-        new ShardState(
+        new ShardLogState(
             context.getSettings().shard(),
             context.getSettings().checkpointIntervalMicros(),
             version -> applications.getRules(version).isRevised());

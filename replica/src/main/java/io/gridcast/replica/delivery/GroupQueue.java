@@ -10,6 +10,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.GroupContext;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.backup.GroupAdopter;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.RequestCosts;
@@ -46,7 +47,7 @@ public final class GroupQueue {
 
     boolean hasCommand;
 
-    Queued(LogEntry entry, ShardState shard, long arrivalNanos) {
+    Queued(LogEntry entry, ShardLogState shard, long arrivalNanos) {
       this.entry = entry;
       limits = shard.getLimits();
       mayBeInReplay = shard.getReplayDetector().mayBeInReplay();
@@ -58,7 +59,7 @@ public final class GroupQueue {
   private final Executor executor;
   private final Consumer<Digest> versionActivator;
   private final GroupOrdering ordering;
-  private final Executor.Listener listener;
+  private final ApplyListener listener;
   private final BatchLoader batchLoader;
   private final BatchLoader chunkLoader;
   private final Prefetcher prefetcher;
@@ -86,7 +87,7 @@ public final class GroupQueue {
       Consumer<Digest> versionActivator,
       BatchFetcher fetcher,
       GroupOrdering ordering,
-      Executor.Listener listener,
+      ApplyListener listener,
       GroupAdopter adopter) {
     this.adopter = adopter;
     this.context = context;
@@ -138,7 +139,7 @@ public final class GroupQueue {
     foundingIndex = index;
   }
 
-  void resumeFrom(ShardState shard, boolean isFounder) {
+  void resumeFrom(ShardLogState shard, boolean isFounder) {
     sealedIndex = shard.getCheckpointIndex();
     executor.resumeFrom(
         sealedIndex, shard.getEpochMicros(), shard.getView(), shard.getLimits(), isFounder);
@@ -152,7 +153,7 @@ public final class GroupQueue {
 
   /** Queues {@code entry}, unless it is the newest already. {@code limits} are those after it. */
   void addEntry(
-      LogEntry entry, @Nullable CommittedBatch content, ShardState shard, long arrivalNanos) {
+      LogEntry entry, @Nullable CommittedBatch content, ShardLogState shard, long arrivalNanos) {
     if (entry.index() == newestIndex) {
       return;
     }

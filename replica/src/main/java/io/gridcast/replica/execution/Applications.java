@@ -3,6 +3,7 @@ package io.gridcast.replica.execution;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.transfer.StateSummary;
+import io.gridcast.replica.execution.verified.Worker;
 import io.gridcast.worker.VersionRules;
 import org.jspecify.annotations.Nullable;
 

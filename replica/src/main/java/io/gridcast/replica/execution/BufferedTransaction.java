@@ -10,6 +10,13 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.execution.session.Roster;
+import io.gridcast.replica.execution.snapshot.AdoptionState;
+import io.gridcast.replica.execution.snapshot.Truncations;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.timer.TimerAccount;
+import io.gridcast.replica.execution.timer.TimerChanges;
+import io.gridcast.replica.execution.timer.TimerRows;
 import io.gridcast.storage.EmptyRanges;
 import io.gridcast.storage.RowStore;
 import io.gridcast.storage.StateStore;
@@ -24,7 +31,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the effects of one call of the application, and enforces the call's limits. */
-final class BufferedTransaction implements Transaction {
+public final class BufferedTransaction implements Transaction {
   static final int MAX_EFFECT_BYTES = 8 << 20;
   private static final int EFFECT_OVERHEAD_BYTES = 64;
 
@@ -32,10 +39,10 @@ final class BufferedTransaction implements Transaction {
   private static final int ROWS_PER_SCAN = 128;
 
   /** The leaves of a state up to this size stay cached, so a seek costs nothing. */
-  static final int MAX_CACHED_STATE_BYTES = 4 << 20;
+  public static final int MAX_CACHED_STATE_BYTES = 4 << 20;
 
   /** See {@link Outbox#makeRoom}. */
-  interface OutboxSpace {
+  public interface OutboxSpace {
     boolean makeRoom(StreamKey outbox, int eventCount, long payloadBytes, Origin origin);
   }
 

@@ -11,6 +11,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.execution.timer.PendingTimer;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ public record Call(
     long number, Kind kind, Origin origin, byte[] payload, List<ClientId> acknowledgers)
     implements Encodable {
   /** The number of a call that is not in the queue. */
-  static final long NOT_QUEUED = -1;
+  public static final long NOT_QUEUED = -1;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -44,7 +45,7 @@ public record Call(
     TIMER;
 
     /** Returns the call that {@code operation} needs, or null if it is built in. */
-    static @Nullable Kind findFor(Operation operation) {
+    public static @Nullable Kind findFor(Operation operation) {
       byte[] payload = operation.payload();
       return switch (operation.kind()) {
         case UPDATE -> UPDATE;
@@ -54,14 +55,14 @@ public record Call(
       };
     }
 
-    boolean canWrite() {
+    public boolean canWrite() {
       return this == UPDATE || this == VIEW || this == TIMER;
     }
   }
 
   private static final byte[] GROUP_STREAM_ID = new Encoder(1).putEnum(StreamId.GROUP).toBytes();
 
-  static Call createUnqueued(Kind kind, Origin origin, byte[] payload) {
+  public static Call createUnqueued(Kind kind, Origin origin, byte[] payload) {
     return new Call(NOT_QUEUED, kind, origin, payload, List.of());
   }
 
@@ -92,7 +93,7 @@ public record Call(
     return new Membership(view.number(), origin.logIndex(), origin.timestampMicros(), incarnations);
   }
 
-  static Call readFrom(Decoder decoder) {
+  public static Call readFrom(Decoder decoder) {
     return new Call(
         decoder.getLong(),
         decoder.getEnum(KINDS),

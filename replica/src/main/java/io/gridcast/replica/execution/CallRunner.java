@@ -6,12 +6,17 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.DeferredCallException;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.replica.execution.session.Roster;
+import io.gridcast.replica.execution.timer.PendingTimer;
+import io.gridcast.replica.execution.timer.TimerAccount;
+import io.gridcast.replica.execution.timer.TimerChanges;
+import io.gridcast.replica.execution.timer.TimerRows;
 import io.gridcast.storage.RowStore;
 import java.util.Objects;
 import java.util.function.Function;
 
 /** Calls the application on a state, confines its failures, and returns its effects unapplied. */
-final class CallRunner {
+public final class CallRunner {
   private static final byte[] NO_VALUE = new byte[0];
 
   /** The outcome of a queued timer that an earlier call has cancelled or replaced. */
@@ -23,7 +28,7 @@ final class CallRunner {
   private final WorkMeter meter;
   private final StateQuota quota;
 
-  CallRunner(
+  public CallRunner(
       RowStore store,
       BufferedTransaction.OutboxSpace outboxSpace,
       Roster roster,
@@ -37,7 +42,7 @@ final class CallRunner {
   }
 
   /** Throws what the store has thrown, even if the application has caught it. */
-  Effects runCall(StateMachine application, Call call) {
+  public Effects runCall(StateMachine application, Call call) {
     if (call.kind() == Call.Kind.TIMER && !isTimerPending(call)) {
       return Effects.createReadOnly(TIMER_WITHDRAWN);
     }
@@ -81,7 +86,7 @@ final class CallRunner {
   }
 
   /** Returns the effects that follow a rejected call of a timer, so that it does not fire again. */
-  Effects createTimerRemoval(Call call) {
+  public Effects createTimerRemoval(Call call) {
     Effects effects = new Effects();
     if (isTimerPending(call)) {
       new TimerAccount(store, call.origin().sender(), effects)

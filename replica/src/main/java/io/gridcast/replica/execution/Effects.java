@@ -13,6 +13,9 @@ import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.stream.Streams;
+import io.gridcast.replica.execution.timer.TimerChanges;
 import io.gridcast.storage.RowStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -40,14 +43,14 @@ public final class Effects implements Encodable {
   static final Effects DEFERRED = createRejection("the application deferred the call");
 
   /** The limit of a transaction, its topics and the outcome. */
-  static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
+  public static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
 
   // The flags of the encoding.
   private static final int ESSENTIAL_FLAG = 1;
   private static final int KEPT_REJECTION_FLAG = 2;
 
   /** An event, before it has a position. */
-  record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros)
+  public record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros)
       implements Encodable {
     static Emission readFrom(Decoder decoder) {
       return new Emission(
@@ -70,24 +73,24 @@ public final class Effects implements Encodable {
           : new Emission(stream, topic, payload, maxMicros);
     }
 
-    void appendTo(Streams streams, Origin origin) {
+    public void appendTo(Streams streams, Origin origin) {
       Event.Kind kind = stream.id() == StreamId.GROUP ? Event.Kind.UPDATE : Event.Kind.APPLICATION;
       streams.append(stream, origin, kind, topic, payload, expiryMicros);
     }
   }
 
-  Outcome outcome = EMPTY_SUCCESS;
+  public Outcome outcome = EMPTY_SUCCESS;
 
   /** Whether the call was aborted, which costs a worker. Only a rejection has this flag. */
-  boolean isFaulty;
+  public boolean isFaulty;
 
   /** By the store's key. */
   final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
 
-  final ArrayList<Emission> emissions = new ArrayList<>();
+  public final ArrayList<Emission> emissions = new ArrayList<>();
 
   /** What the writes add to the state. With it, applying them reads no row. */
-  long growthBytes;
+  public long growthBytes;
 
   boolean isEssential;
 
@@ -104,16 +107,16 @@ public final class Effects implements Encodable {
 
   @Nullable Map<ClientId, Long> creditedBytes;
   byte @Nullable [] streamPayload;
-  @Nullable TimerChanges timerChanges;
+  public @Nullable TimerChanges timerChanges;
 
   /** Returns the effects of a call that changes nothing. */
-  static Effects createReadOnly(Outcome outcome) {
+  public static Effects createReadOnly(Outcome outcome) {
     Effects effects = new Effects();
     effects.outcome = outcome;
     return effects;
   }
 
-  static Effects createRejection(@Nullable String reason) {
+  public static Effects createRejection(@Nullable String reason) {
     return createReadOnly(OperationRunner.createFailure(String.valueOf(reason)));
   }
 
@@ -127,7 +130,7 @@ public final class Effects implements Encodable {
   }
 
   /** Replaces the payloads for the shared streams. In the group stream, the topic is null. */
-  void replaceSharedPayloads(BiFunction<@Nullable String, byte[], byte[]> replacer) {
+  public void replaceSharedPayloads(BiFunction<@Nullable String, byte[], byte[]> replacer) {
     if (streamPayload != null) {
       streamPayload = replacer.apply(null, streamPayload);
     }
@@ -143,7 +146,7 @@ public final class Effects implements Encodable {
         });
   }
 
-  void addCredit(ClientId writer, long byteCount) {
+  public void addCredit(ClientId writer, long byteCount) {
     creditedBytes = creditedBytes == null ? new LinkedHashMap<>() : creditedBytes;
     creditedBytes.merge(writer, byteCount, Long::sum);
   }
@@ -152,7 +155,7 @@ public final class Effects implements Encodable {
    * Charges {@code sender} for the state's growth, and returns these effects, which must then be
    * applied. Returns a rejection instead, with nothing charged, if the growth does not fit.
    */
-  Effects chargeQuota(StateQuota quota, @Nullable ClientId sender) {
+  public Effects chargeQuota(StateQuota quota, @Nullable ClientId sender) {
     StateQuota.Reserve reserve = isEssential ? StateQuota.Reserve.LIMITED : StateQuota.Reserve.NONE;
     if (isReplacement) {
       reserve = StateQuota.Reserve.UNLIMITED;
@@ -169,7 +172,7 @@ public final class Effects implements Encodable {
     }
   }
 
-  void applyWrites(RowStore store) {
+  public void applyWrites(RowStore store) {
     if (writes.isEmpty()) {
       return;
     }
@@ -183,7 +186,7 @@ public final class Effects implements Encodable {
   }
 
   /** The encoding cannot name a row outside the application's section. */
-  static Effects readFrom(Decoder decoder, Call.Kind kind) {
+  public static Effects readFrom(Decoder decoder, Call.Kind kind) {
     Effects effects = createReadOnly(Outcome.readFrom(decoder));
     int resultLength = effects.outcome.value().length;
     if (kind != Call.Kind.QUERY && resultLength > StateMachine.MAX_UPDATE_RESULT_BYTES) {

@@ -17,6 +17,19 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.Ownership;
+import io.gridcast.replica.execution.session.HeldRequests;
+import io.gridcast.replica.execution.session.RequestExpiry;
+import io.gridcast.replica.execution.session.Sessions;
+import io.gridcast.replica.execution.snapshot.AdoptedRows;
+import io.gridcast.replica.execution.snapshot.AdoptionState;
+import io.gridcast.replica.execution.snapshot.GroupPositions;
+import io.gridcast.replica.execution.snapshot.OwnershipState;
+import io.gridcast.replica.execution.snapshot.Truncations;
+import io.gridcast.replica.execution.stream.Streams;
+import io.gridcast.replica.execution.timer.PendingTimer;
+import io.gridcast.replica.execution.timer.Timers;
+import io.gridcast.replica.execution.verified.Rounds;
+import io.gridcast.replica.execution.verified.RowServer;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -37,25 +50,6 @@ public final class Executor {
 
   private static final int STATE_VERSION = Limits.STATE_VERSION;
 
-  /** Receives what applying produces. */
-  public interface Listener {
-    /** {@code reply} is an encoded {@link ReplicaFrame.Reply}. */
-    void onReply(SignedRequest request, byte[] reply);
-
-    void onStreamChanged(StreamKey stream);
-
-    /** Precedes the reply to a request that took more work than its operations include. */
-    void onWorkCharged(ClientId sender, long workNanos);
-
-    /** {@code request} needs no more ordering. Its reply follows, at once or at a later entry. */
-    default void onOrdered(SignedRequest request) {}
-
-    /** Asked between the operations of an entry. No result depends on the answer. */
-    default boolean shouldYield() {
-      return false;
-    }
-  }
-
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
@@ -69,7 +63,7 @@ public final class Executor {
 
   private final HeldRequests heldRequests = new HeldRequests();
   private final WorkMeter meter = new WorkMeter();
-  private final WorkLedger ledger = new WorkLedger();
+  private final WorkQuota workQuota = new WorkQuota();
 
   /** Null while the active version is verified. */
   private @Nullable StateMachine directApplication;
@@ -109,7 +103,7 @@ public final class Executor {
     this.adoption =
         new AdoptionState(store, group, quota, ownership, () -> limits, this::hasRevisedRules);
     this.runner =
-        new RequestRunner(store, sessions, streams, quota, timers, meter, ledger, adoption);
+        new RequestRunner(store, sessions, streams, quota, timers, meter, workQuota, adoption);
     this.rounds =
         new Rounds(
             group, store, sessions, runner, () -> limits, () -> epochMicros, this::hasRevisedRules);
@@ -135,7 +129,7 @@ public final class Executor {
             "the replicated state has version=" + metadata[0] + ": run `gridcast upgrade`");
       }
       decoder.expectVersion("replicated state", STATE_VERSION);
-      ledger.restoreFrom(decoder);
+      workQuota.restoreFrom(decoder);
       rounds.restoreState();
       timers.restoreState();
     }
@@ -191,7 +185,8 @@ public final class Executor {
    *
    * @return false if the listener has asked to yield, so that {@link #continueEntry} must follow
    */
-  public boolean applyEntry(LogEntry shardEntry, List<SignedRequest> requests, Listener listener) {
+  public boolean applyEntry(
+      LogEntry shardEntry, List<SignedRequest> requests, ApplyListener listener) {
     if (shardEntry instanceof LogEntry.ViewCommitted change) {
       shardEpochMicros = change.epochMicros();
       shardView = change.view();
@@ -214,7 +209,7 @@ public final class Executor {
   }
 
   /** Applies more of the started entry, and returns whether it is complete. */
-  public boolean continueEntry(Listener listener) {
+  public boolean continueEntry(ApplyListener listener) {
     LogEntry started = Objects.requireNonNull(entry);
     for (boolean isFirst = true;
         runningRequest != null || releasedRequest != null || unstartedRequests.hasNext();
@@ -239,7 +234,7 @@ public final class Executor {
 
   /** Like {@link #applyEntry}, for an entry whose record {@link Rounds#awaitsRecord} accepts. */
   public boolean applyRecord(
-      LogEntry.BatchCommitted shardEntry, MemberRecord record, Listener listener) {
+      LogEntry.BatchCommitted shardEntry, MemberRecord record, ApplyListener listener) {
     rounds.startRecord(record, startEntry(shardEntry));
     return continueEntry(listener);
   }
@@ -285,7 +280,7 @@ public final class Executor {
   }
 
   /** Like {@link #applyEntry}. A group that has just arrived or begun gets the shard's view. */
-  public boolean applyFirstView(LogEntry shardEntry, Listener listener) {
+  public boolean applyFirstView(LogEntry shardEntry, ApplyListener listener) {
     mayEndReplay = true; // A replica that restored a checkpoint after the last view has this value.
     return applyEntry(
         new LogEntry.ViewCommitted(
@@ -340,7 +335,7 @@ public final class Executor {
   }
 
   /** Like {@link #applyEntry}, for a {@code TIMER} record. It queues the calls of due timers. */
-  public boolean applyTimerRecord(LogEntry shardEntry, long subject, Listener listener) {
+  public boolean applyTimerRecord(LogEntry shardEntry, long subject, ApplyListener listener) {
     if (subject != getTimerSubject() || !ownership.isServing()) {
       return true;
     }
@@ -369,7 +364,7 @@ public final class Executor {
       throw new IllegalStateException(
           "entry index=" + shardEntry.index() + " does not follow appliedIndex=" + appliedIndex);
     }
-    ledger.startEntry(shardEntry.timestampMicros());
+    workQuota.startEntry(shardEntry.timestampMicros());
     hasStartedQueue = false;
     entry = GroupPositions.translateEntry(shardEntry, groupOrigin);
     return entry;
@@ -400,7 +395,7 @@ public final class Executor {
     runner.applyEffects(call, runner.computeEffects(directApplication, call), origin);
   }
 
-  private void startQueue(LogEntry started, Listener listener) {
+  private void startQueue(LogEntry started, ApplyListener listener) {
     StateMachine application = directApplication;
     if (application == null) {
       rounds.startNextRound(started);
@@ -414,7 +409,7 @@ public final class Executor {
   }
 
   /** Applies the entry's decision, if any, and then the queue. Returns false if either yields. */
-  private boolean finishEntry(LogEntry finished, Listener listener) {
+  private boolean finishEntry(LogEntry finished, ApplyListener listener) {
     if (!rounds.continueQueue(listener)) {
       return false;
     }
@@ -454,8 +449,8 @@ public final class Executor {
     streams.flushChanges();
     quota.flushChanges();
     adoption.flushChanges();
-    ledger.removeDebtsRepaidBy(appliedMicros);
-    store.put(StateKeys.METADATA, encodeMetadata(ledger));
+    workQuota.removeDebtsRepaidBy(appliedMicros);
+    store.put(StateKeys.METADATA, encodeMetadata(workQuota));
   }
 
   /**
@@ -472,8 +467,8 @@ public final class Executor {
         : usage.usedBytes() + streams.sumSharedBytes() + UNCOUNTED_ROW_BYTES;
   }
 
-  static byte[] encodeMetadata(WorkLedger ledger) {
-    return new Encoder(64).putByte(STATE_VERSION).put(ledger).toBytes();
+  public static byte[] encodeMetadata(WorkQuota workQuota) {
+    return new Encoder(64).putByte(STATE_VERSION).put(workQuota).toBytes();
   }
 
   /** Asks the direct application, for a subscription. */
@@ -523,7 +518,7 @@ public final class Executor {
   }
 
   /** Starts the next request of the entry, or holds it if it is early. */
-  private void startNextRequest(LogEntry batch, Listener listener) {
+  private void startNextRequest(LogEntry batch, ApplyListener listener) {
     SignedRequest signed = releasedRequest != null ? releasedRequest : unstartedRequests.next();
     releasedRequest = null;
     Sessions.SequenceStatus status = sessions.getSequenceStatus(signed.request());
@@ -535,7 +530,7 @@ public final class Executor {
     }
   }
 
-  private void startRequest(SignedRequest signed, LogEntry batch, Listener listener) {
+  private void startRequest(SignedRequest signed, LogEntry batch, ApplyListener listener) {
     Request request = signed.request();
     if (RosterUpdate.isSessionless(request)) {
       // Members serve no client until it applies, so it does not wait for the application.
@@ -565,7 +560,7 @@ public final class Executor {
   }
 
   private void finishRequest(
-      RequestRunner.RunningRequest running, LogEntry batch, Listener listener) {
+      RequestRunner.RunningRequest running, LogEntry batch, ApplyListener listener) {
     SignedRequest signed = running.signed;
     if (running.isComplete()) {
       answerRequest(signed, batch, ReplicaFrame.Status.APPLIED, running.outcomes, listener);
@@ -581,7 +576,7 @@ public final class Executor {
       LogEntry batch,
       ReplicaFrame.Status status,
       List<Outcome> outcomes,
-      Listener listener) {
+      ApplyListener listener) {
     byte[] reply =
         new ReplicaFrame.Reply(
                 signed.getId(), batch.index(), batch.timestampMicros(), status, outcomes)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A state without checkpoints, for the test kit and for tests. */
 public class MemoryStateStore implements StateStore {
-  final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  public final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private long writtenBytes;
 
   @Override

@@ -17,6 +17,11 @@ import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.transfer.TransferOrder;
+import io.gridcast.replica.execution.session.Sessions;
+import io.gridcast.replica.execution.snapshot.AdoptionState;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.stream.Streams;
+import io.gridcast.replica.execution.timer.Timers;
 import io.gridcast.storage.RowStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -29,7 +34,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Changes the state by single built-in operations, and by the effects of single calls. */
-final class OperationRunner {
+public final class OperationRunner {
   private static final byte[] NO_VALUE = new byte[0];
 
   private final RowStore store;
@@ -250,13 +255,13 @@ final class OperationRunner {
         });
   }
 
-  static List<RosterEntry> readRosterEntries(Decoder decoder, Operation.Kind kind) {
+  public static List<RosterEntry> readRosterEntries(Decoder decoder, Operation.Kind kind) {
     return kind == Operation.Kind.UPDATE_ROSTER
         ? RosterUpdate.readFrom(decoder).getEntries()
         : List.of(RosterEntry.readFrom(decoder, kind));
   }
 
-  static Outcome createFailure(String reason) {
+  public static Outcome createFailure(String reason) {
     int maxLength = StateMachine.MAX_UPDATE_RESULT_BYTES / 3; // A char takes at most 3 bytes.
     return new Outcome(
         false,

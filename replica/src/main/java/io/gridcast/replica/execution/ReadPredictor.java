@@ -56,7 +56,7 @@ public final class ReadPredictor {
     return keys;
   }
 
-  static List<byte[]> predictKeys(StateMachine application, Call call) {
+  public static List<byte[]> predictKeys(StateMachine application, Call call) {
     if (call.kind() != Call.Kind.UPDATE && call.kind() != Call.Kind.QUERY) {
       return List.of();
     }

@@ -7,6 +7,10 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.session.Sessions;
+import io.gridcast.replica.execution.snapshot.AdoptionState;
+import io.gridcast.replica.execution.stream.Streams;
+import io.gridcast.replica.execution.timer.Timers;
 import io.gridcast.storage.StateStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,15 +21,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs operations on the ordering thread, within the replicated limits on their senders' work. */
-final class RequestRunner {
-  static final Outcome OVER_BUDGET =
+public final class RequestRunner {
+  public static final Outcome OVER_BUDGET =
       OperationRunner.createFailure(
           "not applied: the sender's earlier calls have used up its work budget; send it again later");
 
-  static final Outcome READ_ONLY =
+  public static final Outcome READ_ONLY =
       OperationRunner.createFailure("the console is read-only: it may send no update or multicast");
 
-  static final Set<Operation.Kind> OUTBOX_SCANS =
+  public static final Set<Operation.Kind> OUTBOX_SCANS =
       EnumSet.of(
           Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
 
@@ -50,7 +54,7 @@ final class RequestRunner {
   private final OperationRunner operationRunner;
   private final CallRunner callRunner;
   private final WorkMeter meter;
-  private final WorkLedger ledger;
+  private final WorkQuota workQuota;
   private final Timers timers;
   private final StateStore store;
   private long chargedNanos;
@@ -62,17 +66,17 @@ final class RequestRunner {
       StateQuota quota,
       Timers timers,
       WorkMeter meter,
-      WorkLedger ledger,
+      WorkQuota workQuota,
       AdoptionState adoption) {
     this.store = store;
     this.meter = meter;
-    this.ledger = ledger;
+    this.workQuota = workQuota;
     this.timers = timers;
     operationRunner = new OperationRunner(store, sessions, streams, quota, timers, adoption);
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
   }
 
-  Timers getTimers() {
+  public Timers getTimers() {
     return timers;
   }
 
@@ -80,7 +84,7 @@ final class RequestRunner {
    * Runs and applies one more operation, and returns whether the request is complete or deferred.
    */
   boolean runNextOperation(
-      StateMachine application, RunningRequest running, Executor.Listener listener) {
+      StateMachine application, RunningRequest running, ApplyListener listener) {
     Request request = running.signed.request();
     List<Outcome> outcomes = running.outcomes;
     boolean isDeferred = false;
@@ -105,7 +109,7 @@ final class RequestRunner {
   }
 
   /** Applies an operation that needs no call. */
-  Outcome runBuiltIn(Operation operation, Origin origin, Executor.Listener listener) {
+  public Outcome runBuiltIn(Operation operation, Origin origin, ApplyListener listener) {
     long startNanos = getWorkNanos();
     Outcome outcome = Objects.requireNonNull(runOperation(null, operation, origin));
     reportWork(Objects.requireNonNull(origin.sender()), getWorkNanos() - startNanos, listener);
@@ -122,8 +126,7 @@ final class RequestRunner {
    * Makes a queued call directly, within its sender's work limit, and does not apply its effects.
    * Returns null if the application defers it.
    */
-  @Nullable Effects tryComputeEffects(
-      StateMachine application, Call call, Executor.Listener listener) {
+  @Nullable Effects tryComputeEffects(StateMachine application, Call call, ApplyListener listener) {
     boolean isCharged = call.kind() == Call.Kind.UPDATE || call.kind() == Call.Kind.QUERY;
     Effects effects =
         isCharged
@@ -136,7 +139,7 @@ final class RequestRunner {
    * Returns the unapplied effects that replace a worker's {@code rejection} of {@code call}, or
    * null if the rejection stands.
    */
-  @Nullable Effects computeReplacement(
+  public @Nullable Effects computeReplacement(
       DeferringStateMachine application, Call call, Outcome rejection) {
     String reason = new String(rejection.value(), StandardCharsets.UTF_8);
     meter.startOperation(WorkMeter.MAX_CALL_NANOS);
@@ -149,9 +152,9 @@ final class RequestRunner {
   }
 
   private Effects computeChargedEffects(
-      StateMachine application, Call call, Executor.Listener listener) {
+      StateMachine application, Call call, ApplyListener listener) {
     ClientId sender = Objects.requireNonNull(call.origin().sender());
-    long limitNanos = ledger.getLimitNanos(sender);
+    long limitNanos = workQuota.getLimitNanos(sender);
     if (limitNanos == 0) {
       return Effects.createReadOnly(OVER_BUDGET);
     }
@@ -159,13 +162,13 @@ final class RequestRunner {
     meter.startOperation(limitNanos);
     Effects effects = callRunner.runCall(application, call);
     meter.chargeReply(effects.outcome.value().length);
-    chargedNanos += ledger.chargeOperation(sender, meter.getUsedNanos());
+    chargedNanos += workQuota.chargeOperation(sender, meter.getUsedNanos());
     reportWork(sender, getWorkNanos() - startNanos, listener);
     return effects;
   }
 
   /** See {@link OperationRunner#applyEffects}. */
-  Outcome applyEffects(Call call, Effects effects, Origin origin) {
+  public Outcome applyEffects(Call call, Effects effects, Origin origin) {
     Outcome outcome = operationRunner.applyEffects(call, effects, origin);
     if (call.kind() == Call.Kind.TIMER && !outcome.succeeded()) {
       operationRunner.applyEffects(call, callRunner.createTimerRemoval(call), origin);
@@ -178,12 +181,12 @@ final class RequestRunner {
       @Nullable StateMachine application, Operation operation, Origin origin) {
     ClientId sender = Objects.requireNonNull(origin.sender());
     Call.Kind kind = Call.Kind.findFor(operation);
-    long limitNanos = ledger.getLimitNanos(sender);
+    long limitNanos = workQuota.getLimitNanos(sender);
     boolean scansOutbox = kind == null && OUTBOX_SCANS.contains(operation.kind());
     if (limitNanos == 0
         && (kind == Call.Kind.UPDATE
             || kind == Call.Kind.QUERY
-            || (scansOutbox && ledger.hasExhaustedOutboxReserve(sender, operation.kind())))) {
+            || (scansOutbox && workQuota.hasExhaustedOutboxReserve(sender, operation.kind())))) {
       return OVER_BUDGET;
     }
     meter.startOperation(limitNanos);
@@ -199,15 +202,15 @@ final class RequestRunner {
       outcome = operationRunner.applyEffects(call, effects, origin);
     }
     meter.chargeReply(outcome.value().length);
-    long operationNanos = ledger.chargeOperation(sender, meter.getUsedNanos());
+    long operationNanos = workQuota.chargeOperation(sender, meter.getUsedNanos());
     if (scansOutbox) {
-      ledger.chargeOutboxReserve(sender, operation.kind(), operationNanos);
+      workQuota.chargeOutboxReserve(sender, operation.kind(), operationNanos);
     }
     chargedNanos += operationNanos;
     return outcome;
   }
 
-  private static void reportWork(ClientId sender, long workNanos, Executor.Listener listener) {
+  private static void reportWork(ClientId sender, long workNanos, ApplyListener listener) {
     if (workNanos > 0) {
       listener.onWorkCharged(sender, workNanos);
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * its calls have caused. It may use as much as it leaves free, so one sender gets at most half and
  * many together nearly all, without the group having to know how many there are.
  */
-final class StateQuota {
+public final class StateQuota {
   /** The two lengths that a tree node stores with each row. */
   private static final int ROW_OVERHEAD_BYTES = 8;
 
@@ -53,8 +53,8 @@ final class StateQuota {
    * @param reserveBytes the part of {@code usedBytes} that was admitted beyond the quota
    * @param peakBytes the highest usage so far, without the reserve
    */
-  record Usage(long usedBytes, long reserveBytes, long peakBytes) implements Encodable {
-    Usage addBytes(long deltaBytes, long reserveDeltaBytes) {
+  public record Usage(long usedBytes, long reserveBytes, long peakBytes) implements Encodable {
+    public Usage addBytes(long deltaBytes, long reserveDeltaBytes) {
       long newUsedBytes = Math.max(0, usedBytes + deltaBytes);
       long newReserveBytes = Math.min(newUsedBytes, Math.max(0, reserveBytes + reserveDeltaBytes));
       return new Usage(
@@ -87,13 +87,13 @@ final class StateQuota {
   private final Map<@Nullable ClientId, Usage> changedUsages = new LinkedHashMap<>();
   private @Nullable Usage changedTotal;
 
-  StateQuota(RowStore store, Supplier<GroupLimits> limits) {
+  public StateQuota(RowStore store, Supplier<GroupLimits> limits) {
     this.store = store;
     this.limits = limits;
   }
 
   /** Returns what a row counts as, or 0 if {@code value} is null. */
-  static int getRowBytes(byte[] storeKey, byte @Nullable [] value) {
+  public static int getRowBytes(byte[] storeKey, byte @Nullable [] value) {
     return value == null ? 0 : ROW_OVERHEAD_BYTES + storeKey.length + value.length;
   }
 
@@ -174,7 +174,7 @@ final class StateQuota {
   }
 
   /** Returns the size of the application's rows. */
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return getTotalUsage().usedBytes;
   }
 
@@ -207,16 +207,16 @@ final class StateQuota {
         || ownBytes <= Math.min(freeBytes, smallPoolBytes / SMALL_POOL_SENDERS);
   }
 
-  Usage getClientUsage(@Nullable ClientId client) {
+  public Usage getClientUsage(@Nullable ClientId client) {
     Usage changed = changedUsages.get(client);
     return changed != null ? changed : readUsage(StateKeys.getUsageKey(client));
   }
 
-  Usage getTotalUsage() {
+  public Usage getTotalUsage() {
     return changedTotal != null ? changedTotal : readUsage(StateKeys.TOTAL_USAGE);
   }
 
-  Usage readUsage(byte[] key) {
+  public Usage readUsage(byte[] key) {
     byte[] stored = store.get(key);
     return stored == null
         ? new Usage(0, 0, 0)

@@ -7,8 +7,8 @@ import java.util.Arrays;
  * Prices the state access and the reply of one operation, in estimated nanoseconds of the ordering
  * thread. The prices decide results, so they are part of the replicated state's version.
  */
-final class WorkMeter {
-  static final long MAX_CALL_NANOS = 50_000_000;
+public final class WorkMeter {
+  public static final long MAX_CALL_NANOS = 50_000_000;
 
   private static final int READ_NANOS = 1000;
   private static final int SCAN_NANOS = 5000;
@@ -45,14 +45,14 @@ final class WorkMeter {
   private long usedNanos;
   private long limitNanos = MAX_CALL_NANOS;
 
-  void startOperation(long newLimitNanos) {
+  public void startOperation(long newLimitNanos) {
     usedNanos = 0;
     seekCount = 0;
     limitNanos = newLimitNanos;
   }
 
   /** Returns the price of the operation's state access and reply. */
-  long getUsedNanos() {
+  public long getUsedNanos() {
     return usedNanos;
   }
 
@@ -75,7 +75,7 @@ final class WorkMeter {
     usedNanos += SEEK_NANOS;
   }
 
-  void chargeRead(long byteCount) {
+  public void chargeRead(long byteCount) {
     usedNanos += READ_NANOS + READ_BYTE_NANOS * byteCount;
   }
 
@@ -83,11 +83,11 @@ final class WorkMeter {
     usedNanos += SCAN_NANOS + SCANNED_ROW_NANOS * rowCount + READ_BYTE_NANOS * byteCount;
   }
 
-  void chargeWrite(long byteCount) {
+  public void chargeWrite(long byteCount) {
     usedNanos += WRITE_NANOS + WRITTEN_BYTE_NANOS * byteCount;
   }
 
-  void chargeReply(long byteCount) {
+  public void chargeReply(long byteCount) {
     usedNanos += REPLY_BYTE_NANOS * byteCount;
     sentBytes += getChargedBytes(byteCount);
   }
@@ -106,12 +106,12 @@ final class WorkMeter {
   }
 
   /** Returns the local price of all large replies and broadcasts so far. */
-  long getSendNanos() {
+  public long getSendNanos() {
     return SENT_BYTE_NANOS * sentBytes;
   }
 
   /** Returns the local price of all reads of the device, and of all skipped keys, so far. */
-  static long getStoreNanos(StateStore store) {
+  public static long getStoreNanos(StateStore store) {
     return DEVICE_READ_NANOS * store.getDeviceReadCount()
         + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
   }

@@ -27,10 +27,10 @@ final class BulkLimiter {
 
   /** One client's state. */
   static final class Usage {
-    private final Allowance reserved = new Allowance();
+    private final CostRateLimiter reserved = new CostRateLimiter();
 
     /** When the shared rate has paid for the client's last request, and for all before it. */
-    private long turnNanos = Allowance.NEVER;
+    private long turnNanos = CostRateLimiter.NEVER;
 
     long getReadyNanos() {
       return Math.min(reserved.getReadyNanos(), turnNanos);
@@ -41,7 +41,7 @@ final class BulkLimiter {
     }
   }
 
-  private final Allowance shared = new Allowance();
+  private final CostRateLimiter shared = new CostRateLimiter();
   private final IntSupplier congestionFactor;
 
   /** {@code congestionFactor} divides the shared rate. */

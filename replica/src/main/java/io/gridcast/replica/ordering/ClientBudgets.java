@@ -10,34 +10,34 @@ import java.util.Map;
 /**
  * Limits what each client costs the group, whichever members it sends its requests to.
  *
- * <p>Each proposer has an allowance for each client too. That bounds a hostile proposer's replays
- * and its accomplices' requests, and no client can put a correct proposer in debt through another.
+ * <p>Each proposer has an limiter for each client too. That bounds a hostile proposer's replays and
+ * its accomplices' requests, and no client can put a correct proposer in debt through another.
  */
 final class ClientBudgets {
-  /** The allowances of one client. */
+  /** The limiters of one client. */
   private static final class Budget {
-    final Allowance requests = new Allowance();
+    final CostRateLimiter requests = new CostRateLimiter();
 
     /** Pays for the work of applying, which is known only afterwards. */
-    final Allowance work = new Allowance();
+    final CostRateLimiter work = new CostRateLimiter();
 
     /** Separate from {@code requests}, on which a proposer and its voters must nearly agree. */
-    final Allowance spread = new Allowance();
+    final CostRateLimiter spread = new CostRateLimiter();
 
     /** Pays only for ordered requests, so all members agree on whether the client is a debtor. */
-    final Allowance ordered = new Allowance();
+    final CostRateLimiter ordered = new CostRateLimiter();
 
-    final Allowance[] proposers = new Allowance[Thresholds.SLOT_COUNT];
+    final CostRateLimiter[] proposers = new CostRateLimiter[Thresholds.SLOT_COUNT];
 
     /** Pay the lowest price, which depends on no member's view. A correct proposer keeps them. */
-    final Allowance[] baseProposers = new Allowance[Thresholds.SLOT_COUNT];
+    final CostRateLimiter[] baseProposers = new CostRateLimiter[Thresholds.SLOT_COUNT];
 
     final BulkLimiter.Usage bulk = new BulkLimiter.Usage();
     long maxWorkCostNanos;
 
     Budget() {
-      Arrays.setAll(proposers, slot -> new Allowance());
-      Arrays.setAll(baseProposers, slot -> new Allowance());
+      Arrays.setAll(proposers, slot -> new CostRateLimiter());
+      Arrays.setAll(baseProposers, slot -> new CostRateLimiter());
     }
 
     /** While expensive work is not paid for, the same is expected again, also after cheap work. */
@@ -50,8 +50,8 @@ final class ClientBudgets {
           && work.isIdle(nowNanos)
           && spread.isIdle(nowNanos)
           && ordered.isIdle(nowNanos)
-          && Arrays.stream(baseProposers).allMatch(allowance -> allowance.isIdle(nowNanos))
-          && Arrays.stream(proposers).allMatch(allowance -> allowance.isIdle(nowNanos));
+          && Arrays.stream(baseProposers).allMatch(limiter -> limiter.isIdle(nowNanos))
+          && Arrays.stream(proposers).allMatch(limiter -> limiter.isIdle(nowNanos));
     }
   }
 
@@ -82,7 +82,7 @@ final class ClientBudgets {
    */
   long chargeSpread(SignedRequest signed, long nowNanos) {
     ClientId client = signed.request().getClient();
-    Allowance spread = getBudget(client).spread;
+    CostRateLimiter spread = getBudget(client).spread;
     if (isContended(client, nowNanos) && !RequestCosts.isLight(signed)) {
       chargeRequest(spread, signed, OrderingLimits.SPREAD_PRICE_FACTOR, nowNanos);
     }
@@ -183,15 +183,15 @@ final class ClientBudgets {
    * assumed: its price would allow 6 open requests, too few for the ordinary rate on slow links.
    */
   boolean isProposerReady(int slot, ClientQueue queue, long nowNanos) {
-    Allowance allowance = getBudget(queue.client).proposers[slot];
-    long unpaidNanos = allowance.getUnpaidNanos(nowNanos);
+    CostRateLimiter limiter = getBudget(queue.client).proposers[slot];
+    long unpaidNanos = limiter.getUnpaidNanos(nowNanos);
     for (int index = 0;
         index < queue.requests.size() && unpaidNanos <= OrderingLimits.BURST_NANOS;
         index++) {
       PendingRequest pending = queue.requests.get(index);
       if (pending.state == PendingRequest.State.PROPOSED) {
         unpaidNanos +=
-            OrderingLimits.DEBTOR_PRICE_FACTOR * getPriceNanos(allowance, pending.signed, nowNanos);
+            OrderingLimits.DEBTOR_PRICE_FACTOR * getPriceNanos(limiter, pending.signed, nowNanos);
       }
     }
     return unpaidNanos <= OrderingLimits.BURST_NANOS;
@@ -199,7 +199,8 @@ final class ClientBudgets {
 
   void recordAnswered(SignedRequest signed, long nowNanos) {
     if (RequestCosts.isLight(signed)) {
-      contention.recordLightRequest(new GroupClient(group, signed.request().getClient()), nowNanos);
+      contention.recordLightRequest(
+          new GroupClientId(group, signed.request().getClient()), nowNanos);
     }
   }
 
@@ -209,16 +210,17 @@ final class ClientBudgets {
 
   /** Other clients' light requests are sensitive to latency, so heavy ones then cost more. */
   private boolean isContended(ClientId client, long nowNanos) {
-    return contention.isContended(new GroupClient(group, client), nowNanos);
+    return contention.isContended(new GroupClientId(group, client), nowNanos);
   }
 
-  private void chargeRequest(Allowance allowance, SignedRequest signed, int factor, long nowNanos) {
-    allowance.charge(factor * getPriceNanos(allowance, signed, nowNanos), nowNanos);
+  private void chargeRequest(
+      CostRateLimiter limiter, SignedRequest signed, int factor, long nowNanos) {
+    limiter.charge(factor * getPriceNanos(limiter, signed, nowNanos), nowNanos);
   }
 
-  private long getPriceNanos(Allowance allowance, SignedRequest signed, long nowNanos) {
+  private long getPriceNanos(CostRateLimiter limiter, SignedRequest signed, long nowNanos) {
     boolean isContended = isContended(signed.request().getClient(), nowNanos);
-    return isContended && allowance.isPenalized(nowNanos)
+    return isContended && limiter.isPenalized(nowNanos)
         ? RequestCosts.getPenalizedCostNanos(signed)
         : RequestCosts.getCostNanos(signed, isContended);
   }

@@ -18,7 +18,7 @@ final class ClientQueue {
   private long lastAdmissionNanos;
 
   /** When a request last left the pool with its direct vote still open. */
-  long closedVoteNanos = Allowance.NEVER;
+  long closedVoteNanos = CostRateLimiter.NEVER;
 
   /**
    * While it is positive all requests have priority, since a command waits for its predecessors.
@@ -50,7 +50,7 @@ final class ClientQueue {
     }
     return admittedCount < Limits.SESSION_WINDOW
             || admittedOperationCount < OrderingLimits.MAX_UNPRICED_OPERATIONS
-        ? Allowance.NEVER
+        ? CostRateLimiter.NEVER
         : lastAdmissionNanos + OrderingLimits.UNPRICED_INTERVAL_NANOS;
   }
 

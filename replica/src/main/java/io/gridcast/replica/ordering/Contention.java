@@ -7,19 +7,19 @@ import org.jspecify.annotations.Nullable;
  * covers the whole shard, whose groups share one thread.
  */
 final class Contention {
-  private @Nullable GroupClient lastSender;
-  private long lastNanos = Allowance.NEVER;
+  private @Nullable GroupClientId lastSender;
+  private long lastNanos = CostRateLimiter.NEVER;
 
   /** The last light request of a client other than {@code lastSender}. */
-  private long previousNanos = Allowance.NEVER;
+  private long previousNanos = CostRateLimiter.NEVER;
 
-  void recordLightRequest(GroupClient sender, long nowNanos) {
+  void recordLightRequest(GroupClientId sender, long nowNanos) {
     previousNanos = sender.equals(lastSender) ? previousNanos : lastNanos;
     lastSender = sender;
     lastNanos = nowNanos;
   }
 
-  boolean isContended(GroupClient client, long nowNanos) {
+  boolean isContended(GroupClientId client, long nowNanos) {
     return (client.equals(lastSender) ? previousNanos : lastNanos)
         > nowNanos - OrderingLimits.CONTENTION_NANOS;
   }

@@ -22,7 +22,7 @@ final class DirectVoter {
 
   private final Voter voter;
   private final GroupTable groups;
-  private final Allowance closedVotes = new Allowance();
+  private final CostRateLimiter closedVotes = new CostRateLimiter();
 
   private int closedVoteBytes;
   private int openVoteCount;
@@ -98,7 +98,7 @@ final class DirectVoter {
    * limit, the clients that have just caused one get no direct vote.
    */
   private boolean isWastingVotes(ClientQueue queue) {
-    if (queue.closedVoteNanos == Allowance.NEVER) {
+    if (queue.closedVoteNanos == CostRateLimiter.NEVER) {
       return false;
     }
     long nowNanos = context.getPorts().clock().getAsLong();

@@ -1,7 +1,7 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.execution.session.Sessions;
 
 /** What the ordering reads of one group of its shard. */
 public interface GroupStatus {

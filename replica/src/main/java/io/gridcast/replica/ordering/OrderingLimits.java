@@ -71,7 +71,7 @@ public final class OrderingLimits {
   /** The rate at which each of 3 members may fetch one proposer's large batches from a voter. */
   static final long WITHHELD_BYTES_PER_SECOND = 4 << 20;
 
-  /** How far a client or a proposer may run ahead of its {@link Allowance}. */
+  /** How far a client or a proposer may run ahead of its {@link CostRateLimiter}. */
   static final long BURST_NANOS = 400 * MILLISECOND;
 
   /** What one client's requests may cost in one batch. It bounds how long they hold up others. */
@@ -86,10 +86,10 @@ public final class OrderingLimits {
   /** How long one light request raises the prices for other clients. */
   static final long CONTENTION_NANOS = 2000 * MILLISECOND;
 
-  /** How long an exceeded allowance pays the penalized price under contention. */
+  /** How long an exceeded limiter pays the penalized price under contention. */
   static final long PENALTY_NANOS = 5000 * MILLISECOND;
 
-  /** The penalty doubles up to this for a client that exceeds its allowance again. */
+  /** The penalty doubles up to this for a client that exceeds its limiter again. */
   static final long MAX_PENALTY_NANOS = 8 * PENALTY_NANOS;
 
   /** How long a client pays the ordinary price after a penalty, to clear its backlog. */

@@ -3,7 +3,7 @@ package io.gridcast.replica.ordering;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.execution.session.Sessions;
 import org.jspecify.annotations.Nullable;
 
 /** A request from its client's own link, until it is answered. */

@@ -142,7 +142,7 @@ final class ProposalValidator {
    * lets only the requests of its own client pass with it.
    */
   boolean isAdmitted(Batch batch) {
-    Set<GroupClient> commandSenders = null;
+    Set<GroupClientId> commandSenders = null;
     for (SignedRequest signed : batch.requests()) {
       GroupOrdering group = groups.getGroup(signed);
       Backpressure backpressure = group.getBackpressure();
@@ -151,7 +151,7 @@ final class ProposalValidator {
       }
       commandSenders = commandSenders == null ? findCommandSenders(batch) : commandSenders;
       boolean precedesCommand =
-          commandSenders.contains(GroupClient.getSender(signed))
+          commandSenders.contains(GroupClientId.getSender(signed))
               || group.pool.hasCommand(signed.request().getClient());
       if (backpressure == Backpressure.FULL || !precedesCommand) {
         return false;
@@ -160,10 +160,10 @@ final class ProposalValidator {
     return true;
   }
 
-  private Set<GroupClient> findCommandSenders(Batch batch) {
+  private Set<GroupClientId> findCommandSenders(Batch batch) {
     return batch.requests().stream()
         .filter(signed -> RequestCosts.isCommand(signed) && canApply(signed))
-        .map(GroupClient::getSender)
+        .map(GroupClientId::getSender)
         .collect(Collectors.toSet());
   }
 

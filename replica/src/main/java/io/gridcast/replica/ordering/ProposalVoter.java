@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the peers' proposals, and votes for the valid ones in their proposer's turn and within
- * its allowances. Every member charges those when a proposal commits, so it gains a proposer
- * nothing to show its batches to different members.
+ * its limiters. Every member charges those when a proposal commits, so it gains a proposer nothing
+ * to show its batches to different members.
  */
 final class ProposalVoter {
   /** A proposal that has neither committed nor been voided. */
@@ -40,10 +40,10 @@ final class ProposalVoter {
   /** What this member holds for, and against, the proposer in one slot. */
   private static final class Source {
     final List<Proposal> proposals = new ArrayList<>();
-    final Allowance batches = new Allowance();
+    final CostRateLimiter batches = new CostRateLimiter();
 
     /** A client can cause padding too, so a debt only delays the padded proposals. */
-    final Allowance padding = new Allowance();
+    final CostRateLimiter padding = new CostRateLimiter();
 
     final WithheldBatches withheld = new WithheldBatches();
 
@@ -219,7 +219,7 @@ final class ProposalVoter {
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
       return false;
     }
-    Allowance padding = sources[batch.proposer()].padding;
+    CostRateLimiter padding = sources[batch.proposer()].padding;
     long paddingNanos =
         TimeUnit.SECONDS.toNanos(validator.countPaddingBytes(batch))
                 / OrderingLimits.PADDING_BYTES_PER_SECOND
@@ -252,7 +252,7 @@ final class ProposalVoter {
         batch.proposer(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
   }
 
-  /** Returns when the proposer is within the allowances that {@code batch} needs. */
+  /** Returns when the proposer is within the limiters that {@code batch} needs. */
   private long getReadyNanos(Batch batch, boolean isBasePrice) {
     Source source = sources[batch.proposer()];
     long readyNanos = source.batches.getReadyNanos();

@@ -35,7 +35,7 @@ final class Proposer {
 
   private final Map<Digest, OpenBatch> openBatches = new LinkedHashMap<>();
 
-  private long nextBatchNanos = Allowance.NEVER;
+  private long nextBatchNanos = CostRateLimiter.NEVER;
   private long sentNanos;
   private long backoffNanos;
 

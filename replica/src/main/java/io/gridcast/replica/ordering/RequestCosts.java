@@ -8,9 +8,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Prices requests in nanoseconds of their client's allowance: a client may cause the group one
- * second of cost per second. All replicas compute the same cost, so a batch's validity can depend
- * on it.
+ * Prices requests in nanoseconds of their client's limiter: a client may cause the group one second
+ * of cost per second. All replicas compute the same cost, so a batch's validity can depend on it.
  */
 public final class RequestCosts {
 
@@ -32,7 +31,7 @@ public final class RequestCosts {
   private static final int MAX_LIGHT_OPERATIONS = 8;
   private static final int MAX_LIGHT_BYTES = 4096;
 
-  private final Map<GroupClient, Long> shareNanos = new HashMap<>();
+  private final Map<GroupClientId, Long> shareNanos = new HashMap<>();
 
   /** Returns the cost by the limit that {@code signed} uses most of. */
   static long getCostNanos(SignedRequest signed, boolean isContended) {
@@ -51,7 +50,7 @@ public final class RequestCosts {
             NANOS_PER_SECOND * signed.getEncodedSize() / bytesPerSecond));
   }
 
-  /** Returns the cost under contention for a client that has just exceeded its allowance. */
+  /** Returns the cost under contention for a client that has just exceeded its limiter. */
   static long getPenalizedCostNanos(SignedRequest signed) {
     return Math.max(
         getCostNanos(signed, true),
@@ -85,7 +84,7 @@ public final class RequestCosts {
 
   /** A client's first request always fits. */
   boolean tryAddCost(SignedRequest signed, long costNanos) {
-    GroupClient client = GroupClient.getSender(signed);
+    GroupClientId client = GroupClientId.getSender(signed);
     long usedNanos = shareNanos.getOrDefault(client, 0L);
 
     if (usedNanos > 0 && usedNanos + costNanos > OrderingLimits.MAX_BATCH_SHARE_NANOS) {

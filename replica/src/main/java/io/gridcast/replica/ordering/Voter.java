@@ -23,7 +23,7 @@ final class Voter {
 
   private long checkpointIndex;
   private long lastIndex;
-  private long voidIndex;
+  private long voteEpoch;
 
   Voter(ReplicaContext context) {
     this.context = context;
@@ -38,7 +38,7 @@ final class Voter {
     } else if (!(entry instanceof LogEntry.ViewCommitted)) {
       return false;
     }
-    voidIndex = entry.index();
+    voteEpoch = entry.index();
     closedVotes.clear();
     unsentVotes.clear();
     return true;
@@ -63,7 +63,7 @@ final class Voter {
 
   /** Returns whether {@code proposal} was made before the last void, which has closed it. */
   boolean isVoided(Batch proposal) {
-    return proposal.logIndex() < voidIndex;
+    return proposal.logIndex() < voteEpoch;
   }
 
   /** Stores a batch. Its vote waits for {@link #sendVotes}. */

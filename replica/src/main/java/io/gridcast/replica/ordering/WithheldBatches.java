@@ -19,20 +19,20 @@ final class WithheldBatches {
   private final Map<Digest, Integer> byteCounts = new LinkedHashMap<>();
 
   /** By the slot that fetches. */
-  private final Allowance[] allowances = new Allowance[Thresholds.SLOT_COUNT];
+  private final CostRateLimiter[] limiters = new CostRateLimiter[Thresholds.SLOT_COUNT];
 
   WithheldBatches() {
-    Arrays.setAll(allowances, slot -> new Allowance());
+    Arrays.setAll(limiters, slot -> new CostRateLimiter());
   }
 
-  /** Returns when the hostile members alone could explain the allowances that are in debt. */
+  /** Returns when the hostile members alone could explain the limiters that are in debt. */
   long getReadyNanos(EncodedBatch batch) {
     return isLarge(batch)
-        ? Arrays.stream(allowances)
-            .mapToLong(Allowance::getReadyNanos)
+        ? Arrays.stream(limiters)
+            .mapToLong(CostRateLimiter::getReadyNanos)
             .sorted()
-            .toArray()[allowances.length - Thresholds.MAX_HOSTILE - 1]
-        : Allowance.NEVER;
+            .toArray()[limiters.length - Thresholds.MAX_HOSTILE - 1]
+        : CostRateLimiter.NEVER;
   }
 
   void recordVote(EncodedBatch batch) {
@@ -48,8 +48,8 @@ final class WithheldBatches {
   void recordFetch(int slot, Digest digest, long nowNanos) {
     Integer byteCount = byteCounts.get(digest);
     if (byteCount != null
-        && allowances[slot].getReadyNanos() < nowNanos + OrderingLimits.MAX_READ_DEBT_NANOS) {
-      allowances[slot].charge(
+        && limiters[slot].getReadyNanos() < nowNanos + OrderingLimits.MAX_READ_DEBT_NANOS) {
+      limiters[slot].charge(
           TimeUnit.SECONDS.toNanos(byteCount) / OrderingLimits.WITHHELD_BYTES_PER_SECOND, nowNanos);
     }
   }

@@ -4,7 +4,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import io.gridcast.replica.process.worker.SharedWorkers;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.worker.ApplicationLoader;

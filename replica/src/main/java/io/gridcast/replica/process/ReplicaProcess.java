@@ -113,7 +113,7 @@ public final class ReplicaProcess {
             new SegmentedBatchLog(disk, predecessorDisk, writeQueue),
             state.getStore(),
             new Ed25519Verifier(),
-            new SpareThread(),
+            new BackgroundExecutor(),
             BootClock::getNanos,
             CoreWaitMeter.openForThisThread(),
             random::nextLong,

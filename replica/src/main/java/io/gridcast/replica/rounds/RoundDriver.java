@@ -15,8 +15,9 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Call;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.Round;
-import io.gridcast.replica.execution.Rounds;
+import io.gridcast.replica.execution.verified.DecisionListener;
+import io.gridcast.replica.execution.verified.Round;
+import io.gridcast.replica.execution.verified.Rounds;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.Thresholds;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * This member's part in a group's rounds: it has its worker compute each one, and votes for the
  * result, for a timeout or for throttling a sender. Nothing here is replicated state.
  */
-public final class RoundDriver implements Rounds.DecisionListener {
+public final class RoundDriver implements DecisionListener {
   private static final long FAILURE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private static final long ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);

@@ -3,9 +3,9 @@ package io.gridcast.replica.rounds;
 import io.gridcast.api.ClientId;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.replica.execution.Call;
-import io.gridcast.replica.execution.Round;
-import io.gridcast.replica.execution.RowServer;
-import io.gridcast.replica.execution.WorkerMessages;
+import io.gridcast.replica.execution.verified.Round;
+import io.gridcast.replica.execution.verified.RowServer;
+import io.gridcast.replica.execution.verified.WorkerMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +84,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
     this.listener = listener;
   }
 
-  /** See {@link io.gridcast.replica.execution.Rounds#getGeneration}. */
+  /** See {@link io.gridcast.replica.execution.verified.Rounds#getGeneration}. */
   void setGeneration(long newGeneration) {
     if (generation != newGeneration) {
       generation = newGeneration;

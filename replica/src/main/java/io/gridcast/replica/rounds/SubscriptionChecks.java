@@ -4,7 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.replica.execution.Call;
 import io.gridcast.replica.execution.Effects;
-import io.gridcast.replica.execution.WorkerMessages;
+import io.gridcast.replica.execution.verified.WorkerMessages;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -12,7 +12,7 @@ import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.execution.ExecutorFixture;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.rounds.SubscriptionAccess;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -26,8 +26,8 @@ class SubscriptionsTest {
   private static final ClientId CONSOLE = ClientId.ofConsole(0);
 
   private final ExecutorFixture fixture = new ExecutorFixture();
-  private final Subscriptions subscriptions =
-      new Subscriptions(
+  private final Subscribers subscriptions =
+      new Subscribers(
           nanos -> {},
           fixture.executor.getStreams(),
           (credential, stream) -> SubscriptionAccess.ALLOWED,
@@ -112,8 +112,8 @@ class SubscriptionsTest {
   void chargesDeviceReadsToTheSubscriber() {
     commitUpdates(600, 1);
     // Each page of this store takes one read, of which the subscriber accepts one event.
-    Subscriptions coldSubscriptions =
-        new Subscriptions(
+    Subscribers coldSubscriptions =
+        new Subscribers(
             nanos -> {},
             fixture.executor.getStreams(),
             (credential, stream) -> SubscriptionAccess.ALLOWED,

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ShardStateTest {
   private static final long INTERVAL_MICROS = 10_000_000;
 
-  private final ShardState shard = new ShardState(0, INTERVAL_MICROS);
+  private final ShardLogState shard = new ShardLogState(0, INTERVAL_MICROS);
   private View view = View.INITIAL;
 
   @Test
@@ -34,7 +34,7 @@ class ShardStateTest {
   @Test
   void keepsItsHistoryDigestAndEpochAcrossARestore() {
     commitView(0, Member.State.JOINING);
-    ShardState restored = new ShardState(0, INTERVAL_MICROS);
+    ShardLogState restored = new ShardLogState(0, INTERVAL_MICROS);
     restored.resumeFrom(1, shard.sealCheckpoint());
 
     assertThat(restored.getHistoryDigest())

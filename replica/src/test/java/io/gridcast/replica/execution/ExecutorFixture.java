@@ -17,7 +17,9 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.delivery.ShardState;
+import io.gridcast.replica.delivery.ShardLogState;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -31,19 +33,19 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** An executor on an in-memory store, with an application that the test scripts. */
-public final class ExecutorFixture implements StateMachine, Executor.Listener {
-  final InMemoryStateStore store = new InMemoryStateStore();
+public final class ExecutorFixture implements StateMachine, ApplyListener {
+  public final InMemoryStateStore store = new InMemoryStateStore();
   final Map<ClientId, Long> chargedNanos = new HashMap<>();
   public Executor executor = new Executor(store, this, 0);
-  BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
+  public BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
   BiConsumer<DueTimer, Transaction> timerHandler = (timer, transaction) -> {};
-  long nowMicros = 1000;
+  public long nowMicros = 1000;
   boolean yieldsAlways;
   int yieldCount;
 
   private final Map<List<Object>, Long> sequences = new HashMap<>();
   private final List<Reply> replies = new ArrayList<>();
-  private ShardState shard = new ShardState(0, 1);
+  private ShardLogState shard = new ShardLogState(0, 1);
   private View view = View.INITIAL;
 
   @Override
@@ -116,7 +118,7 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
         .outcomes();
   }
 
-  Outcome commitUpdate(ClientId client, BiConsumer<Message, Transaction> handler) {
+  public Outcome commitUpdate(ClientId client, BiConsumer<Message, Transaction> handler) {
     updateHandler = handler;
     nowMicros += 10_000;
     return commitOperations(client, Operation.Kind.UPDATE, 1, new byte[0]).get(0);
@@ -132,7 +134,7 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   }
 
   /** Names a joiner with {@code limits} in each of {@code slots}. */
-  void declareLimits(GroupLimits limits, int... slots) {
+  public void declareLimits(GroupLimits limits, int... slots) {
     for (int slot : slots) {
       long index = executor.getAppliedIndex() + 1;
       view = view.replaceSlot(slot, new Member(Member.State.JOINING, index, VerificationKey.NONE));
@@ -146,17 +148,17 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
   }
 
   /** Continues as a successor would, from a checkpoint. */
-  void restoreFromCheckpoint() {
+  public void restoreFromCheckpoint() {
     long index = executor.getAppliedIndex();
     executor.sealCheckpoint();
     executor = new Executor(store, this, 0);
     byte[] metadata = shard.sealCheckpoint();
-    shard = new ShardState(0, 1);
+    shard = new ShardLogState(0, 1);
     shard.resumeFrom(index, metadata);
     executor.resumeFrom(index, 0, shard.getLimits());
   }
 
-  List<Event> readStream(StreamKey key) {
+  public List<Event> readStream(StreamKey key) {
     List<Event> events = new ArrayList<>();
     Streams streams = executor.getStreams();
     long sequence = streams.getExtent(key).firstSequence();
@@ -167,7 +169,7 @@ public final class ExecutorFixture implements StateMachine, Executor.Listener {
     return events;
   }
 
-  long countStoredBytes() {
+  public long countStoredBytes() {
     executor.sealCheckpoint();
     return store.entries.entrySet().stream()
         .mapToLong(row -> row.getKey().length + row.getValue().length)

@@ -30,6 +30,11 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.replica.execution.session.Roster;
+import io.gridcast.replica.execution.session.Sessions;
+import io.gridcast.replica.execution.stream.Outbox;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
@@ -469,7 +474,7 @@ class ExecutorTest {
     executor.applyEntry(
         entry,
         List.of(requests),
-        new Executor.Listener() {
+        new ApplyListener() {
           @Override
           public void onReply(SignedRequest request, byte[] reply) {
             replies.add((Reply) Decoder.decode(reply, ReplicaFrame::readFrom));

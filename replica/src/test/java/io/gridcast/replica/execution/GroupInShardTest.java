@@ -14,6 +14,8 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.snapshot.StateImporter;
+import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import java.util.Map;
 /** A state that counts its scans, and whose application rows can be damaged. */
 public final class InMemoryStateStore extends MemoryStateStore {
   boolean isDamaged;
-  int scanCount;
+  public int scanCount;
 
   @Override
   public byte[] get(byte[] key) {

@@ -8,6 +8,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.replica.execution.snapshot.StateImporter;
 import io.gridcast.storage.StateStore;
 import io.gridcast.testing.ExpectedFailure;
 import java.util.List;

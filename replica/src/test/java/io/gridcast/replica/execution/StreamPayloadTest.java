@@ -8,6 +8,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.replica.execution.stream.StreamKey;
 import org.junit.jupiter.api.Test;
 
 class StreamPayloadTest {

@@ -6,6 +6,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.DueTimer;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.replica.execution.timer.Timers;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -16,6 +16,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.execution.stream.StreamKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

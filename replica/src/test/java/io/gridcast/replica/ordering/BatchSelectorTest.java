@@ -4,7 +4,7 @@ import static io.gridcast.replica.ordering.ClientBudgetsTest.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.execution.session.Sessions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -17,7 +17,7 @@ import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.stream.StreamKey;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

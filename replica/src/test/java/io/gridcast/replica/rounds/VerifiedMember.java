@@ -15,16 +15,17 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.delivery.ShardState;
+import io.gridcast.replica.delivery.ShardLogState;
 import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Call;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.InMemoryStateStore;
-import io.gridcast.replica.execution.Round;
-import io.gridcast.replica.execution.Rounds;
-import io.gridcast.replica.execution.StreamKey;
-import io.gridcast.replica.execution.Worker;
-import io.gridcast.replica.execution.WorkerSession;
+import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.replica.execution.verified.DecisionListener;
+import io.gridcast.replica.execution.verified.Round;
+import io.gridcast.replica.execution.verified.Worker;
+import io.gridcast.replica.execution.verified.WorkerSession;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -39,7 +40,7 @@ import java.util.Map;
 
 /** An executor, with a worker that runs in the test's thread and a log that the test writes. */
 final class VerifiedMember
-    implements Executor.Listener, Rounds.DecisionListener, Speculation.Listener, Applications {
+    implements ApplyListener, DecisionListener, Speculation.Listener, Applications {
   final InMemoryStateStore store = new InMemoryStateStore();
   final List<ReplicaFrame.Reply> replies = new ArrayList<>();
   Executor executor;
@@ -54,7 +55,7 @@ final class VerifiedMember
   private final ArrayDeque<Runnable> workerTasks = new ArrayDeque<>();
   private Speculation speculation;
   private long generation = 1;
-  private final ShardState shard = new ShardState(0, 1);
+  private final ShardLogState shard = new ShardLogState(0, 1);
   private View view = View.INITIAL;
 
   VerifiedMember(StateMachine application) {

@@ -7,8 +7,8 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.replica.execution.Call;
-import io.gridcast.replica.execution.Round;
-import io.gridcast.replica.execution.Rounds;
+import io.gridcast.replica.execution.verified.DecisionListener;
+import io.gridcast.replica.execution.verified.Round;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Reports the calls that one replica takes from records. The reference state makes each call again,
  * with the decided nondeterministic choice, which also checks the workers' overlays.
  */
-final class DecisionObserver implements Rounds.DecisionListener {
+final class DecisionObserver implements DecisionListener {
   private final ObservedStateMachine replica;
   private final HistoryChecker checker;
   private final LongSupplier decisionIndex;

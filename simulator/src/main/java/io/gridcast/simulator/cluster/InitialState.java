@@ -3,8 +3,8 @@ package io.gridcast.simulator.cluster;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.GroupOrigin;
-import io.gridcast.replica.delivery.ShardState;
-import io.gridcast.replica.execution.StateImporter;
+import io.gridcast.replica.delivery.ShardLogState;
+import io.gridcast.replica.execution.snapshot.StateImporter;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
@@ -56,7 +56,7 @@ final class InitialState {
       }
     }
     ShardManifest manifest =
-        new ShardManifest(roots, ShardState.encodeInitial(GroupLimits.DEFAULT));
+        new ShardManifest(roots, ShardLogState.encodeInitial(GroupLimits.DEFAULT));
     checkpoint =
         new Checkpoint(shardIndex, manifest.publishFile(files, environment.getLsmOptions()));
   }

@@ -15,7 +15,7 @@ import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.LogUnavailableException;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import io.gridcast.replica.process.worker.SharedWorkers;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.ObservedStateMachine;

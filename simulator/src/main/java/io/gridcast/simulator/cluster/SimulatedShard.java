@@ -172,7 +172,7 @@ public final class SimulatedShard {
     return createAddress(addressIndex, 1);
   }
 
-  /** Returns the address index of the slot's occupant in the newest view. */
+  /** Returns the address index of the slot's instance in the newest view. */
   public int getAddressIndex(int slot) {
     return Member.getAddressIndex(slot, log.getView().slots().get(slot).endpoint());
   }

@@ -39,12 +39,12 @@ public final class ShardBackup extends ShardTransfer {
   /**
    * Has the groups frozen for {@code moveId} before their export. Call it before the first poll.
    */
-  void freezeGroups(long moveId) {
+  public void freezeGroups(long moveId) {
     frozenMoveId = moveId;
   }
 
   /** Returns whether {@link #listSnapshots} is valid. The transfers may still be open. */
-  boolean hasAllFiles() {
+  public boolean hasAllFiles() {
     return exports.stream().allMatch(Export::hasAllFiles);
   }
 
@@ -77,7 +77,7 @@ public final class ShardBackup extends ShardTransfer {
   }
 
   @Override
-  void advanceGroups(long nowNanos) {
+  protected void advanceGroups(long nowNanos) {
     long byteCount = connection.getFetchedBytes() + getProgress().completeBytes();
     if (byteCount > progressBytes) {
       recordProgress();

@@ -65,7 +65,7 @@ public final class ShardRestore extends ShardTransfer {
   }
 
   @Override
-  void advanceGroups(long nowNanos) {
+  protected void advanceGroups(long nowNanos) {
     Progress progress = getProgress();
     if (progress.completeBytes() > progressBytes) {
       recordProgress();

@@ -16,7 +16,7 @@ public abstract class ShardTransfer {
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long PROGRESS_TIMEOUT_SECONDS = 120;
 
-  final ShardConnection connection;
+  public final ShardConnection connection;
   private final TransferPort port;
   private final Map<Integer, SentOrder> sentOrders = new TreeMap<>();
   private long pollNanos;
@@ -37,7 +37,7 @@ public abstract class ShardTransfer {
     }
   }
 
-  ShardTransfer(ShardConnection connection, TransferPort port, long nowNanos) {
+  public ShardTransfer(ShardConnection connection, TransferPort port, long nowNanos) {
     this.connection = connection;
     this.port = port;
     progressNanos = nowNanos;
@@ -60,9 +60,9 @@ public abstract class ShardTransfer {
     return deadlineNanos;
   }
 
-  abstract void advanceGroups(long nowNanos);
+  protected abstract void advanceGroups(long nowNanos);
 
-  final void recordProgress() {
+  public final void recordProgress() {
     progressNanos = pollNanos;
   }
 
@@ -71,12 +71,13 @@ public abstract class ShardTransfer {
   }
 
   /** Sends {@code order} if it is new or due again, and the group has answered the previous one. */
-  final void repeatOrder(int group, TransferOrder order, Consumer<TransferPort.Reply> listener) {
+  public final void repeatOrder(
+      int group, TransferOrder order, Consumer<TransferPort.Reply> listener) {
     sendOrder(group, order, answer -> handleAnswer(group, answer, listener));
   }
 
   /** Lets the next {@link #repeatOrder} send at once, if the last order is answered. */
-  final void expireOrder(int group) {
+  public final void expireOrder(int group) {
     sentOrders.computeIfPresent(group, (unused, sent) -> sent.isAnswered ? null : sent);
   }
 

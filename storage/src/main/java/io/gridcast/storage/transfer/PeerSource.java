@@ -65,7 +65,7 @@ final class PeerSource implements LinkListener {
     return open ? 1 << slot : 0;
   }
 
-  /** Returns whether the slot has an occupant other than this replica. */
+  /** Returns whether the slot has an instance other than this replica. */
   private boolean isInView() {
     return !key.equals(VerificationKey.NONE);
   }

@@ -138,7 +138,7 @@ public final class StateRuntime implements AutoCloseable {
   /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */
   private static Executor createWorkers(EventLoop loop) {
     int processorCount = Runtime.getRuntime().availableProcessors();
-    WorkerPool pool = new WorkerPool(Math.min(MAX_WORKERS, 2 * processorCount));
+    ElasticThreadPool pool = new ElasticThreadPool(Math.min(MAX_WORKERS, 2 * processorCount));
     return task -> {
       if (loop.isLoopThread()) {
         pool.execute(task);

@@ -202,7 +202,7 @@ final class TestCluster {
     return replica;
   }
 
-  /** Starts a joiner on endpoint 1 of {@code slot}, beside the slot's running occupant. */
+  /** Starts a joiner on endpoint 1 of {@code slot}, beside the slot's running instance. */
   Replica startSuccessor(int slot, Checkpoint checkpoint) {
     int addressIndex = Member.getAddressIndex(slot, 1);
     Replica replica = new Replica(addressIndex, new MemoryDisk(), null);

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The agreed occupants of a shard's slots.
+ * The agreed instances of a shard's slots.
  *
- * @param successors for each slot, the joiner on its other endpoint that will replace its occupant,
- *     or {@link Member#NONE}. The view that removes the occupant moves it to {@code slots}.
+ * @param successors for each slot, the joiner on its other endpoint that will replace its instance,
+ *     or {@link Member#NONE}. The view that removes the instance moves it to {@code slots}.
  */
 public record View(long number, List<Member> slots, List<Member> successors) implements Encodable {
   private static final List<Member> VACANT =
@@ -49,7 +49,7 @@ public record View(long number, List<Member> slots, List<Member> successors) imp
     return slots.get(slot).hasKey(key) || successors.get(slot).hasKey(key);
   }
 
-  /** Returns the occupant of {@code slot} and then its successor, without those that are down. */
+  /** Returns the instance of {@code slot} and then its successor, without those that are down. */
   public List<Member> listIncarnations(int slot) {
     return Stream.of(slots.get(slot), successors.get(slot))
         .filter(member -> member.state() != Member.State.DOWN)

@@ -39,7 +39,7 @@ public record ShardStatus(
    * @param rebuildCount how many rebuilds of the slot have begun
    * @param rebuildKind the kind of its unfinished rebuild, or {@code NONE}
    * @param suspicion why the slot awaits a reactive rebuild, or empty
-   * @param ordered whether an operator's order is waiting
+   * @param isRebuildRequested whether an operator's order is waiting
    * @param image the image of that incarnation, or {@link Digest#ZERO} before the first
    * @param fallbackImage the image that it returns to if a rollout stops
    * @param progress meaningful only while that incarnation runs
@@ -52,7 +52,7 @@ public record ShardStatus(
       long rebuildCount,
       RebuildKind rebuildKind,
       String suspicion,
-      boolean ordered,
+      boolean isRebuildRequested,
       boolean overdue,
       Digest image,
       Digest fallbackImage,
@@ -61,7 +61,7 @@ public record ShardStatus(
       Optional<Successor> successor) {}
 
   /**
-   * The replica that is being built beside a slot's occupant, on the other endpoint.
+   * The replica that is being built beside a slot's instance, on the other endpoint.
    *
    * @param incarnation its last incarnation that was started, or 0
    * @param ageMillis the time since the first start on its directory

@@ -37,10 +37,10 @@ sealed interface Command extends Encodable {
   }
 
   /** From a host it is its replica's vote; in the log it is a quorum's. */
-  record Batch(int shard, long voidIndex, Digest digest) implements ShardCommand {
+  record Batch(int shard, long voteEpoch, Digest digest) implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).putInt(shard).putLong(voidIndex).put(digest);
+      encoder.putByte(0).putInt(shard).putLong(voteEpoch).put(digest);
     }
   }
 
@@ -171,7 +171,7 @@ sealed interface Command extends Encodable {
    * Gives the slot a successor, unless it has one and {@code kind} is not an operator's order.
    *
    * @param viewNumber the view in which the scheduler counted the other members
-   * @param removesFirst whether the slot's occupant leaves now, before its successor is ready
+   * @param removesFirst whether the slot's instance leaves now, before its successor is ready
    * @param turnMicros the planned turn that this uses up, or 0
    * @param shardRefillMicros when the shard's budget for reactive rebuilds is full again
    * @param cellRefillMicros the same for the cell's budget

@@ -40,12 +40,12 @@ final class DataRecovery {
     Map<Integer, Long> missingIndexes = new TreeMap<>();
     int servingCount = 0;
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      Occupant occupant = shard.slots[slot].current;
-      boolean isCurrentBoot = occupant.lastBootId == log.getLastBootId(slot);
-      if (log.isReachable(slot) || occupant.bootId != 0) {
+      ReplicaInstance instance = shard.slots[slot].current;
+      boolean isCurrentBoot = instance.lastBootId == log.getLastBootId(slot);
+      if (log.isReachable(slot) || instance.bootId != 0) {
         missingIndexes.put(slot, isCurrentBoot ? getMissingIndex(slot) : 0);
         servingCount +=
-            isCurrentBoot && shard.view.isMember(slot) && occupant.missingIndex == 0 ? 1 : 0;
+            isCurrentBoot && shard.view.isMember(slot) && instance.missingIndex == 0 ? 1 : 0;
       }
     }
     Step step = servingCount >= Thresholds.QUORUM ? Step.NONE : selectStep(missingIndexes.values());
@@ -72,11 +72,11 @@ final class DataRecovery {
       return;
     }
     if (order.missingIndex() > shard.getJoinCheckpoint().index()) {
-      stopOccupants(occupant -> true);
+      stopInstances(instance -> true);
       truncateLog(order.missingIndex() - 1);
     } else {
       OlderCheckpoints.Entry older = findOlderCheckpoint().orElseThrow();
-      stopOccupants(occupant -> true);
+      stopInstances(instance -> true);
       shard.olderCheckpoints.fallback = older;
       shard.applications.put(older.checkpoint().index(), older.application());
     }
@@ -105,7 +105,7 @@ final class DataRecovery {
     OlderCheckpoints.Entry fallback = shard.olderCheckpoints.fallback;
     if (fallback != null) {
       shard.olderCheckpoints.fallback = null;
-      stopOccupants(occupant -> occupant.joinCheckpoint.equals(fallback.checkpoint()));
+      stopInstances(instance -> instance.joinCheckpoint.equals(fallback.checkpoint()));
     }
   }
 
@@ -126,20 +126,20 @@ final class DataRecovery {
   }
 
   /**
-   * Returns 0 unless the slot's occupant, and a successor that has data, lack the same entry. The
-   * occupant searches the directory of a successor that its host has not launched.
+   * Returns 0 unless the slot's instance, and a successor that has data, lack the same entry. The
+   * instance searches the directory of a successor that its host has not launched.
    */
   private long getMissingIndex(int slotIndex) {
     SlotState slot = shard.slots[slotIndex];
     long checkpointIndex = shard.getJoinCheckpoint().index();
     // A replica that is stuck before the checkpoint lacks that checkpoint too.
     long[] indexes =
-        slot.listOccupants().stream()
+        slot.listInstances().stream()
             .filter(
-                occupant ->
-                    occupant.equals(slot.current)
-                        || (!occupant.wipePending && slot.hasLaunchedSuccessor()))
-            .mapToLong(occupant -> occupant.missingIndex)
+                instance ->
+                    instance.equals(slot.current)
+                        || (!instance.wipePending && slot.hasLaunchedSuccessor()))
+            .mapToLong(instance -> instance.missingIndex)
             .map(index -> index == 0 ? 0 : Math.max(index, checkpointIndex))
             .distinct()
             .toArray();
@@ -155,7 +155,7 @@ final class DataRecovery {
         .filter(older -> cell.rollout.pinnedImage.hasApplication(older.application()));
   }
 
-  private void stopOccupants(Predicate<Occupant> filter) {
+  private void stopInstances(Predicate<ReplicaInstance> filter) {
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       new SlotLifecycle(cell, shard, slot).stopForRecovery(filter);
     }

@@ -27,18 +27,18 @@ final class EntryHistory {
   private long[] batchTable = new long[16];
 
   /** The last view or committed checkpoint. */
-  private long voidIndex;
+  private long voteEpoch;
 
   private long viewIndex;
 
-  /** The entries that truncations have removed. It keeps {@link #getVoidIndex} from repeating. */
+  /** The entries that truncations have removed. It keeps {@link #getVoteEpoch} from repeating. */
   long truncatedCount;
 
   /** Whether a snapshot may still read the arrays, which can then only be appended to. */
   private boolean captured;
 
   EntryHistory(long firstIndex) {
-    voidIndex = firstIndex - 1;
+    voteEpoch = firstIndex - 1;
     this.firstIndex = firstIndex;
   }
 
@@ -93,8 +93,8 @@ final class EntryHistory {
   }
 
   /** Returns a number for the last void, which is its index unless the log was truncated. */
-  long getVoidIndex() {
-    return voidIndex + truncatedCount;
+  long getVoteEpoch() {
+    return voteEpoch + truncatedCount;
   }
 
   /** Returns the index of the last view, or that of the last discarded entry if it is higher. */
@@ -104,7 +104,7 @@ final class EntryHistory {
 
   /** Returns whether {@code batch} has neither been voided nor committed. */
   boolean isOpen(Command.Batch batch) {
-    return batch.voidIndex() == getVoidIndex() && !hasBatch(batch.digest());
+    return batch.voteEpoch() == getVoteEpoch() && !hasBatch(batch.digest());
   }
 
   void discardThrough(long index) {
@@ -153,11 +153,11 @@ final class EntryHistory {
 
   private void indexEntry(LogEntry entry) {
     if (entry instanceof LogEntry.ViewCommitted || entry instanceof LogEntry.CheckpointCommitted) {
-      voidIndex = entry.index();
-      viewIndex = entry instanceof LogEntry.ViewCommitted ? voidIndex : viewIndex;
+      voteEpoch = entry.index();
+      viewIndex = entry instanceof LogEntry.ViewCommitted ? voteEpoch : viewIndex;
       Arrays.fill(batchTable, 0);
     } else if (entry instanceof LogEntry.BatchCommitted batch) {
-      int distance = (int) (entry.index() - voidIndex);
+      int distance = (int) (entry.index() - voteEpoch);
       if (2 * distance > batchTable.length) {
         growBatchTable();
       }
@@ -199,7 +199,7 @@ final class EntryHistory {
 
   /** A batch's encoding ends with its digest. */
   private Digest getBatchDigest(int distance) {
-    int endOffset = offsets[(int) (voidIndex + distance - firstIndex) + 1];
+    int endOffset = offsets[(int) (voteEpoch + distance - firstIndex) + 1];
     ByteBuffer words = ByteBuffer.wrap(bytes, endOffset - Digest.BYTES, Digest.BYTES);
     return new Digest(words.getLong(), words.getLong(), words.getLong(), words.getLong());
   }

@@ -41,9 +41,9 @@ final class LaunchAdmission {
     this.ports = ports;
   }
 
-  /** Returns false if the launch of {@code occupant} must be requested again later. */
-  boolean tryAdmitLaunch(ShardState shard, Occupant occupant, long nowNanos) {
-    if (!awaitsFirstLaunch(occupant) || isAdmitted(shard)) {
+  /** Returns false if the launch of {@code instance} must be requested again later. */
+  boolean tryAdmitLaunch(ShardState shard, ReplicaInstance instance, long nowNanos) {
+    if (!awaitsFirstLaunch(instance) || isAdmitted(shard)) {
       return true;
     }
     waitingShards.add(shard.id);
@@ -62,7 +62,7 @@ final class LaunchAdmission {
     previousScan = transfers;
     long reservedBytes = 0;
     for (ShardState shard : state.shards.values()) {
-      Occupant joiner = getSlot(shard).getNewest();
+      ReplicaInstance joiner = getSlot(shard).getNewest();
       boolean isRunning = joiner.bootId != 0;
       if (isAdmitted(shard) || (isRunning && transfers.isTransferring(shard, host, nowMicros))) {
         transfers.addJoiner(shard.getStateBytes());
@@ -80,7 +80,8 @@ final class LaunchAdmission {
       if (reservedBytes > 0 && reservedBytes + getRequiredBytes(shard) > freeBytes) {
         break;
       }
-      if (!getSlot(shard).isVacated() || transfers.requestRoom(shard.getStateBytes())) {
+      if (!getSlot(shard).isAwaitingReplacement()
+          || transfers.tryReserveCapacity(shard.getStateBytes())) {
         admittedIncarnations.put(id, getSlot(shard).lastIncarnation);
         transfers.addJoiner(shard.getStateBytes());
         reservedBytes += getRequiredBytes(shard);
@@ -99,8 +100,8 @@ final class LaunchAdmission {
     return shard.slots[settings.host()];
   }
 
-  private static boolean awaitsFirstLaunch(Occupant occupant) {
-    return occupant.wipePending && occupant.bootId == 0;
+  private static boolean awaitsFirstLaunch(ReplicaInstance instance) {
+    return instance.wipePending && instance.bootId == 0;
   }
 
   /** A quarter of the state is for padding, and for the checkpoints during the transfer. */

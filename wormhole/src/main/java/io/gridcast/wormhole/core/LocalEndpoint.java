@@ -58,86 +58,86 @@ final class LocalEndpoint {
   /** Returns when to call again. */
   long poll(ShardState shard, long nowNanos) {
     SlotState slot = shard.slots[context.host()];
-    Occupant occupant = slot.findOnEndpoint(endpoint);
-    if (occupant == null || occupant.bootId != context.bootId()) {
+    ReplicaInstance instance = slot.findOnEndpoint(endpoint);
+    if (instance == null || instance.bootId != context.bootId()) {
       killProcess();
-      erasePartialCopy(shard, occupant);
-      return occupant != null
+      erasePartialCopy(shard, instance);
+      return instance != null
               && slot.mayLaunch(endpoint, context.bootId())
               && !shard.isRestartSuppressed(context.host())
-              && !deferral.defersSuccessor(shard, occupant)
-          ? requestLaunch(shard, occupant, nowNanos)
+              && !deferral.defersSuccessor(shard, instance)
+          ? requestLaunch(shard, instance, nowNanos)
           : Long.MAX_VALUE;
     }
-    if (session != null && session.incarnation != occupant.incarnation) {
+    if (session != null && session.incarnation != instance.incarnation) {
       killProcess();
     } else if (session != null
-        && (session.hasFallenBehind(shard, occupant)
+        && (session.hasFallenBehind(shard, instance)
             || !session.historyId.equals(context.log().getHistoryId()))) {
       onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
     } else if (session != null && session.isWipeDeferred && deferral.hasRunningQuorum(shard)) {
       onFailure(session.incarnation, StopCause.DATA_RECOVERY, nowNanos);
     }
-    if (occupant.incarnation > startedIncarnation) {
-      startedIncarnation = occupant.incarnation;
+    if (instance.incarnation > startedIncarnation) {
+      startedIncarnation = instance.incarnation;
       startedAtNanos = nowNanos;
-      boolean wipesDirectory = deferral.decideWipe(shard, occupant);
+      boolean wipesDirectory = deferral.decideWipe(shard, instance);
       session =
           new ReplicaSession(
-              context, occupant.incarnation, occupant.wipePending && !wipesDirectory, nowNanos);
+              context, instance.incarnation, instance.wipePending && !wipesDirectory, nowNanos);
       // After a restore, the other directory may hold the data although no rebuild is under way.
       boolean readsKeptDirectory =
-          occupant.equals(slot.getNewest()) || !slot.hasLaunchedSuccessor();
+          instance.equals(slot.getNewest()) || !slot.hasLaunchedSuccessor();
       context
           .ports()
           .startReplica(
               new ReplicaLaunch(
                   shardId,
-                  occupant.incarnation,
+                  instance.incarnation,
                   endpoint,
                   wipesDirectory,
                   readsKeptDirectory,
-                  occupant.image.digest()));
+                  instance.image.digest()));
     }
     return session != null
-        ? session.poll(shard, occupant, nowNanos)
+        ? session.poll(shard, instance, nowNanos)
         : lifecycleCommand.sendIfDue(
-            new Command.Stop(shardId, context.host(), occupant.incarnation, stopCause), nowNanos);
+            new Command.Stop(shardId, context.host(), instance.incarnation, stopCause), nowNanos);
   }
 
   /**
    * Frees the space of a rebuild that filled the disk, so that another can finish. It must be this
    * boot's, since a booting host passes through old states.
    */
-  private void erasePartialCopy(ShardState shard, @Nullable Occupant occupant) {
-    if (occupant != null
-        && occupant.wipePending
-        && occupant.stopCause == StopCause.DISK_FULL
-        && occupant.lastBootId == context.bootId()
-        && occupant.incarnation != erasedIncarnation
-        && !deferral.defersErasure(shard, occupant)) {
-      erasedIncarnation = occupant.incarnation;
+  private void erasePartialCopy(ShardState shard, @Nullable ReplicaInstance instance) {
+    if (instance != null
+        && instance.wipePending
+        && instance.stopCause == StopCause.DISK_FULL
+        && instance.lastBootId == context.bootId()
+        && instance.incarnation != erasedIncarnation
+        && !deferral.defersErasure(shard, instance)) {
+      erasedIncarnation = instance.incarnation;
       context.ports().eraseDirectory(shardId, endpoint);
     }
   }
 
-  private long requestLaunch(ShardState shard, Occupant occupant, long nowNanos) {
+  private long requestLaunch(ShardState shard, ReplicaInstance instance, long nowNanos) {
     // The first start of a boot is never delayed, so an operator can end the wait by a restart.
     long retryAtNanos =
         startedIncarnation == 0 ? nowNanos : startedAtNanos + shard.getRetryDelayMicros() * 1000;
-    if (occupant.stopCause != StopCause.REPLAY
-        && occupant.stopCause != StopCause.DATA_RECOVERY
+    if (instance.stopCause != StopCause.REPLAY
+        && instance.stopCause != StopCause.DATA_RECOVERY
         && nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
       return Math.max(launchAtNanos, retryAtNanos);
     }
     // Each futile start would add entries, and so lengthen the retry delay that outlasts the fault.
-    if (occupant.stopCause == StopCause.DISK_FULL
+    if (instance.stopCause == StopCause.DISK_FULL
         && startedIncarnation != 0
         && shard.isThrottled()
         && context.ports().isDiskFull()) {
       return nowNanos + MAX_BACKOFF_NANOS;
     }
-    if (!context.launchAdmission().tryAdmitLaunch(shard, occupant, nowNanos)) {
+    if (!context.launchAdmission().tryAdmitLaunch(shard, instance, nowNanos)) {
       return nowNanos + LaunchAdmission.SCAN_INTERVAL_NANOS;
     }
     long lastIncarnation = shard.slots[context.host()].lastIncarnation;

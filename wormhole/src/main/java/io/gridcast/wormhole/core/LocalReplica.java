@@ -94,7 +94,7 @@ final class LocalReplica {
   /** Returns when to call again. */
   long poll(long nowNanos) {
     ShardState shard = context.state().getShard(shardId);
-    Occupant current = shard.slots[context.host()].current;
+    ReplicaInstance current = shard.slots[context.host()].current;
     if (current.bootId == 0 && current.stopCause == StopCause.REPLAY) {
       failure = null;
     }
@@ -124,28 +124,28 @@ final class LocalReplica {
 
   void deliverEntries() {
     ShardState shard = context.state().getShard(shardId);
-    for (Occupant occupant : shard.slots[context.host()].listOccupants()) {
-      ReplicaSession session = endpoints[occupant.endpoint].session;
+    for (ReplicaInstance instance : shard.slots[context.host()].listInstances()) {
+      ReplicaSession session = endpoints[instance.endpoint].session;
       if (session != null
-          && occupant.isRunning(session.incarnation)
+          && instance.isRunning(session.incarnation)
           && session.historyId.equals(context.log().getHistoryId())) {
-        session.deliverBeforeDiscard(shard, occupant);
+        session.deliverBeforeDiscard(shard, instance);
       }
     }
   }
 
   void reportProgress(long nowNanos) {
     ShardState shard = context.state().getShard(shardId);
-    for (Occupant occupant : shard.slots[context.host()].listOccupants()) {
-      ReplicaSession session = endpoints[occupant.endpoint].session;
+    for (ReplicaInstance instance : shard.slots[context.host()].listInstances()) {
+      ReplicaSession session = endpoints[instance.endpoint].session;
       if (session != null) {
-        session.reportProgress(shard, occupant, nowNanos);
+        session.reportProgress(shard, instance, nowNanos);
       }
     }
   }
 
-  ShardStatus.Local getStatus(Occupant occupant) {
-    ReplicaSession session = endpoints[occupant.endpoint].session;
+  ShardStatus.Local getStatus(ReplicaInstance instance) {
+    ReplicaSession session = endpoints[instance.endpoint].session;
     long controlBytes = context.outbox().getByteCount(shardId);
     return session == null
         ? new ShardStatus.Local(

@@ -171,7 +171,7 @@ final class RebuildScheduler {
   }
 
   /** Nobody can join without a coordinator, so an outage restarts the time. */
-  private long getJoinMicros(Occupant joiner) {
+  private long getJoinMicros(ReplicaInstance joiner) {
     return Math.min(nowMicros - joiner.launchedAtMicros, log.getNanosSinceOutage(nowNanos) / 1000);
   }
 
@@ -180,28 +180,28 @@ final class RebuildScheduler {
     if (log.isReachable(slotIndex) && !shard.awaitsJoiner(slotIndex)) {
       return;
     }
-    for (Occupant occupant : slot.listOccupants()) {
+    for (ReplicaInstance instance : slot.listInstances()) {
       // With a fixed timeout, an overloaded host would restart its joiners for ever.
       boolean progresses =
-          (occupant.progress == Progress.ACTIVE
-                  || nowMicros - occupant.stalledAtMicros < deadlineMicros / 2)
-              && shard.getMemberState(slotIndex, occupant) == Member.State.JOINING;
+          (instance.progress == Progress.ACTIVE
+                  || nowMicros - instance.stalledAtMicros < deadlineMicros / 2)
+              && shard.getMemberState(slotIndex, instance) == Member.State.JOINING;
       int shift =
           progresses
               ? MAX_JOIN_BACKOFF_SHIFT
-              : Math.min(occupant.joinTimeoutCount, MAX_JOIN_BACKOFF_SHIFT);
-      if (occupant.bootId != 0 && !log.isReachable(slotIndex)) {
+              : Math.min(instance.joinTimeoutCount, MAX_JOIN_BACKOFF_SHIFT);
+      if (instance.bootId != 0 && !log.isReachable(slotIndex)) {
         proposeCommand(
             new Command.Stop(
-                shard.id, slotIndex, occupant.incarnation, StopCause.HOST_UNREACHABLE));
-      } else if (occupant.bootId != 0
-          && shard.getMemberState(slotIndex, occupant) != Member.State.MEMBER
-          && getJoinMicros(occupant) > deadlineMicros << shift) {
+                shard.id, slotIndex, instance.incarnation, StopCause.HOST_UNREACHABLE));
+      } else if (instance.bootId != 0
+          && shard.getMemberState(slotIndex, instance) != Member.State.MEMBER
+          && getJoinMicros(instance) > deadlineMicros << shift) {
         StopCause cause =
-            occupant.bootId == log.getLastBootId(slotIndex)
+            instance.bootId == log.getLastBootId(slotIndex)
                 ? StopCause.JOIN_TIMEOUT
                 : StopCause.HOST_RESTARTED;
-        proposeCommand(new Command.Stop(shard.id, slotIndex, occupant.incarnation, cause));
+        proposeCommand(new Command.Stop(shard.id, slotIndex, instance.incarnation, cause));
       }
     }
     if (shard.awaitsJoiner(slotIndex)
@@ -268,12 +268,13 @@ final class RebuildScheduler {
   private void addUnplannedCandidates(ShardState shard, List<Candidate> candidates) {
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
       SlotState slot = shard.slots[index];
-      if ((!slot.ordered && slot.suspicion.isEmpty())
+      if ((!slot.isRebuildRequested && slot.suspicion.isEmpty())
           || hasOtherSlot(shard, index, RebuildScheduler::delaysUnplannedRebuilds)) {
         continue;
       }
       boolean mayExclude =
-          shard.hasQuorumExcept(index) && !hasOtherSlot(shard, index, SlotState::isVacated);
+          shard.hasQuorumExcept(index)
+              && !hasOtherSlot(shard, index, SlotState::isAwaitingReplacement);
       if (mayStartOrder(shard, index)) {
         candidates.add(createOrderCandidate(shard, index, 0));
       } else if (!slot.suspicion.isEmpty()
@@ -284,7 +285,7 @@ final class RebuildScheduler {
   }
 
   private boolean mayStartOrder(ShardState shard, int slot) {
-    return shard.slots[slot].ordered
+    return shard.slots[slot].isRebuildRequested
         && shard.hasQuorumExcept(slot)
         && !hasOtherSlot(shard, slot, RebuildScheduler::delaysUnplannedRebuilds);
   }
@@ -296,7 +297,7 @@ final class RebuildScheduler {
 
   private static boolean delaysUnplannedRebuilds(SlotState slot) {
     return !slot.overdue
-        && (slot.isVacated()
+        && (slot.isAwaitingReplacement()
             || (slot.successor != null && slot.rebuildKind != RebuildKind.PLANNED));
   }
 
@@ -319,7 +320,7 @@ final class RebuildScheduler {
     }
     return (isPlanned || nowNanos >= nextUnplannedNanos)
         && (admissions[slot].isTransferring(candidate.shard, slot, nowMicros)
-            || admissions[slot].requestRoom(candidate.shard.getStateBytes()));
+            || admissions[slot].tryReserveCapacity(candidate.shard.getStateBytes()));
   }
 
   /**

@@ -143,11 +143,11 @@ final class ReplicaSession {
   }
 
   /** Only a change enters the log, so a working shard adds nothing to the control channel. */
-  void reportProgress(ShardState shard, Occupant occupant, long nowNanos) {
+  void reportProgress(ShardState shard, ReplicaInstance instance, long nowNanos) {
     Progress claimed = blocked ? Progress.BLOCKED : Progress.ACTIVE;
     Progress progress = nowNanos > heartbeatDueNanos ? Progress.SILENT : claimed;
     long changeBytes = Math.abs(stateBytes - shard.slots[context.host()].stateBytes);
-    if (progress != occupant.progress
+    if (progress != instance.progress
         || (admitted && changeBytes > Math.max(MIN_SIZE_CHANGE_BYTES, stateBytes / 8))) {
       context
           .outbox()
@@ -155,9 +155,9 @@ final class ReplicaSession {
               new Command.SetProgress(shard.id, context.host(), incarnation, progress, stateBytes));
     }
     // Until its own report, that of the last incarnation holds, unless this one has passed it.
-    long reportedIndex = missingIndex < 0 ? occupant.missingIndex : missingIndex;
+    long reportedIndex = missingIndex < 0 ? instance.missingIndex : missingIndex;
     long newIndex = appliedReport.index() < reportedIndex ? reportedIndex : 0;
-    if (newIndex != occupant.missingIndex) {
+    if (newIndex != instance.missingIndex) {
       context
           .outbox()
           .trySend(new Command.SetMissingIndex(shard.id, context.host(), incarnation, newIndex));
@@ -165,16 +165,16 @@ final class ReplicaSession {
   }
 
   /** Returns whether an entry that this incarnation still needs has been discarded. */
-  boolean hasFallenBehind(ShardState shard, Occupant occupant) {
-    return shard.getMemberState(context.host(), occupant) != Member.State.DOWN
-        && getNeededIndex(shard, occupant) < shard.history.getFirstIndex();
+  boolean hasFallenBehind(ShardState shard, ReplicaInstance instance) {
+    return shard.getMemberState(context.host(), instance) != Member.State.DOWN
+        && getNeededIndex(shard, instance) < shard.history.getFirstIndex();
   }
 
   /**
    * Does all that is due for this incarnation, which must be running. Returns when to call again.
    */
-  long poll(ShardState shard, Occupant occupant, long nowNanos) {
-    Member.State memberState = shard.getMemberState(context.host(), occupant);
+  long poll(ShardState shard, ReplicaInstance instance, long nowNanos) {
+    Member.State memberState = shard.getMemberState(context.host(), instance);
     if (memberState == Member.State.DOWN) {
       return key == null
           ? Long.MAX_VALUE
@@ -186,17 +186,17 @@ final class ReplicaSession {
     for (Vote vote; (vote = heldVotes.takeFlushedVote()) != null; ) {
       onVote(shard, vote);
     }
-    deliverNotices(shard, occupant);
-    sendCertificates(shard, occupant.endpoint);
+    deliverNotices(shard, instance);
+    sendCertificates(shard, instance.endpoint);
     long deadlineNanos = admitCertificateRequest(nowNanos);
     if (memberState == Member.State.JOINING) {
-      return Math.min(deadlineNanos, requestAdmission(shard, occupant, nowNanos));
+      return Math.min(deadlineNanos, requestAdmission(shard, instance, nowNanos));
     }
     if (!admitted) {
       admitted = true;
       blocked = false;
       if (shard.slots[context.host()].successor == null) {
-        context.ports().eraseDirectory(shard.id, 1 - occupant.endpoint);
+        context.ports().eraseDirectory(shard.id, 1 - instance.endpoint);
       }
     }
     return Math.min(
@@ -210,7 +210,7 @@ final class ReplicaSession {
     if (vote.viewNumber() != viewNumber || vote.checkpointIndex() != checkpointIndex) {
       return vote.viewNumber() <= viewNumber && vote.checkpointIndex() <= checkpointIndex;
     }
-    Command.Batch batch = new Command.Batch(shard.id, shard.history.getVoidIndex(), vote.digest());
+    Command.Batch batch = new Command.Batch(shard.id, shard.history.getVoteEpoch(), vote.digest());
     if (admitted && shard.history.isOpen(batch)) {
       votes.addVote(batch);
     }
@@ -218,69 +218,69 @@ final class ReplicaSession {
   }
 
   /** A successor's request waits until the clients have had time to connect to it. */
-  private long requestAdmission(ShardState shard, Occupant occupant, long nowNanos) {
+  private long requestAdmission(ShardState shard, ReplicaInstance instance, long nowNanos) {
     long swapAtNanos = helloAtNanos + context.swapDelayNanos();
-    if (syncedIndex < occupant.requiredIndex) {
+    if (syncedIndex < instance.requiredIndex) {
       return Long.MAX_VALUE;
-    } else if (occupant.equals(shard.slots[context.host()].successor) && nowNanos < swapAtNanos) {
+    } else if (instance.equals(shard.slots[context.host()].successor) && nowNanos < swapAtNanos) {
       return swapAtNanos;
     }
     return joinCommand.sendIfDue(
-        new Command.Admit(shard.id, context.host(), incarnation, occupant.requiredIndex), nowNanos);
+        new Command.Admit(shard.id, context.host(), incarnation, instance.requiredIndex), nowNanos);
   }
 
-  private long getNeededIndex(ShardState shard, Occupant occupant) {
-    return nextIndex > 0 ? nextIndex : shard.getFirstDeliveredIndex(occupant);
+  private long getNeededIndex(ShardState shard, ReplicaInstance instance) {
+    return nextIndex > 0 ? nextIndex : shard.getFirstDeliveredIndex(instance);
   }
 
-  private void queueWelcome(ShardState shard, Occupant occupant) {
+  private void queueWelcome(ShardState shard, ReplicaInstance instance) {
     if (nextIndex == 0) {
-      View view = ((LogEntry.ViewCommitted) shard.history.getEntry(occupant.joinIndex)).view();
+      View view = ((LogEntry.ViewCommitted) shard.history.getEntry(instance.joinIndex)).view();
       queuedNotices.add(
           new WormholeNotice.Welcome(
               historyId,
               view,
-              occupant.joinIndex,
-              occupant.joinCheckpoint,
-              shard.getApplicationAfter(occupant.joinCheckpoint.index())));
-      nextIndex = shard.getFirstDeliveredIndex(occupant);
+              instance.joinIndex,
+              instance.joinCheckpoint,
+              shard.getApplicationAfter(instance.joinCheckpoint.index())));
+      nextIndex = shard.getFirstDeliveredIndex(instance);
     }
   }
 
-  private void sendQueuedNotices(ShardState shard, Occupant occupant) {
+  private void sendQueuedNotices(ShardState shard, ReplicaInstance instance) {
     while (writable && !queuedNotices.isEmpty()) {
       writable =
-          context.ports().trySendNotice(shard.id, occupant.endpoint, queuedNotices.getFirst());
+          context.ports().trySendNotice(shard.id, instance.endpoint, queuedNotices.getFirst());
       if (writable) {
         queuedNotices.removeFirst();
       }
     }
   }
 
-  private void deliverNotices(ShardState shard, Occupant occupant) {
-    queueWelcome(shard, occupant);
-    sendQueuedNotices(shard, occupant);
+  private void deliverNotices(ShardState shard, ReplicaInstance instance) {
+    queueWelcome(shard, instance);
+    sendQueuedNotices(shard, instance);
     if (writable && nextIndex <= shard.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
       WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);
-      writable = context.ports().trySendNotice(shard.id, occupant.endpoint, notice);
+      writable = context.ports().trySendNotice(shard.id, instance.endpoint, notice);
       heldVotes.flushedWriteNumber = 0;
     }
-    deliverEntries(shard, occupant);
+    deliverEntries(shard, instance);
   }
 
   /**
    * Call it before a checkpoint's commit discards entries. A joiner's JVM reads slowly at first, so
    * those that its socket cannot take are queued.
    */
-  void deliverBeforeDiscard(ShardState shard, Occupant occupant) {
-    sendQueuedNotices(shard, occupant);
-    deliverEntries(shard, occupant);
-    long count = shard.checkpoint.index() + 1 - getNeededIndex(shard, occupant);
-    if (shard.getMemberState(context.host(), occupant) == Member.State.JOINING
-        && !hasFallenBehind(shard, occupant)
+  void deliverBeforeDiscard(ShardState shard, ReplicaInstance instance) {
+    sendQueuedNotices(shard, instance);
+    deliverEntries(shard, instance);
+    long count = shard.checkpoint.index() + 1 - getNeededIndex(shard, instance);
+    if (shard.getMemberState(context.host(), instance) == Member.State.JOINING
+        && !hasFallenBehind(shard, instance)
         && count > 0
         && queuedNotices.size() + count <= MAX_QUEUED_NOTICES) {
-      queueWelcome(shard, occupant);
+      queueWelcome(shard, instance);
       for (; nextIndex <= shard.checkpoint.index(); nextIndex++) {
         queuedNotices.add(prepareNextEntry(shard));
       }
@@ -288,12 +288,12 @@ final class ReplicaSession {
   }
 
   /** Delivers nothing before the welcome, or once the next entry has been discarded. */
-  private void deliverEntries(ShardState shard, Occupant occupant) {
+  private void deliverEntries(ShardState shard, ReplicaInstance instance) {
     while (writable
         && nextIndex >= shard.history.getFirstIndex()
         && nextIndex <= shard.history.getLastIndex()) {
       writable =
-          context.ports().trySendNotice(shard.id, occupant.endpoint, prepareNextEntry(shard));
+          context.ports().trySendNotice(shard.id, instance.endpoint, prepareNextEntry(shard));
       nextIndex += writable ? 1 : 0;
     }
   }

@@ -79,13 +79,14 @@ final class Rollout implements Encodable {
   }
 
   /**
-   * Returns the image of the occupant's next incarnation. A restart after a crash keeps its image.
+   * Returns the image of the instance's next incarnation. A restart after a crash keeps its image.
    */
-  Image selectImage(ShardState shard, int slotIndex, Occupant occupant, boolean hostReturned) {
+  Image selectImage(
+      ShardState shard, int slotIndex, ReplicaInstance instance, boolean hostReturned) {
     boolean isRestart =
         !hostReturned
-            && !occupant.wipePending
-            && occupant.image.equals(shard.slots[slotIndex].provenImage);
+            && !instance.wipePending
+            && instance.image.equals(shard.slots[slotIndex].lastKnownGoodImage);
     int pinnedCount = 0;
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
       boolean hasImage = shard.slots[index].current.image.equals(pinnedImage);
@@ -93,11 +94,11 @@ final class Rollout implements Encodable {
     }
     // A hostile slot could otherwise prevent the activation, by falling back again and again.
     boolean isRequired =
-        pinnedCount >= Thresholds.QUORUM && occupant.stopCause != Command.StopCause.IMAGE_REFUSED;
-    if (occupant.stopCause == Command.StopCause.REPLAY) {
+        pinnedCount >= Thresholds.QUORUM && instance.stopCause != Command.StopCause.IMAGE_REFUSED;
+    if (instance.stopCause == Command.StopCause.REPLAY) {
       return pinnedImage;
     } else if (isRequired || (failure + shard.slots[slotIndex].rolloutFailure).isEmpty()) {
-      return isRestart && shard.canRun(occupant.image) ? occupant.image : pinnedImage;
+      return isRestart && shard.canRun(instance.image) ? instance.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
     for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
@@ -105,7 +106,7 @@ final class Rollout implements Encodable {
       Image image =
           shard.view.isMember(index)
               ? shard.slots[index].current.image
-              : shard.slots[index].provenImage;
+              : shard.slots[index].lastKnownGoodImage;
       if (shard.canRun(image)) {
         return image;
       }
@@ -124,15 +125,15 @@ final class Rollout implements Encodable {
         .reduce(failure, (first, next) -> first.isEmpty() ? next : first);
   }
 
-  /** Halts the rollout only in this slot, since its occupant may be hostile. */
-  void recordFailure(ShardState shard, int slotIndex, Occupant occupant) {
+  /** Halts the rollout only in this slot, since its instance may be hostile. */
+  void recordFailure(ShardState shard, int slotIndex, ReplicaInstance instance) {
     if (!ignoresFailures
-        && occupant.image.equals(pinnedImage)
-        && !shard.slots[slotIndex].provenImage.equals(pinnedImage)
+        && instance.image.equals(pinnedImage)
+        && !shard.slots[slotIndex].lastKnownGoodImage.equals(pinnedImage)
         && pinCount > 1) {
       shard.slots[slotIndex].rolloutFailure =
           "image=%s failed in shard=%s slot=%s with cause=%s"
-              .formatted(pinnedImage.digest(), shard.id, slotIndex, occupant.stopCause);
+              .formatted(pinnedImage.digest(), shard.id, slotIndex, instance.stopCause);
     }
   }
 
@@ -143,8 +144,8 @@ final class Rollout implements Encodable {
         && shard.hasQuorumExcept(-1)
         && !version.equals(shard.getApplicationAfter(Long.MAX_VALUE))
         && Arrays.stream(shard.slots)
-            .flatMap(slot -> slot.listOccupants().stream())
-            .allMatch(occupant -> occupant.bootId == 0 || occupant.image.hasApplication(version));
+            .flatMap(slot -> slot.listInstances().stream())
+            .allMatch(instance -> instance.bootId == 0 || instance.image.hasApplication(version));
   }
 
   /** Returns whether {@code replay} is current, and changes the version of any entry. */

@@ -28,7 +28,7 @@ final class ShardCoordinator {
     if (command instanceof Command.Batch batch) {
       ShardState shard = state.getShard(batch.shard());
       // A host sends only a member's votes. It may have applied a void that a candidate has not.
-      if (batch.voidIndex() > shard.history.getVoidIndex()
+      if (batch.voteEpoch() > shard.history.getVoteEpoch()
           || (shard.history.isOpen(batch) && !shard.isThrottled())) {
         getTally(shard).votes.addVote(host, batch, queue);
       }

@@ -103,7 +103,7 @@ final class ShardState implements Encodable {
   }
 
   /** Returns the first entry that {@code joiner} is sent after its welcome. */
-  long getFirstDeliveredIndex(Occupant joiner) {
+  long getFirstDeliveredIndex(ReplicaInstance joiner) {
     Checkpoint start = joiner.joinCheckpoint;
     return start.equals(getJoinCheckpoint()) && !canReplayFrom(start)
         ? checkpoint.index() + 1
@@ -132,7 +132,7 @@ final class ShardState implements Encodable {
   /** Until a shard has had a member, no replica has voted or answered with any version. */
   boolean hasHadMember() {
     return countMembersExcept(-1) > 0
-        || Arrays.stream(slots).anyMatch(slot -> !slot.provenImage.equals(Image.NONE));
+        || Arrays.stream(slots).anyMatch(slot -> !slot.lastKnownGoodImage.equals(Image.NONE));
   }
 
   /** Returns whether {@code evidence} is the first, or the first that proves a divergence. */
@@ -163,18 +163,18 @@ final class ShardState implements Encodable {
   void postponeSchedule(long stepMicros, List<LogRecord.Boot> survivingBoots) {
     lastTurnMicros += stepMicros;
     for (SlotState slot : slots) {
-      for (Occupant occupant : slot.listOccupants()) {
-        if (survivingBoots.stream().noneMatch(boot -> boot.bootId() == occupant.bootId)) {
-          occupant.createdAtMicros += stepMicros;
+      for (ReplicaInstance instance : slot.listInstances()) {
+        if (survivingBoots.stream().noneMatch(boot -> boot.bootId() == instance.bootId)) {
+          instance.createdAtMicros += stepMicros;
         }
       }
       slot.deadlineStartMicros += stepMicros;
     }
   }
 
-  /** Returns the state of {@code occupant}, which belongs to {@code slot}, in the view. */
-  Member.State getMemberState(int slot, Occupant occupant) {
-    return (occupant.equals(slots[slot].current) ? view.slots() : view.successors())
+  /** Returns the state of {@code instance}, which belongs to {@code slot}, in the view. */
+  Member.State getMemberState(int slot, ReplicaInstance instance) {
+    return (instance.equals(slots[slot].current) ? view.slots() : view.successors())
         .get(slot)
         .state();
   }
@@ -189,9 +189,9 @@ final class ShardState implements Encodable {
 
   /** Returns whether the slot's member has proved faulty, and so stays down until its rebuild. */
   boolean isRestartSuppressed(int slot) {
-    Occupant occupant = slots[slot].current;
-    return occupant.bootId == 0
-        && occupant.stopCause == Command.StopCause.MALFORMED_CALL
+    ReplicaInstance instance = slots[slot].current;
+    return instance.bootId == 0
+        && instance.stopCause == Command.StopCause.MALFORMED_CALL
         && slots[slot].rebuildKind == RebuildKind.NONE
         && hasQuorumExcept(slot);
   }

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 final class SlotLifecycle {
   static final String CRASH_LOOP = "CRASH_LOOP";
 
-  /** An occupant is wiped after this many crashes, each within the window of the one before. */
+  /** An instance is wiped after this many crashes, each within the window of the one before. */
   private static final int CRASH_LOOP_COUNT = 3;
 
   private static final long CRASH_WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
@@ -37,62 +37,63 @@ final class SlotLifecycle {
   }
 
   void applyToIncarnation(Command.IncarnationCommand command) {
-    Occupant occupant = slot.isRunning(command.incarnation()) ? slot.current : slot.getNewest();
-    if (!occupant.isRunning(command.incarnation())) {
+    ReplicaInstance instance =
+        slot.isRunning(command.incarnation()) ? slot.current : slot.getNewest();
+    if (!instance.isRunning(command.incarnation())) {
       return;
     }
-    Member.State state = shard.getMemberState(index, occupant);
+    Member.State state = shard.getMemberState(index, instance);
     if (command instanceof Command.Join join && state == Member.State.DOWN) {
-      addJoiner(occupant, join);
+      addJoiner(instance, join);
     } else if (command instanceof Command.Admit admit
         && state == Member.State.JOINING
-        && admit.syncedIndex() >= occupant.requiredIndex) {
-      if (occupant.wipePending) {
-        moveRebuildToOtherEndpoint(occupant);
-      } else if (occupant.equals(slot.current)) {
+        && admit.syncedIndex() >= instance.requiredIndex) {
+      if (instance.wipePending) {
+        moveRebuildToOtherEndpoint(instance);
+      } else if (instance.equals(slot.current)) {
         admitJoiner();
       } else {
-        replaceOccupant(occupant, StopCause.SWAPPED);
+        replaceInstance(instance, StopCause.SWAPPED);
       }
     } else if (command instanceof Command.Stop stop) {
-      stopIncarnation(occupant, stop.cause());
+      stopIncarnation(instance, stop.cause());
     } else if (command instanceof Command.SetMissingIndex report) {
-      occupant.missingIndex = report.missingIndex();
+      instance.missingIndex = report.missingIndex();
     } else if (command instanceof Command.SetProgress report) {
-      if (occupant.progress == Progress.ACTIVE) {
-        occupant.stalledAtMicros = cell.nowMicros;
+      if (instance.progress == Progress.ACTIVE) {
+        instance.stalledAtMicros = cell.nowMicros;
       }
-      occupant.progress = report.progress();
+      instance.progress = report.progress();
       slot.stateBytes = state == Member.State.MEMBER ? report.stateBytes() : slot.stateBytes;
     }
   }
 
   void launchIncarnation(Command.Launch launch) {
-    Occupant occupant = slot.findOnEndpoint(launch.endpoint());
-    if (occupant == null
+    ReplicaInstance instance = slot.findOnEndpoint(launch.endpoint());
+    if (instance == null
         || slot.lastIncarnation != launch.lastIncarnation()
         || cell.rollout.pinCount == 0) {
       return;
     }
-    if (occupant.bootId != 0) {
-      stopIncarnation(occupant, StopCause.HOST_RESTARTED);
+    if (instance.bootId != 0) {
+      stopIncarnation(instance, StopCause.HOST_RESTARTED);
     }
     boolean hostReturned =
-        occupant.lastBootId != launch.bootId() || occupant.stopCause == StopCause.HOST_UNREACHABLE;
+        instance.lastBootId != launch.bootId() || instance.stopCause == StopCause.HOST_UNREACHABLE;
     if (hostReturned) {
-      occupant.missingIndex = 0;
+      instance.missingIndex = 0;
       new DataRecovery(cell, shard).cancelFallback();
     }
     if (slot.mayLaunch(launch.endpoint(), launch.bootId())) {
-      occupant.image = cell.rollout.selectImage(shard, index, occupant, hostReturned);
-      if (!occupant.image.equals(cell.rollout.pinnedImage) && !shard.canRun(occupant.image)) {
+      instance.image = cell.rollout.selectImage(shard, index, instance, hostReturned);
+      if (!instance.image.equals(cell.rollout.pinnedImage) && !shard.canRun(instance.image)) {
         discardFirstApplication();
       }
-      occupant.incarnation = ++slot.lastIncarnation;
-      occupant.lastBootId = launch.bootId();
-      occupant.bootId = launch.bootId();
-      occupant.launchedAtMicros = cell.nowMicros;
-      occupant.createdAtMicros = occupant.wipePending ? cell.nowMicros : occupant.createdAtMicros;
+      instance.incarnation = ++slot.lastIncarnation;
+      instance.lastBootId = launch.bootId();
+      instance.bootId = launch.bootId();
+      instance.launchedAtMicros = cell.nowMicros;
+      instance.createdAtMicros = instance.wipePending ? cell.nowMicros : instance.createdAtMicros;
     }
   }
 
@@ -100,18 +101,18 @@ final class SlotLifecycle {
   void stopForReplay() {
     slot.suspicion = slot.suspicion.equals(CRASH_LOOP) ? "" : slot.suspicion;
     slot.crashLoopExpiryMicros = 0;
-    for (Occupant occupant : slot.listOccupants()) {
-      stopIncarnation(occupant, StopCause.REPLAY);
-      occupant.crashCount = 0;
+    for (ReplicaInstance instance : slot.listInstances()) {
+      stopIncarnation(instance, StopCause.REPLAY);
+      instance.crashCount = 0;
     }
   }
 
-  void stopForRecovery(Predicate<Occupant> filter) {
-    for (Occupant occupant : slot.listOccupants()) {
-      if (filter.test(occupant)) {
-        occupant.missingIndex = 0;
-        if (occupant.bootId != 0) {
-          stopIncarnation(occupant, StopCause.DATA_RECOVERY);
+  void stopForRecovery(Predicate<ReplicaInstance> filter) {
+    for (ReplicaInstance instance : slot.listInstances()) {
+      if (filter.test(instance)) {
+        instance.missingIndex = 0;
+        if (instance.bootId != 0) {
+          stopIncarnation(instance, StopCause.DATA_RECOVERY);
         }
       }
     }
@@ -131,7 +132,7 @@ final class SlotLifecycle {
         removesFirst && kind == RebuildKind.PLANNED ? StopCause.EXPOSURE_BOUND : StopCause.REBUILD;
     if (slot.successor != null && kind != RebuildKind.ORDERED) {
       if (removesFirst) {
-        replaceOccupant(slot.successor, cause);
+        replaceInstance(slot.successor, cause);
       }
       return;
     }
@@ -139,36 +140,39 @@ final class SlotLifecycle {
       stopIncarnation(slot.successor, cause);
     }
     // The directory of the last member is kept, so one that no member has used is wiped instead.
-    boolean isVacated = slot.isVacated();
-    Occupant successor =
-        new Occupant(isVacated ? slot.current.endpoint : 1 - slot.current.endpoint, cell.nowMicros);
+    boolean isAwaitingReplacement = slot.isAwaitingReplacement();
+    ReplicaInstance successor =
+        new ReplicaInstance(
+            isAwaitingReplacement ? slot.current.endpoint : 1 - slot.current.endpoint,
+            cell.nowMicros);
     successor.wipePending = true;
     slot.successor = successor;
     slot.rebuildKind = kind;
     slot.rebuildCount++;
     slot.rolloutFailure = kind == RebuildKind.REACTIVE ? slot.rolloutFailure : "";
-    slot.ordered &= kind != RebuildKind.ORDERED;
+    slot.isRebuildRequested &= kind != RebuildKind.ORDERED;
     slot.deadlineStartMicros = slot.overdue ? slot.deadlineStartMicros : cell.nowMicros;
-    slot.provenImage = shard.view.isMember(index) ? slot.current.image : slot.provenImage;
+    slot.lastKnownGoodImage =
+        shard.view.isMember(index) ? slot.current.image : slot.lastKnownGoodImage;
     String reason = kind == RebuildKind.REACTIVE ? slot.suspicion : "NONE";
     if (removesFirst
-        || isVacated
+        || isAwaitingReplacement
         || (!shard.view.isMember(index) && shard.hasQuorumExcept(index))) {
-      replaceOccupant(successor, cause);
+      replaceInstance(successor, cause);
     }
     recordAudit(AuditEvent.Type.REBUILD_STARTED, slot.lastIncarnation, reason);
   }
 
-  private void addJoiner(Occupant occupant, Command.Join join) {
+  private void addJoiner(ReplicaInstance instance, Command.Join join) {
     if (shard.applications.isEmpty()) {
-      selectFirstApplication(occupant);
+      selectFirstApplication(instance);
     }
-    if (occupant.isRunning(join.incarnation())) {
-      occupant.wipePending &= join.isWipeDeferred();
-      occupant.joinIndex = shard.getNextIndex();
-      occupant.requiredIndex = occupant.joinIndex;
-      occupant.joinCheckpoint = shard.getJoinCheckpoint();
-      commitView(occupant, Member.State.JOINING, join.key(), join.settings(), "");
+    if (instance.isRunning(join.incarnation())) {
+      instance.wipePending &= join.isWipeDeferred();
+      instance.joinIndex = shard.getNextIndex();
+      instance.requiredIndex = instance.joinIndex;
+      instance.joinCheckpoint = shard.getJoinCheckpoint();
+      commitView(instance, Member.State.JOINING, join.key(), join.settings(), "");
     }
   }
 
@@ -176,7 +180,7 @@ final class SlotLifecycle {
   private void discardFirstApplication() {
     shard.applications.clear();
     for (int otherIndex = 0; otherIndex < shard.slots.length; otherIndex++) {
-      Occupant other = shard.slots[otherIndex].current;
+      ReplicaInstance other = shard.slots[otherIndex].current;
       if (shard.getMemberState(otherIndex, other) == Member.State.JOINING) {
         new SlotLifecycle(cell, shard, otherIndex).stopIncarnation(other, StopCause.REBUILD);
       }
@@ -187,7 +191,7 @@ final class SlotLifecycle {
    * Takes the first joiner's version, so that no replay needs one that never started. After a pin
    * during the cell's first start, the incarnations that do not fit it start again.
    */
-  private void selectFirstApplication(Occupant joiner) {
+  private void selectFirstApplication(ReplicaInstance joiner) {
     Digest version = joiner.image.manifest().getTargetApplication();
     if (!cell.rollout.pinnedImage.hasApplication(version)) {
       stopIncarnation(joiner, StopCause.REBUILD);
@@ -195,7 +199,7 @@ final class SlotLifecycle {
     }
     shard.applications.put(0L, version);
     for (int otherIndex = 0; otherIndex < shard.slots.length; otherIndex++) {
-      Occupant other = shard.slots[otherIndex].current;
+      ReplicaInstance other = shard.slots[otherIndex].current;
       if (other.bootId != 0 && !shard.canRun(other.image)) {
         new SlotLifecycle(cell, shard, otherIndex).stopIncarnation(other, StopCause.REBUILD);
       }
@@ -206,10 +210,10 @@ final class SlotLifecycle {
    * The directory whose wipe was deferred now holds all committed data, so the other one is
    * obsolete, as after an admission. The rebuild wipes that one, and reads this one.
    */
-  private void moveRebuildToOtherEndpoint(Occupant joiner) {
-    Occupant successor = new Occupant(1 - joiner.endpoint, cell.nowMicros);
+  private void moveRebuildToOtherEndpoint(ReplicaInstance joiner) {
+    ReplicaInstance successor = new ReplicaInstance(1 - joiner.endpoint, cell.nowMicros);
     successor.wipePending = true;
-    replaceOccupant(successor, StopCause.DATA_RECOVERY);
+    replaceInstance(successor, StopCause.DATA_RECOVERY);
   }
 
   private void admitJoiner() {
@@ -219,7 +223,7 @@ final class SlotLifecycle {
     if (shard.hasQuorumExcept(-1)) {
       shard.olderCheckpoints.fallback = null; // The members have synced the last checkpoint.
     }
-    if (slot.isVacated()) {
+    if (slot.isAwaitingReplacement()) {
       recordAudit(AuditEvent.Type.REBUILD_FINISHED, slot.current.incarnation, "NONE");
       slot.rebuildKind = RebuildKind.NONE;
       shard.rebuildStartedAtMicros = slot.deadlineStartMicros;
@@ -228,21 +232,21 @@ final class SlotLifecycle {
   }
 
   /** A predecessor is restarted only if the shard lacks a quorum without it. */
-  private void stopIncarnation(Occupant occupant, StopCause cause) {
-    Occupant successor = occupant.equals(slot.current) ? slot.successor : null;
+  private void stopIncarnation(ReplicaInstance instance, StopCause cause) {
+    ReplicaInstance successor = instance.equals(slot.current) ? slot.successor : null;
     if (successor != null && shard.hasQuorumExcept(index)) {
-      replaceOccupant(successor, cause);
+      replaceInstance(successor, cause);
       return;
     }
     if (successor != null && successor.bootId != 0) {
       stopIncarnation(successor, StopCause.REBUILD); // See SlotState.mayLaunch.
     }
-    recordEnd(occupant, cause);
-    commitRemoval(occupant, cause);
+    recordEnd(instance, cause);
+    commitRemoval(instance, cause);
   }
 
-  /** Ends the current occupant for good. Its successor votes once it has synced through here. */
-  private void replaceOccupant(Occupant successor, StopCause cause) {
+  /** Ends the current instance for good. Its successor votes once it has synced through here. */
+  private void replaceInstance(ReplicaInstance successor, StopCause cause) {
     boolean isInView = shard.view.hasSuccessor(index);
     recordEnd(slot.current, cause);
     if (!isInView) {
@@ -272,72 +276,72 @@ final class SlotLifecycle {
     }
   }
 
-  private void recordEnd(Occupant occupant, StopCause cause) {
+  private void recordEnd(ReplicaInstance instance, StopCause cause) {
     long nowMicros = cell.nowMicros;
-    occupant.bootId = 0;
-    occupant.stopCause = cause;
-    occupant.missingIndex = cause == StopCause.JOIN_TIMEOUT ? occupant.missingIndex : 0;
-    occupant.wasBlockedAtTimeout =
+    instance.bootId = 0;
+    instance.stopCause = cause;
+    instance.missingIndex = cause == StopCause.JOIN_TIMEOUT ? instance.missingIndex : 0;
+    instance.wasBlockedAtTimeout =
         cause == StopCause.JOIN_TIMEOUT
-            && shard.getMemberState(index, occupant) == Member.State.JOINING
-            && occupant.progress == Progress.BLOCKED;
-    occupant.progress = Progress.ACTIVE;
-    if (shard.getMemberState(index, occupant) == Member.State.MEMBER) {
+            && shard.getMemberState(index, instance) == Member.State.JOINING
+            && instance.progress == Progress.BLOCKED;
+    instance.progress = Progress.ACTIVE;
+    if (shard.getMemberState(index, instance) == Member.State.MEMBER) {
       slot.stateBytes = shard.getStateBytes(); // A false size must not outlast its sender.
       slot.deadlineStartMicros = slot.successor == null ? nowMicros : slot.deadlineStartMicros;
       if ((cause != StopCause.CRASHED && cause != StopCause.MALFORMED_CALL)
-          || !shard.canRun(slot.provenImage)
-          || nowMicros - occupant.launchedAtMicros >= CRASH_WINDOW_MICROS) {
-        slot.provenImage = occupant.image;
+          || !shard.canRun(slot.lastKnownGoodImage)
+          || nowMicros - instance.launchedAtMicros >= CRASH_WINDOW_MICROS) {
+        slot.lastKnownGoodImage = instance.image;
       }
     } else if (cause == StopCause.CRASHED
         || cause == StopCause.IMAGE_REFUSED
         || cause == StopCause.JOIN_TIMEOUT) {
-      cell.rollout.recordFailure(shard, index, occupant);
+      cell.rollout.recordFailure(shard, index, instance);
     }
-    occupant.joinTimeoutCount += cause == StopCause.JOIN_TIMEOUT ? 1 : 0;
+    instance.joinTimeoutCount += cause == StopCause.JOIN_TIMEOUT ? 1 : 0;
     if (cause == StopCause.CRASHED) {
-      occupant.crashCount =
-          nowMicros - occupant.crashedAtMicros < CRASH_WINDOW_MICROS ? occupant.crashCount + 1 : 1;
-      occupant.crashedAtMicros = nowMicros;
-      if (occupant.crashCount >= CRASH_LOOP_COUNT) {
+      instance.crashCount =
+          nowMicros - instance.crashedAtMicros < CRASH_WINDOW_MICROS ? instance.crashCount + 1 : 1;
+      instance.crashedAtMicros = nowMicros;
+      if (instance.crashCount >= CRASH_LOOP_COUNT) {
         slot.crashLoopExpiryMicros = nowMicros + CRASH_LOOP_REPORT_MICROS;
-        recordFault(occupant, CRASH_LOOP);
+        recordFault(instance, CRASH_LOOP);
       }
     } else if (cause == StopCause.MALFORMED_CALL) {
-      recordFault(occupant, cause.name());
+      recordFault(instance, cause.name());
     } else if (cause == StopCause.DISK_FULL
         && slot.rebuildKind != RebuildKind.NONE
-        && occupant.equals(slot.getNewest())) {
-      occupant.wipePending = true; // It has never voted, and its next launch needs admission.
+        && instance.equals(slot.getNewest())) {
+      instance.wipePending = true; // It has never voted, and its next launch needs admission.
     }
   }
 
-  private void recordFault(Occupant occupant, String reason) {
-    cell.rollout.recordFailure(shard, index, occupant);
-    if (occupant.equals(slot.current)) {
+  private void recordFault(ReplicaInstance instance, String reason) {
+    cell.rollout.recordFailure(shard, index, instance);
+    if (instance.equals(slot.current)) {
       slot.suspicion = reason;
-      slot.suspectIncarnation = occupant.incarnation;
+      slot.suspectIncarnation = instance.incarnation;
     } else { // It is no evidence against the predecessor, and no vote depends on its directory.
-      occupant.wipePending = true;
-      occupant.crashCount = 0;
+      instance.wipePending = true;
+      instance.crashCount = 0;
     }
   }
 
-  private void commitRemoval(Occupant occupant, StopCause cause) {
-    if (shard.getMemberState(index, occupant) != Member.State.DOWN) {
-      commitView(occupant, Member.State.DOWN, VerificationKey.NONE, 0, ":" + cause);
+  private void commitRemoval(ReplicaInstance instance, StopCause cause) {
+    if (shard.getMemberState(index, instance) != Member.State.DOWN) {
+      commitView(instance, Member.State.DOWN, VerificationKey.NONE, 0, ":" + cause);
     }
   }
 
   private void commitView(
-      Occupant occupant,
+      ReplicaInstance instance,
       Member.State state,
       VerificationKey key,
       long joinerSettings,
       String reasonSuffix) {
-    Member member = new Member(state, occupant.incarnation, key, occupant.endpoint);
-    boolean isCurrent = occupant.equals(slot.current);
+    Member member = new Member(state, instance.incarnation, key, instance.endpoint);
+    boolean isCurrent = instance.equals(slot.current);
     cell.commitView(
         shard,
         isCurrent
@@ -346,7 +350,7 @@ final class SlotLifecycle {
         joinerSettings);
     recordAudit(
         isCurrent ? AuditEvent.Type.VIEW : AuditEvent.Type.SUCCESSOR,
-        occupant.incarnation,
+        instance.incarnation,
         state + reasonSuffix);
   }
 

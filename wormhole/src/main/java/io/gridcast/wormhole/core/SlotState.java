@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What the cell has agreed about one slot, beyond its entry in the view. */
 final class SlotState implements Encodable {
-  Occupant current;
+  ReplicaInstance current;
 
-  /** The occupant that is being built to replace {@code current}. */
-  @Nullable Occupant successor;
+  /** The instance that is being built to replace {@code current}. */
+  @Nullable ReplicaInstance successor;
 
   /** The last incarnation that was launched on either endpoint. */
   long lastIncarnation;
 
   /**
    * The kind of the unfinished rebuild. Until it finishes, the host keeps the directory of the
-   * slot's last member, on the other endpoint than the new occupant's.
+   * slot's last member, on the other endpoint than the new instance's.
    */
   RebuildKind rebuildKind = RebuildKind.NONE;
 
@@ -40,11 +40,11 @@ final class SlotState implements Encodable {
   /** When the report of the last crash loop expires, or 0. Only the status reads it; not stored. */
   long crashLoopExpiryMicros;
 
-  boolean ordered;
+  boolean isRebuildRequested;
   long orderCount;
 
   /** The image of the last member that has ended, unless it crashed soon after its start. */
-  Image provenImage = Image.NONE;
+  Image lastKnownGoodImage = Image.NONE;
 
   /** Why the slot avoids the pinned image until its next planned or ordered rebuild, or empty. */
   String rolloutFailure = "";
@@ -54,7 +54,7 @@ final class SlotState implements Encodable {
 
   SlotState(long createdAtMicros) {
     deadlineStartMicros = createdAtMicros;
-    current = new Occupant(0, createdAtMicros);
+    current = new ReplicaInstance(0, createdAtMicros);
   }
 
   /** Returns whether {@code current} runs that incarnation. */
@@ -63,15 +63,15 @@ final class SlotState implements Encodable {
   }
 
   /** Returns the successor if there is one, and otherwise {@code current}. */
-  Occupant getNewest() {
+  ReplicaInstance getNewest() {
     return successor != null ? successor : current;
   }
 
-  List<Occupant> listOccupants() {
+  List<ReplicaInstance> listInstances() {
     return successor != null ? List.of(successor, current) : List.of(current);
   }
 
-  @Nullable Occupant findOnEndpoint(int endpoint) {
+  @Nullable ReplicaInstance findOnEndpoint(int endpoint) {
     return current.endpoint == endpoint ? current : successor;
   }
 
@@ -81,7 +81,7 @@ final class SlotState implements Encodable {
   }
 
   /** Returns whether a rebuild has removed the slot's member, and has not yet replaced it. */
-  boolean isVacated() {
+  boolean isAwaitingReplacement() {
     return rebuildKind != RebuildKind.NONE && successor == null;
   }
 
@@ -99,12 +99,12 @@ final class SlotState implements Encodable {
     slot.suspicion = Rollout.getText(decoder);
     slot.rolloutFailure = Rollout.getText(decoder);
     slot.suspectIncarnation = decoder.getLong();
-    slot.ordered = decoder.getBoolean();
+    slot.isRebuildRequested = decoder.getBoolean();
     slot.orderCount = decoder.getLong();
-    slot.provenImage = Image.readFrom(decoder);
+    slot.lastKnownGoodImage = Image.readFrom(decoder);
     slot.stateBytes = decoder.getLong();
-    slot.current = Occupant.readFrom(decoder);
-    slot.successor = decoder.getBoolean() ? Occupant.readFrom(decoder) : null;
+    slot.current = ReplicaInstance.readFrom(decoder);
+    slot.successor = decoder.getBoolean() ? ReplicaInstance.readFrom(decoder) : null;
     return slot;
   }
 
@@ -113,8 +113,8 @@ final class SlotState implements Encodable {
     encoder.putLong(deadlineStartMicros).putLong(lastIncarnation).putEnum(rebuildKind);
     Rollout.putText(encoder.putLong(rebuildCount).putBoolean(overdue), suspicion);
     Rollout.putText(encoder, rolloutFailure);
-    encoder.putLong(suspectIncarnation).putBoolean(ordered).putLong(orderCount);
-    encoder.put(provenImage).putLong(stateBytes).put(current).putBoolean(successor != null);
+    encoder.putLong(suspectIncarnation).putBoolean(isRebuildRequested).putLong(orderCount);
+    encoder.put(lastKnownGoodImage).putLong(stateBytes).put(current).putBoolean(successor != null);
     if (successor != null) {
       encoder.put(successor);
     }

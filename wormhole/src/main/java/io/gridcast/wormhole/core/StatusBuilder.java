@@ -29,14 +29,14 @@ final class StatusBuilder {
   private final CoreSettings settings;
   private final CellLog log;
   private final CellState state;
-  private final OperatorOrders orders;
+  private final AdminCommands adminCommands;
   private final long nowMicros;
 
-  StatusBuilder(CoreSettings settings, CellLog log, CellState state, OperatorOrders orders) {
+  StatusBuilder(CoreSettings settings, CellLog log, CellState state, AdminCommands adminCommands) {
     this.settings = settings;
     this.log = log;
     this.state = state;
-    this.orders = orders;
+    this.adminCommands = adminCommands;
     nowMicros = log.getCellMicros();
   }
 
@@ -164,10 +164,10 @@ final class StatusBuilder {
         slot.rebuildCount,
         slot.rebuildKind,
         slot.suspicion,
-        slot.ordered || orders.isRebuildPending(shard, index),
+        slot.isRebuildRequested || adminCommands.isRebuildPending(shard, index),
         slot.overdue,
         slot.current.image.digest(),
-        slot.provenImage.digest(),
+        slot.lastKnownGoodImage.digest(),
         isRetryingJoin(shard, index) ? Progress.BLOCKED : slot.current.progress,
         slot.current.endpoint,
         Optional.ofNullable(slot.successor).map(this::buildSuccessor));
@@ -175,13 +175,13 @@ final class StatusBuilder {
 
   /** A blocked joiner stays so through its restart after a timeout, so its alarm has no gap. */
   private boolean isRetryingJoin(ShardState shard, int index) {
-    Occupant joiner = shard.slots[index].current;
+    ReplicaInstance joiner = shard.slots[index].current;
     return joiner.wasBlockedAtTimeout
         && !shard.view.isMember(index)
         && (joiner.bootId == 0 || nowMicros - joiner.launchedAtMicros < STALL_REPORT_MICROS);
   }
 
-  private ShardStatus.Successor buildSuccessor(Occupant successor) {
+  private ShardStatus.Successor buildSuccessor(ReplicaInstance successor) {
     return new ShardStatus.Successor(
         successor.incarnation,
         getAgeMillis(successor),
@@ -189,7 +189,7 @@ final class StatusBuilder {
         successor.progress);
   }
 
-  private long getAgeMillis(Occupant occupant) {
-    return (nowMicros - occupant.createdAtMicros) / 1000;
+  private long getAgeMillis(ReplicaInstance instance) {
+    return (nowMicros - instance.createdAtMicros) / 1000;
   }
 }

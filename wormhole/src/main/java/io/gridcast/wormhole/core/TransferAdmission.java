@@ -55,7 +55,7 @@ final class TransferAdmission {
    * A member that exits while a rebuild waits does not count, or members could block it in turn.
    */
   boolean isTransferring(ShardState shard, int slot, long nowMicros) {
-    Occupant joiner = shard.slots[slot].getNewest();
+    ReplicaInstance joiner = shard.slots[slot].getNewest();
     boolean isFirstAttempt =
         joiner.stopCause == StopCause.HOST_RESTARTED
             || joiner.stopCause == StopCause.HOST_UNREACHABLE
@@ -64,12 +64,12 @@ final class TransferAdmission {
         Math.max(
             shard.slots[slot].deadlineStartMicros,
             isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
-    boolean isOvertaking =
+    boolean bypassesAdmissionQueue =
         !isFirstAttempt
             && shard.slots[slot].rebuildKind == RebuildKind.NONE
             && startMicros > firstRefusalMicros;
     return shard.awaitsJoiner(slot)
-        && !isOvertaking
+        && !bypassesAdmissionQueue
         && (joiner.bootId != 0 || joiner.incarnation == 0)
         && joiner.progress == Progress.ACTIVE
         && nowMicros - startMicros < getMaxTransferMicros(shard.getStateBytes());
@@ -88,7 +88,7 @@ final class TransferAdmission {
   }
 
   /** A refusal also holds for later calls, so that smaller states cannot starve a large one. */
-  boolean requestRoom(long stateBytes) {
+  boolean tryReserveCapacity(long stateBytes) {
     if (!isSmall(stateBytes) && pendingBytes > 0 && pendingBytes + stateBytes > maxBytes) {
       pendingBytes = maxBytes;
     } else if (joinerCount < maxJoinerCount) {

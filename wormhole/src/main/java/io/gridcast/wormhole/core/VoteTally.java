@@ -27,20 +27,20 @@ final class VoteTally {
       Stream.generate(ArrayDeque<Digest>::new).limit(Thresholds.SLOT_COUNT).toList();
 
   private final int[] openCounts = new int[Thresholds.SLOT_COUNT];
-  private long voidIndex;
+  private long voteEpoch;
 
   /**
    * Takes an open vote. A repeated one checks the quorum again, as the queue may have been full.
    */
   void addVote(int voter, Command.Batch batch, CommandQueue queue) {
-    if (batch.voidIndex() > voidIndex) {
-      voidIndex = batch.voidIndex();
+    if (batch.voteEpoch() > voteEpoch) {
+      voteEpoch = batch.voteEpoch();
       voterMasks.clear();
       digestsByVoter.forEach(ArrayDeque::clear);
       Arrays.fill(openCounts, 0);
     }
     int previousMask = voterMasks.getOrDefault(batch.digest(), 0);
-    if (batch.voidIndex() < voidIndex || previousMask >= DECIDED_BIT) {
+    if (batch.voteEpoch() < voteEpoch || previousMask >= DECIDED_BIT) {
       return;
     }
     int mask = previousMask | 1 << voter;
@@ -61,7 +61,7 @@ final class VoteTally {
   }
 
   void onApplied(Command.Batch batch) {
-    Integer mask = batch.voidIndex() == voidIndex ? voterMasks.remove(batch.digest()) : null;
+    Integer mask = batch.voteEpoch() == voteEpoch ? voterMasks.remove(batch.digest()) : null;
     for (int voter = 0; mask != null && voter < openCounts.length; voter++) {
       openCounts[voter] -= mask >> voter & 1;
       ArrayDeque<Digest> digests = digestsByVoter.get(voter);

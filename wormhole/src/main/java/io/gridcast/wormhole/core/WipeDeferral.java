@@ -18,27 +18,27 @@ final class WipeDeferral {
   }
 
   /** Also true on a full disk. A launched successor has passed {@link #defersSuccessor}. */
-  boolean defersErasure(ShardState shard, Occupant occupant) {
-    return occupant.equals(shard.slots[context.host()].current)
-        && mayHoldOnlyCopy(shard, occupant.endpoint);
+  boolean defersErasure(ShardState shard, ReplicaInstance instance) {
+    return instance.equals(shard.slots[context.host()].current)
+        && mayHoldOnlyCopy(shard, instance.endpoint);
   }
 
   /** A successor serves no peer, so its predecessor first reads its directory and is admitted. */
-  boolean defersSuccessor(ShardState shard, Occupant occupant) {
-    return occupant.equals(shard.slots[context.host()].successor)
-        && occupant.lastBootId != context.bootId()
+  boolean defersSuccessor(ShardState shard, ReplicaInstance instance) {
+    return instance.equals(shard.slots[context.host()].successor)
+        && instance.lastBootId != context.bootId()
         && !shard.view.isMember(context.host())
-        && mayHoldOnlyCopy(shard, occupant.endpoint);
+        && mayHoldOnlyCopy(shard, instance.endpoint);
   }
 
-  /** Returns whether the launch of {@code occupant} wipes its directory, and records the answer. */
-  boolean decideWipe(ShardState shard, Occupant occupant) {
-    if (occupant.wipePending && defersErasure(shard, occupant)) {
-      deferredEndpoint = occupant.endpoint;
+  /** Returns whether the launch of {@code instance} wipes its directory, and records the answer. */
+  boolean decideWipe(ShardState shard, ReplicaInstance instance) {
+    if (instance.wipePending && defersErasure(shard, instance)) {
+      deferredEndpoint = instance.endpoint;
       return false;
     }
-    hasWiped |= occupant.wipePending;
-    return occupant.wipePending;
+    hasWiped |= instance.wipePending;
+    return instance.wipePending;
   }
 
   boolean hasRunningQuorum(ShardState shard) {

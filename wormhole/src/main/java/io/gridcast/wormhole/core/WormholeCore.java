@@ -39,7 +39,7 @@ public final class WormholeCore {
   private final ReportOutbox outbox;
   private final Barriers barriers;
   private final SharedFlush sharedFlush;
-  private final OperatorOrders orders;
+  private final AdminCommands adminCommands;
   private final Map<Integer, LocalReplica> replicas = new LinkedHashMap<>();
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
   private @Nullable ShardCoordinator coordinator;
@@ -67,7 +67,7 @@ public final class WormholeCore {
             barriers,
             sharedFlush,
             new LaunchAdmission(settings, log, state, ports));
-    orders = new OperatorOrders(context, settings);
+    adminCommands = new AdminCommands(context, settings);
     settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
   }
 
@@ -123,7 +123,8 @@ public final class WormholeCore {
     }
     long nowNanos = ports.getNanos();
 
-    long deadlineNanos = orders.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
+    long deadlineNanos =
+        adminCommands.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
     long replicaDeadlineNanos = pollReplicas(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, barriers.sendIfDue(nowNanos));
     sharedFlush.startIfRequested();
@@ -141,8 +142,8 @@ public final class WormholeCore {
         : nowNanos; // The log's poll may change the role.
   }
 
-  public OperatorOrders getOrders() {
-    return orders;
+  public AdminCommands getOrders() {
+    return adminCommands;
   }
 
   public CellStatus getStatus() {
@@ -150,7 +151,8 @@ public final class WormholeCore {
   }
 
   public CellStatus getStatus(List<CellStatus.Alarm> alarms) {
-    return new StatusBuilder(settings, log, state, orders).buildStatus(replicas.values(), alarms);
+    return new StatusBuilder(settings, log, state, adminCommands)
+        .buildStatus(replicas.values(), alarms);
   }
 
   /** Returns the earliest deadline. A stale one would wake the process for nothing. */
@@ -222,7 +224,7 @@ public final class WormholeCore {
 
     @Override
     public void onCoordinatorChanged() {
-      orders.refusedAtNanos = ports.getNanos() + settings.hostTimeout().toNanos();
+      adminCommands.refusedAtNanos = ports.getNanos() + settings.hostTimeout().toNanos();
       coordinator =
           log.isReceivingReports()
               ? new ShardCoordinator(

@@ -11,7 +11,7 @@ import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
-import io.gridcast.wormhole.core.OperatorOrders;
+import io.gridcast.wormhole.core.AdminCommands;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,21 +104,23 @@ public final class Wormhole {
 
   /** Runs on the admin thread, which does the slow parts itself. */
   private Object handleRequest(AdminRequest request) {
-    OperatorOrders orders = core.getOrders();
+    AdminCommands adminCommands = core.getOrders();
     int shard = request.shard();
     boolean force = request.force();
     return switch (request.operation()) {
       case GET_STATUS -> callOnLoop(this::getStatus);
-      case ORDER_REBUILD -> callOnLoop(() -> orders.orderRebuild(shard, request.slot(), force));
+      case ORDER_REBUILD ->
+          callOnLoop(() -> adminCommands.orderRebuild(shard, request.slot(), force));
       case PIN_IMAGE -> {
         ReplicaSupervisor.verifyImage(config, request.image());
         Image image = ports.readImage(request.image());
-        yield callOnLoop(() -> orders.pinImage(image, force));
+        yield callOnLoop(() -> adminCommands.pinImage(image, force));
       }
-      case ORDER_REPLAY -> runOnLoop(() -> orders.orderReplay(shard));
+      case ORDER_REPLAY -> runOnLoop(() -> adminCommands.orderReplay(shard));
       case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
-      case REPLACE_DIRECTORY -> runOnLoop(() -> orders.replaceDirectory(shard, request.slot()));
-      case RECOVER_SHARD -> callOnLoop(() -> orders.recoverShard(shard, force));
+      case REPLACE_DIRECTORY ->
+          runOnLoop(() -> adminCommands.replaceDirectory(shard, request.slot()));
+      case RECOVER_SHARD -> callOnLoop(() -> adminCommands.recoverShard(shard, force));
       case RELOAD_KEYS -> reloadKeys();
       case FORCE_COLD_START -> runOnLoop(core.getLog()::forceColdStart);
     };

@@ -2,7 +2,7 @@ package io.gridcast.replica.process.worker;
 
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.transport.CoreHandle;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

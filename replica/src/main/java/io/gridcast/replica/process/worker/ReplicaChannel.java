@@ -1,6 +1,6 @@
 package io.gridcast.replica.process.worker;
 
-import io.gridcast.replica.execution.WorkerSession;
+import io.gridcast.replica.execution.verified.WorkerSession;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.FileInputStream;

@@ -1,6 +1,6 @@
 package io.gridcast.replica.process.worker;
 
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;

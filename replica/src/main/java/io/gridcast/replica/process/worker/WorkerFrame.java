@@ -2,7 +2,7 @@ package io.gridcast.replica.process.worker;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import io.gridcast.wormhole.api.WormholeCall;
 
 /** What a worker's pipes carry: a type, the length of the body, and the body. */

@@ -2,8 +2,8 @@ package io.gridcast.replica.process.worker;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.crypto.CryptoProvider;
-import io.gridcast.replica.execution.WorkerSession;
-import io.gridcast.replica.execution.WorkerWarmUp;
+import io.gridcast.replica.execution.verified.WorkerSession;
+import io.gridcast.replica.execution.verified.WorkerWarmUp;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.worker.ExecutionMode;

@@ -3,7 +3,7 @@ package io.gridcast.replica.process.worker;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.transport.ChannelHandler;
 import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.FileDescriptor;

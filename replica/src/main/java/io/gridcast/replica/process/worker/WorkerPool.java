@@ -1,7 +1,7 @@
 package io.gridcast.replica.process.worker;
 
 import io.gridcast.protocol.transport.CoreHandle;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

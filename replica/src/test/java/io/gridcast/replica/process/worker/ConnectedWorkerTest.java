@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

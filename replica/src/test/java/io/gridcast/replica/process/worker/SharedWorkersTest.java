@@ -2,7 +2,7 @@ package io.gridcast.replica.process.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.verified.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

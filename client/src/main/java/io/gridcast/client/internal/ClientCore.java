@@ -1,0 +1,385 @@
+package io.gridcast.client.internal;
+
+import io.gridcast.client.BranchPosition;
+import io.gridcast.client.ClientClosedException;
+import io.gridcast.client.ClientSettings;
+import io.gridcast.client.ClientStatus;
+import io.gridcast.client.EventListener;
+import io.gridcast.client.GridcastException;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.client.OverloadedException;
+import io.gridcast.client.SendOptions;
+import io.gridcast.client.StreamStart;
+import io.gridcast.client.internal.lease.Lease;
+import io.gridcast.client.internal.lease.LeaseRenewer;
+import io.gridcast.client.internal.lease.MemberPing;
+import io.gridcast.client.internal.link.CellPlacement;
+import io.gridcast.client.internal.link.LinkEstimate;
+import io.gridcast.client.internal.link.RedialLimiter;
+import io.gridcast.client.internal.link.ReplicaLinks;
+import io.gridcast.client.internal.link.ShardRoute;
+import io.gridcast.client.internal.request.Completions;
+import io.gridcast.client.internal.request.MessageBudget;
+import io.gridcast.client.internal.request.PendingMessage;
+import io.gridcast.client.internal.request.RequestPipeline;
+import io.gridcast.client.internal.request.ResultListener;
+import io.gridcast.client.internal.stream.RangeAcknowledger;
+import io.gridcast.client.internal.stream.Subscriptions;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.Verifier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client protocol for one identity in one group, without I/O, threads or a clock. Applications
+ * use {@link GroupClient}; the simulator runs this class directly.
+ *
+ * <p>One thread owns it, and calls {@link #poll} after every other call, after every event on its
+ * links, and at the deadline that the last poll returned. Listeners are called only from {@code
+ * poll}, and may call any method but {@code poll}. A listener's exception leaves {@code poll} with
+ * the core intact, and the next poll continues after that call.
+ */
+public final class ClientCore {
+  private final MessageBudget budget;
+  private final Completions completions;
+  private final Lease lease;
+  private final CellPlacement placement;
+
+  private final ShardRoute route;
+  private final ReplicaLinks links;
+  private final LeaseRenewer renewer;
+  private final MemberPing ping;
+  private final RequestPipeline pipeline;
+  private final Subscriptions subscriptions;
+  private final Supplier<ClientStatus> statusSupplier;
+  private long polledAtNanos;
+  private long streamFrameAtNanos = Long.MIN_VALUE;
+  private long sampledInputBytes;
+  private boolean hasSubscriptionChange;
+  private boolean isClosed;
+
+  /**
+   * Creates a core, which dials at its first poll.
+   *
+   * @param random the source of lease nonces, so it must be unpredictable outside a simulation
+   */
+  public ClientCore(
+      GroupAccess access,
+      ClientSettings settings,
+      Network network,
+      Signer signer,
+      Verifier verifier,
+      RandomGenerator random,
+      long nowNanos) {
+    this(
+        access,
+        settings,
+        network,
+        signer,
+        verifier,
+        random,
+        new RedialLimiter(nowNanos),
+        new CellPlacement(access.descriptor().authorityKey(), verifier),
+        nowNanos);
+  }
+
+  public ClientCore(
+      GroupAccess access,
+      ClientSettings settings,
+      Network network,
+      Signer signer,
+      Verifier verifier,
+      RandomGenerator random,
+      RedialLimiter limiter,
+      CellPlacement placement,
+      long nowNanos) {
+    access.checkKey(signer.getKey());
+    Credential credential = access.credential();
+    this.placement = placement;
+    budget = new MessageBudget(settings);
+    completions = new Completions(budget);
+    lease = new Lease(access.descriptor(), verifier, random, placement.isPinned());
+
+    LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
+    route = new ShardRoute(access.descriptor(), placement, network);
+    links = new ReplicaLinks(credential, route, lease, estimate, random, limiter, new LinkEvents());
+    renewer = new LeaseRenewer(lease, links, estimate, random);
+    ping = new MemberPing(lease, links, completions);
+    pipeline =
+        new RequestPipeline(
+            credential, signer, lease, links, estimate, completions, random, nowNanos);
+
+    subscriptions =
+        new Subscriptions(
+            access,
+            links,
+            estimate,
+            lease,
+            completions,
+            this::addInternalMessage,
+            this::removeMessage,
+            nowNanos);
+    statusSupplier = () -> getStatus(polledAtNanos);
+    polledAtNanos = nowNanos;
+  }
+
+  /**
+   * Queues a message. Messages are applied in the order of these calls.
+   *
+   * @throws IllegalArgumentException if the payload exceeds {@code StateMachine.MAX_PAYLOAD_BYTES}
+   */
+  public void submit(
+      Operation operation, SendOptions options, long nowNanos, ResultListener listener) {
+    OverloadedException refusal = budget.tryReserve(operation);
+    if (refusal == null) {
+      addReservedMessage(new PendingMessage(operation, options, nowNanos, listener));
+    } else {
+      completions.addCall(() -> listener.onFailure(refusal));
+    }
+  }
+
+  /**
+   * Follows {@code stream} until {@link #unsubscribe} or a call of {@code failureListener}.
+   *
+   * @throws IllegalStateException if the stream already has a subscription
+   */
+  public void subscribe(
+      StreamId stream,
+      StreamStart start,
+      EventListener listener,
+      Consumer<GridcastException> failureListener) {
+    subscriptions.subscribe(stream, start, listener, failureListener);
+    hasSubscriptionChange = true;
+    if (isClosed) {
+      subscriptions.failAll(new ClientClosedException());
+    }
+  }
+
+  public void unsubscribe(StreamId stream) {
+    subscriptions.unsubscribe(stream);
+    hasSubscriptionChange = true;
+  }
+
+  /** Stops or resumes the delivery of a started subscription. Pausing loses no retained event. */
+  public void setPaused(StreamId stream, boolean paused) {
+    subscriptions.setPaused(stream, paused);
+    hasSubscriptionChange |= !paused;
+  }
+
+  /**
+   * Calls listeners, sends what is due, and returns the next deadline or {@code Long.MAX_VALUE}.
+   */
+  public long poll(long nowNanos) {
+    polledAtNanos = nowNanos;
+    if (!isClosed) {
+      links.poll(nowNanos);
+    }
+    completions.runCalls();
+    hasSubscriptionChange = false;
+    boolean neededClockSample = pipeline.needsClockSample();
+    long deadlineNanos = subscriptions.poll(neededClockSample, nowNanos);
+    if (isClosed) {
+      return completions.isEmpty() ? Long.MAX_VALUE : nowNanos;
+    }
+    deadlineNanos = Math.min(deadlineNanos, pipeline.poll(statusSupplier, nowNanos));
+    deadlineNanos =
+        Math.min(
+            deadlineNanos,
+            renewer.poll(pipeline.needsClockSample(), pipeline.hasUnsentMessages(), nowNanos));
+    ping.poll(nowNanos);
+    deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
+    hasSubscriptionChange |= neededClockSample && !pipeline.needsClockSample();
+    return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;
+  }
+
+  public ClientStatus getStatus(long nowNanos) {
+    int memberMask = links.getMemberMask();
+    boolean isLeased = lease.isValid(nowNanos) && lease.findOrigin() != null;
+    return new ClientStatus(lease.getGroupView(), isLeased, Integer.bitCount(memberMask));
+  }
+
+  /** See {@link GroupClient#isMoving}. */
+  public boolean isMoving() {
+    return route.isMoving();
+  }
+
+  /** Closes the links. The next poll fails all pending messages and subscriptions. */
+  public void close() {
+    isClosed = true;
+    subscriptions.failAll(new ClientClosedException());
+    pipeline.close();
+    ping.finishPing(false);
+    links.close(polledAtNanos);
+  }
+
+  /** See {@link MemberPing#addListener}. The core must not be closed. */
+  public void pingMembers(Consumer<Boolean> listener) {
+    ping.addListener(listener);
+  }
+
+  /** Returns the budget, in which another thread may reserve before {@link #addReservedMessage}. */
+  public MessageBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns whether an ordinary message would wait until a deadline that the last poll covers. */
+  boolean isPacing() {
+    return pipeline.isPacing();
+  }
+
+  void addReservedMessage(PendingMessage message) {
+    if (isClosed) {
+      completions.failMessage(message, new ClientClosedException());
+    } else {
+      pipeline.addMessage(message);
+    }
+  }
+
+  /** Queues one of the library's own messages, which overload does not refuse. */
+  public void addInternalMessage(PendingMessage message) {
+    budget.reserve(message.operation);
+    addReservedMessage(message);
+  }
+
+  /**
+   * Queues the acknowledgement of {@code range}, whose {@code message} has its budget reserved. The
+   * reads of several overtake the queue, so that together they delay it by one round trip.
+   */
+  public void addAcknowledgement(RangeAcknowledger.Range range, PendingMessage message) {
+    message.isPlaceholder = true;
+    addReservedMessage(message);
+    if (!message.isCompleted) {
+      PendingMessage read =
+          message.withOperation(
+              message.operation,
+              new RangeAcknowledger(range, message, lease, pipeline, completions, budget));
+      read.isUnordered = true;
+      addInternalMessage(read);
+    }
+  }
+
+  private void removeMessage(PendingMessage message) {
+    pipeline.replaceMessage(message, null);
+    completions.failMessage(message, new ClientClosedException());
+  }
+
+  /**
+   * Counts the progress of partial frames as stream data, since on a slow link a TLS record takes
+   * seconds, and may be another group's. Two hostile members cannot cause that. Returns whether to
+   * call it again soon, since such progress requests no poll.
+   */
+  public boolean samplePartialFrames(long nowNanos) {
+    int slotMask = links.getReceivingMask() & links.getMemberMask();
+    if (Integer.bitCount(slotMask) < Thresholds.MATCHING_COPIES) {
+      return false;
+    }
+    long inputBytes = links.sumReceivedBytes(slotMask);
+    streamFrameAtNanos = inputBytes == sampledInputBytes ? streamFrameAtNanos : nowNanos;
+    sampledInputBytes = inputBytes;
+    return true;
+  }
+
+  public long getStreamFrameAtNanos() {
+    return streamFrameAtNanos;
+  }
+
+  boolean hasOverdueRequest() {
+    return pipeline.hasOverdueRequest();
+  }
+
+  public Lease getLease() {
+    return lease;
+  }
+
+  public @Nullable Placement findPlacement() {
+    return placement.findPlacement();
+  }
+
+  public int getHistoryCount() {
+    return lease.getHistoryCount();
+  }
+
+  public BranchPosition getCommittedEntry() {
+    return lease.getCommittedEntry();
+  }
+
+  boolean hasClockBounds() {
+    return lease.getClock().hasBounds();
+  }
+
+  long getEpochMicros() {
+    return lease.getClock().getEpochMicros();
+  }
+
+  /** Returns a time that the cell has certainly not passed. Valid once an event was delivered. */
+  public long getLatestCellMicros(long nowNanos) {
+    return lease.getClock().getLatestMicros(nowNanos);
+  }
+
+  private final class LinkEvents implements ReplicaLinks.Listener {
+    @Override
+    public void onLinkOpen(int slot, boolean isKeyInView, long nowNanos) {
+      renewer.onLinkOpen(slot, isKeyInView, nowNanos);
+    }
+
+    @Override
+    public void onSlotsActivated(int slotMask, int intactMask, long nowNanos) {
+      pipeline.resendRequests(slotMask, nowNanos);
+      subscriptions.restartAll(slotMask, intactMask, nowNanos);
+    }
+
+    @Override
+    public void onMemberLeft(int slot) {
+
+      pipeline.discardVotes(slot);
+      subscriptions.discardVotes(slot);
+    }
+
+    @Override
+    public void onHistoryAdopted(HistoryId historyId) {
+      pipeline.beginHistory(historyId);
+      subscriptions.beginHistory();
+    }
+
+    @Override
+    public void onShardChanged() {
+      for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+        onMemberLeft(slot);
+      }
+      pipeline.discardPriorIndexes();
+    }
+
+    @Override
+    public boolean awaitsReply(long requestId) {
+      return pipeline.awaitsReply(requestId);
+    }
+
+    @Override
+    public void onMemberFrame(int slot, ReplicaFrame frame, byte[] frameBytes, long nowNanos) {
+      if (frame instanceof ReplicaFrame.Reply reply) {
+        pipeline.onReply(slot, reply, frameBytes, nowNanos);
+      } else if (frame instanceof ReplicaFrame.ReplyDigest reply) {
+        pipeline.onReplyDigest(slot, reply, nowNanos);
+      } else if (frame instanceof ReplicaFrame.RequestStatus status) {
+        pipeline.onStatus(slot, status, nowNanos);
+      } else if (frame instanceof ReplicaFrame.Backoff backoff) {
+        pipeline.onBackoff(slot, backoff, nowNanos);
+      } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
+        renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
+      } else {
+        streamFrameAtNanos = nowNanos;
+        subscriptions.onFrame(slot, frame, frameBytes);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The calls of the administrator's commands. */
+package io.gridcast.client.internal.admin;

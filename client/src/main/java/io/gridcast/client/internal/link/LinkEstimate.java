@@ -1,0 +1,231 @@
+package io.gridcast.client.internal.link;
+
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The latency of a client's requests, and the rate of the link that its 7 connections share. The
+ * latency that an idle cell cannot explain is attributed to the bytes of the request and its reply,
+ * so the rate is a lower bound, and unlimited on a fast link. See journal/thin-links.md.
+ */
+public final class LinkEstimate {
+  /** What IPv4, TCP, TLS and the length add to a frame. */
+  public static final int PACKET_OVERHEAD_BYTES = 94;
+
+  /** The payload rate of 64 kbit/s, the thinnest supported link, beside other traffic. */
+  private static final long MAX_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / 6000;
+
+  /** From this size on, a request, reply or event crosses even a fast link only once. */
+  public static final int LARGE_FRAME_BYTES = 4096;
+
+  /**
+   * Coalescing must not expose small messages to a hostile primary. A request of this size is bulk
+   * data, whatever its messages' sizes.
+   */
+  private static final int LARGE_COALESCED_BYTES = 4 * LARGE_FRAME_BYTES;
+
+  private static final int MIN_DIGESTED_BYTES = ClientFrame.DigestThreshold.MIN_BYTES;
+
+  /** Fewer samples may all come from a cold JVM. */
+  private static final int MIN_SAMPLE_COUNT = 4;
+
+  /** A large request that is slower still is put down to the cell, not to a shaper's burst. */
+  private static final int MAX_BURST_FACTOR = 4;
+
+  private static final int MIN_WINDOW_BYTES = 4096;
+  private static final int INITIAL_WINDOW_BYTES = 16 * 1024;
+  public static final int FULL_PACKET_BYTES = 1500;
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** An outage says nothing about load. */
+  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** Two requests in a row that take longer show that the link has slowed. */
+  private static final long SLOWDOWN_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final long hedgeDelayNanos;
+  private final RecentMinimum minLatency = new RecentMinimum();
+  private final RecentMinimum minByteCost = new RecentMinimum();
+
+  /** Small frames may pass within a traffic shaper's burst, so slow large ones override them. */
+  private final RecentMinimum minLargeByteCost = new RecentMinimum();
+
+  private long sampleCount;
+  private long countedAtNanos = Long.MIN_VALUE;
+  private long countedLatencyNanos;
+  private long nanosPerByte = MAX_NANOS_PER_BYTE;
+  private long meanNanos;
+
+  /** The shortest handshake, which moves about one full packet in each direction. */
+  private long handshakeNanos = Long.MAX_VALUE;
+
+  /** The latency of the answered request that was sent last, at {@code lastSentAtNanos}. */
+  private long lastLatencyNanos;
+
+  private long lastSentAtNanos = Long.MIN_VALUE;
+
+  /** The counted sample before the newest. They do not overlap, so no outage delays both. */
+  private long priorLatencyNanos;
+
+  public LinkEstimate(long hedgeDelayNanos) {
+    this.hedgeDelayNanos = hedgeDelayNanos;
+  }
+
+  /** Records a request that was sent to {@code copyCount} members and has its reply. */
+  public void addSample(
+      int requestBytes, int copyCount, int replyBytes, long latencyNanos, long nowNanos) {
+    long wireBytes =
+        (long) Math.min(copyCount, Thresholds.QUORUM) * (requestBytes + PACKET_OVERHEAD_BYTES)
+            + Thresholds.MATCHING_COPIES * PACKET_OVERHEAD_BYTES
+            + (long) replyBytes
+                * (replyBytes < getDigestThreshold() ? Thresholds.MATCHING_COPIES : 1);
+    long excessNanos = Math.max(0, latencyNanos - 3 * hedgeDelayNanos - MARGIN_NANOS);
+    long cost = Math.min(MAX_NANOS_PER_BYTE, excessNanos / wireBytes);
+    long largeCost = excessNanos > DEADLINE_NANOS ? cost : 0;
+    long sentAtNanos = nowNanos - latencyNanos;
+    if (sentAtNanos >= countedAtNanos
+        && copyCount == Thresholds.SLOT_COUNT // No member can delay such a request.
+        && Math.min(latencyNanos, countedLatencyNanos) > SLOWDOWN_LATENCY_NANOS) {
+      // The faster link's estimate would send 7 copies, and resend them, for up to 10 minutes.
+      minByteCost.clearSamples();
+      minLargeByteCost.clearSamples();
+    }
+    minByteCost.addSample(cost, nowNanos);
+    minLargeByteCost.addSample(
+        requestBytes + replyBytes >= LARGE_FRAME_BYTES ? largeCost : Long.MAX_VALUE, nowNanos);
+    long minCost = minByteCost.getOrDefault(0);
+    nanosPerByte =
+        Math.max(minCost, Math.min(MAX_BURST_FACTOR * minCost, minLargeByteCost.getOrDefault(0)));
+
+    long sampleNanos =
+        Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
+    minLatency.addSample(sampleNanos, nowNanos);
+    if (sentAtNanos >= countedAtNanos) { // One outage delays all overlapping requests.
+      sampleCount++;
+      countedAtNanos = nowNanos;
+      priorLatencyNanos = countedLatencyNanos;
+      countedLatencyNanos = latencyNanos;
+    }
+    meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
+    if (sentAtNanos >= lastSentAtNanos) { // A fetched reply can follow those of newer requests.
+      lastSentAtNanos = sentAtNanos;
+      lastLatencyNanos = latencyNanos;
+    }
+  }
+
+  void recordHandshake(long durationNanos) {
+    handshakeNanos = Math.min(handshakeNanos, durationNanos);
+  }
+
+  public boolean hasSample() {
+    return sampleCount > 0;
+  }
+
+  /**
+   * Returns whether a recent sample was large, so that distance explains little of the estimate.
+   */
+  public boolean hasLargeSample() {
+    return minLargeByteCost.getOrDefault(-1) >= 0;
+  }
+
+  public long getHedgeDelayNanos() {
+    return hedgeDelayNanos;
+  }
+
+  public long getMeanLatencyNanos() {
+    return meanNanos;
+  }
+
+  public long getMinLatencyNanos() {
+    return minLatency.getOrDefault(0);
+  }
+
+  /** Returns the mean latency, or the last one if that was higher, without a single outage. */
+  public long getExpectedLatencyNanos() {
+    // After an outage, a member that drops a request would stall the session for as long again.
+    long maxLatencyNanos = Math.max(MAX_SAMPLE_NANOS, 2 * priorLatencyNanos);
+    return Math.min(Math.max(meanNanos, lastLatencyNanos), maxLatencyNanos);
+  }
+
+  /** Returns how long {@code byteCount} may take: twice the estimate, at no less than 64 kbit/s. */
+  public long getTransferNanos(long byteCount) {
+    return byteCount * Math.min(MAX_NANOS_PER_BYTE, 2 * nanosPerByte);
+  }
+
+  /** Returns how long the primary gets to commit a request, with {@code byteCount} in flight. */
+  public long getProposalTimeoutNanos(long byteCount) {
+    return getExpectedLatencyNanos() * 3 / 2
+        + getTransferNanos(byteCount)
+        + hedgeDelayNanos
+        + 2 * MARGIN_NANOS;
+  }
+
+  /** Returns how long a member gets to begin the whole copy of a reply or event. */
+  public long getFirstPacketTimeoutNanos() {
+    long queueingNanos = Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
+    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + getPacketPairNanos();
+  }
+
+  /** Returns how long two full packets may take. Without a sample, a handshake bounds it. */
+  long getPacketPairNanos() {
+    return Math.min(
+        getTransferNanos(2 * FULL_PACKET_BYTES), hasSample() ? Long.MAX_VALUE : handshakeNanos);
+  }
+
+  /**
+   * Returns the bytes of requests that may be in flight. No slow request reduces it, since an
+   * overload needs large ones.
+   */
+  public long getWindowBytes() {
+    return computeWindowBytes(minByteCost.getOrDefault(0));
+  }
+
+  /**
+   * Returns what the link carries in half a second, judging by large requests too, or by a
+   * handshake.
+   */
+  public long getSafeWindowBytes() {
+    if (!hasSample()) {
+      long byteCount = WINDOW_NANOS * FULL_PACKET_BYTES / Math.max(1, handshakeNanos);
+      return Math.min(INITIAL_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, byteCount));
+    }
+    return computeWindowBytes(nanosPerByte);
+  }
+
+  /** Returns how many members get a request of {@code frameBytes} at first. */
+  public int getRecipientCount(int frameBytes, int messageCount) {
+    boolean isLarge =
+        frameBytes >= Math.min(messageCount * LARGE_FRAME_BYTES, LARGE_COALESCED_BYTES);
+    // No member can delay a request that all get, so that is preferred while it meets the deadline.
+    boolean wouldBeLate = meanNanos + getCopiesNanos(frameBytes) > DEADLINE_NANOS;
+    if (!isLarge && !(wouldBeLate && areCopiesSlow(frameBytes))) {
+      return Thresholds.SLOT_COUNT;
+    }
+    boolean isRateKnown = sampleCount >= MIN_SAMPLE_COUNT || nanosPerByte == 0;
+    return isRateKnown ? 1 : Thresholds.MATCHING_COPIES; // A hedge needs a known rate.
+  }
+
+  /** Returns the size from which only the primary sends a reply or event whole. */
+  int getDigestThreshold() {
+    return areCopiesSlow(MIN_DIGESTED_BYTES) ? MIN_DIGESTED_BYTES : LARGE_FRAME_BYTES;
+  }
+
+  private long computeWindowBytes(long byteCostNanos) {
+    return sampleCount == 0
+        ? INITIAL_WINDOW_BYTES
+        : Math.max(MIN_WINDOW_BYTES, WINDOW_NANOS / Math.max(1, byteCostNanos));
+  }
+
+  /** Returns whether the 6 further copies of a frame take longer than a hedge. */
+  private boolean areCopiesSlow(int frameBytes) {
+    return getCopiesNanos(frameBytes)
+        > (sampleCount < MIN_SAMPLE_COUNT ? WINDOW_NANOS : hedgeDelayNanos + 2 * MARGIN_NANOS);
+  }
+
+  private long getCopiesNanos(int frameBytes) {
+    return (Thresholds.SLOT_COUNT - 1) * nanosPerByte * (frameBytes + PACKET_OVERHEAD_BYTES);
+  }
+}

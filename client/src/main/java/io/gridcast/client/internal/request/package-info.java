@@ -1,0 +1,2 @@
+/** Sessions: turns messages into requests, and accepts their replies. */
+package io.gridcast.client.internal.request;

@@ -1,0 +1,2 @@
+/** The replicated sessions and the roster. */
+package io.gridcast.replica.execution.session;

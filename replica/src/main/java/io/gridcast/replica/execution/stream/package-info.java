@@ -1,0 +1,2 @@
+/** The replicated event streams. */
+package io.gridcast.replica.execution.stream;

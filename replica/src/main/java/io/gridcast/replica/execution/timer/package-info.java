@@ -1,0 +1,2 @@
+/** The replicated timers. */
+package io.gridcast.replica.execution.timer;
