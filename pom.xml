@@ -44,6 +44,7 @@
   <properties>
     <quick>false</quick>
     <integration.forks>1</integration.forks>
+    <integration.ports>${surefire.forkNumber}100-${surefire.forkNumber}900</integration.ports>
     <test.hosts.option>"-Djdk.net.hosts.file=${maven.multiModuleProjectDirectory}/config/test-hosts"</test.hosts.option>
     <junit.version>6.1.3</junit.version>
     <maven.compiler.release>17</maven.compiler.release>

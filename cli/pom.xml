@@ -140,7 +140,7 @@
           <environmentVariables>
             <!-- No other test may take the ports of a cell that is stopped for a restart. Both endpoints'
                  ports stay outside the default search range, and below those of outgoing connections. -->
-            <GRIDCAST_BASE_PORTS>${surefire.forkNumber}100-${surefire.forkNumber}900</GRIDCAST_BASE_PORTS>
+            <GRIDCAST_BASE_PORTS>${integration.ports}</GRIDCAST_BASE_PORTS>
           </environmentVariables>
           <systemPropertyVariables>
             <gridcast.archive>${project.build.directory}/gridcast-${project.version}.tar.gz</gridcast.archive>
