@@ -1,5 +1,6 @@
 package io.gridcast.bench;
 
+import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Topology;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.GroupLimits;
@@ -107,6 +108,7 @@ final class Inventories {
    * Returns the hosts and timers of {@code base} with the workload's clients, schedule and shards.
    */
   private static Inventory applyWorkload(Inventory base, Workload workload) {
+    checkSupported(workload);
     Topology topology = workload.topology();
     int hostileCount = workload.countHostileClientsBefore(workload.faults().size());
     long stateMib = computeStateMib(workload);
@@ -126,5 +128,28 @@ final class Inventories {
       inventory = inventory.withShardsPerCell(inventory.getCellShards(0).size() + 1);
     }
     return inventory;
+  }
+
+  /** Refuses the keys of the format whose mechanism does not exist. */
+  private static void checkSupported(Workload workload) {
+    refuseKey(workload.hasFault(FaultKind.HOSTILE_HOST::equals), "kind = \"hostile_host\"");
+    refuseKey(workload.hasSeparateWormholes(), "separate_wormholes = true");
+
+    refuseKey(workload.disk().isDelayed(), "a delay in [disk]");
+    refuseKey(workload.states().stream().anyMatch(Workload.State::isSeeded), "seeded = true");
+
+    refuseKey(workload.network().isImpaired(), "a delay or loss in [network]");
+    refuseKey(workload.topology().followerCount() > 0, "followers");
+    refuseKey(!workload.traffic().avalanches().isEmpty(), "[[avalanche]]");
+    refuseKey(workload.hasFault(FaultKind.PARTITION_SITE::equals), "kind = \"partition_site\"");
+    refuseKey(
+        workload.hasFault(FaultKind.PARTITION_CLIENTS::equals), "kind = \"partition_clients\"");
+    refuseKey(Double.isFinite(workload.expectations().maxFloorRatio()), "max_floor_ratio");
+  }
+
+  private static void refuseKey(boolean isUsed, String key) {
+    if (isUsed) {
+      throw new BenchException("the workload has " + key + ", which this version cannot run");
+    }
   }
 }

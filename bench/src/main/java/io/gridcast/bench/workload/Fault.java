@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  * @param slots the listed replicas or hosts; empty if {@code worstCount} selects them
  * @param worstCount the N of {@code "worst:N"}, or 0
  * @param clientCount hostile clients per group; 0 for every other kind
+ * @param clientFraction the share of the substations that it partitions; 0 for every other kind
  */
 public record Fault(
     int index,
@@ -25,7 +26,8 @@ public record Fault(
     boolean reinfect,
     OptionalDouble delayMillis,
     double multiplier,
-    int clientCount) {
+    int clientCount,
+    double clientFraction) {
   static final Comparator<Fault> START_ORDER =
       Comparator.comparingDouble(Fault::startSeconds).thenComparingInt(Fault::index);
 

@@ -33,6 +33,9 @@ public enum FaultKind {
   STALE_DISK_HOST(Scope.HOST),
   KILL_WORMHOLE(Scope.HOST),
   PAUSE_WORMHOLE(Scope.HOST),
+  HOSTILE_HOST(Scope.HOST),
+  PARTITION_SITE(Scope.HOST),
+  PARTITION_CLIENTS(Scope.CLIENT_NETWORK),
   HOSTILE_CLIENT(Scope.CLIENT),
   EXPENSIVE_CLIENT(Scope.CLIENT);
 
@@ -40,7 +43,8 @@ public enum FaultKind {
     ATTACK,
     REPLICA,
     HOST,
-    CLIENT
+    CLIENT,
+    CLIENT_NETWORK
   }
 
   private final Scope scope;

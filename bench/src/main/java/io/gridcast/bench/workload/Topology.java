@@ -5,9 +5,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The groups of a workload, and which clients work with each. */
+/**
+ * The groups of a workload, and which clients work with each.
+ *
+ * @param followerCount further consoles in each cell, which only follow the alarms of its groups
+ */
 public record Topology(
-    int groupCount, int substationCount, int consoleCount, int groupsPerConsole) {
+    int groupCount,
+    int substationCount,
+    int consoleCount,
+    int groupsPerConsole,
+    int followerCount) {
   public List<Integer> listGroups() {
     return IntStream.range(0, groupCount).boxed().toList();
   }

@@ -19,6 +19,7 @@ public record Traffic(
     int pointsPerSubstation,
     List<Payload> payloads,
     List<Burst> bursts,
+    List<Avalanche> avalanches,
     boolean overwritesState) {
   /** A message size and its relative frequency. */
   public record Payload(int byteCount, double weight) {}
@@ -26,4 +27,8 @@ public record Traffic(
   /** Multiplies the rate of {@code groups} for a time. */
   public record Burst(
       double startSeconds, double endSeconds, List<Integer> groups, double multiplier) {}
+
+  /** Each substation of {@code groups} sends {@code alarmCount} alarms, on distinct points. */
+  public record Avalanche(
+      double startSeconds, double endSeconds, List<Integer> groups, int alarmCount) {}
 }

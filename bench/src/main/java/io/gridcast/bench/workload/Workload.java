@@ -25,6 +25,9 @@ public record Workload(
     Traffic traffic,
     double rebuildIntervalSeconds,
     List<State> states,
+    Network network,
+    Disk disk,
+    boolean hasSeparateWormholes,
     List<Fault> faults,
     Expectations expectations,
     @Nullable Path extensionJar) {
@@ -35,8 +38,16 @@ public record Workload(
    * Application state that each of {@code groups} loads before the warm-up.
    *
    * @param recordBytes 0 for the default
+   * @param isSeeded whether it is written before the hosts start, instead of through the clients
    */
-  public record State(List<Integer> groups, long byteCount, int recordBytes) {}
+  public record State(List<Integer> groups, long byteCount, int recordBytes, boolean isSeeded) {}
+
+  /** The delays that are added to each read that misses the caches, and to each sync. */
+  public record Disk(double readDelayMillis, double syncDelayMillis) {
+    public boolean isDelayed() {
+      return readDelayMillis > 0 || syncDelayMillis > 0;
+    }
+  }
 
   /** What a run must achieve; an absent bound is infinite. */
   public record Expectations(
@@ -46,7 +57,9 @@ public record Workload(
       double p99Millis,
       double maxMillis,
       double rebuildSeconds,
-      long minRebuildCount) {
+      long minRebuildCount,
+      double maxFloorRatio,
+      double avalancheDeadlineMillis) {
     /** The bound that allows any number of late messages. */
     public static final long UNLIMITED = -1;
 
@@ -67,6 +80,9 @@ public record Workload(
         traffic,
         rebuildIntervalSeconds,
         states,
+        network,
+        disk,
+        hasSeparateWormholes,
         faults,
         expectations,
         extensionJar);

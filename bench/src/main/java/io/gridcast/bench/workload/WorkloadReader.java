@@ -26,12 +26,15 @@ public final class WorkloadReader {
   private static final double MAX_SECONDS = 7 * 24 * 3600;
   private static final double MAX_MILLIS = MAX_SECONDS * 1000;
   private static final int MAX_CLIENTS = 1_000_000;
+  private static final int MAX_FOLLOWERS = 1000;
+  private static final double MAX_DELAY_MILLIS = 1000;
   private static final Pattern WORST = Pattern.compile("worst:([1-" + Thresholds.SLOT_COUNT + "])");
 
   private final TomlSection root;
   private final Overrides overrides;
   private final double durationSeconds;
   private final Topology topology;
+  private final Network network;
 
   /** Command-line changes to a workload; a null duration keeps the file's. */
   public record Overrides(
@@ -63,7 +66,9 @@ public final class WorkloadReader {
             groupCount,
             root.getInt("substations", groupCount, MAX_CLIENTS),
             root.getInt("consoles", 0, MAX_CLIENTS),
-            Math.min(groupCount, root.getInt("groups_per_console", 1, Integer.MAX_VALUE, 4)));
+            Math.min(groupCount, root.getInt("groups_per_console", 1, Integer.MAX_VALUE, 4)),
+            root.getInt("followers", 0, MAX_FOLLOWERS, 0));
+    this.network = readNetwork(root.getSection("network"));
   }
 
   public static Workload read(Path file, Overrides overrides) {
@@ -83,9 +88,10 @@ public final class WorkloadReader {
       if (states.stream()
           .anyMatch(
               other ->
-                  other.recordBytes() != state.recordBytes()
+                  (other.recordBytes() != state.recordBytes()
+                          || other.isSeeded() != state.isSeeded())
                       && !Collections.disjoint(other.groups(), state.groups()))) {
-        throw root.createError("state", "expected one record_bytes for each group");
+        throw root.createError("state", "expected one record_bytes and one seeded for each group");
       }
     }
     if ((traffic.overwritesState() || traffic.recordFraction() > 0)
@@ -106,6 +112,9 @@ public final class WorkloadReader {
         traffic,
         root.getDouble("rebuild_interval_s", 0, MAX_SECONDS, 180),
         states,
+        network,
+        readDisk(root.getSection("disk")),
+        hasSeparateWormholes(),
         List.copyOf(faults),
         readExpectations(root.getSection("expect")),
         overrides.extensionJar() == null ? null : Path.of(overrides.extensionJar()));
@@ -119,6 +128,7 @@ public final class WorkloadReader {
           "consoles",
           "group " + coveredGroupCount + " has no console for command_fraction=" + commandFraction);
     }
+    int pointCount = root.getInt("points_per_substation", 1, 65_536, 200);
     return new Traffic(
         root.getDouble("rate_per_s", 0.001, 10_000_000),
         commandFraction,
@@ -126,9 +136,12 @@ public final class WorkloadReader {
         root.getDouble("record_fraction", 0, 1, 0),
         root.getDouble("group_skew", 0, 10, 0),
         root.getDouble("point_skew", 0, 10, 1),
-        root.getInt("points_per_substation", 1, 65_536, 200),
+        pointCount,
         readPayloads(),
         root.getSections("burst").stream().map(this::readBurst).toList(),
+        root.getSections("avalanche").stream()
+            .map(section -> readAvalanche(section, pointCount))
+            .toList(),
         overrides.overwritesState());
   }
 
@@ -160,7 +173,51 @@ public final class WorkloadReader {
         && byteCount / (recordBytes + RecordLayout.STORED_OVERHEAD_BYTES) >= Integer.MAX_VALUE) {
       throw section.createError("record_bytes", "expected fewer than 2^31 records in a group");
     }
-    return new State(readGroups(section), byteCount, recordBytes);
+    return new State(
+        readGroups(section), byteCount, recordBytes, section.getBoolean("seeded", false));
+  }
+
+  private boolean hasSeparateWormholes() {
+    return root.getBoolean("separate_wormholes", false);
+  }
+
+  private static Network readNetwork(TomlSection section) {
+    List<Integer> siteSizes =
+        section.hasKey("sites")
+            ? section.getIntList("sites", 1, Thresholds.SLOT_COUNT)
+            : List.of(Thresholds.SLOT_COUNT);
+    if (siteSizes.stream().mapToInt(Integer::intValue).sum() != Thresholds.SLOT_COUNT) {
+      throw section.createError(
+          "sites", "expected host counts that add up to " + Thresholds.SLOT_COUNT);
+    }
+    double siteMillis = section.getDouble("site_round_trip_ms", 0, MAX_DELAY_MILLIS, 0);
+    if (siteMillis > 0 && siteSizes.size() == 1) {
+      throw section.createError("site_round_trip_ms", "expected two or more sites");
+    }
+    return new Network(
+        siteSizes,
+        siteMillis,
+        section.getDouble("client_round_trip_ms", 0, MAX_DELAY_MILLIS, 0),
+        section.getDouble("client_loss_percent", 0, 50, 0));
+  }
+
+  private static Workload.Disk readDisk(TomlSection section) {
+    return new Workload.Disk(
+        section.getDouble("read_delay_ms", 0, MAX_DELAY_MILLIS, 0),
+        section.getDouble("sync_delay_ms", 0, MAX_DELAY_MILLIS, 0));
+  }
+
+  private Traffic.Avalanche readAvalanche(TomlSection section, int pointCount) {
+    double startSeconds = readStart(section);
+    double endSeconds = startSeconds + section.getDouble("for_s", MIN_SECONDS, MAX_SECONDS);
+    if (endSeconds > durationSeconds) {
+      throw section.createError("for_s", "expected an end within duration_s=" + durationSeconds);
+    }
+    int alarmCount = section.getInt("alarms", 1, 65_536);
+    if (alarmCount > pointCount) {
+      throw section.createError("alarms", "exceeds points_per_substation=" + pointCount);
+    }
+    return new Traffic.Avalanche(startSeconds, endSeconds, readGroups(section), alarmCount);
   }
 
   private Burst readBurst(TomlSection section) {
@@ -177,24 +234,51 @@ public final class WorkloadReader {
     FaultKind kind = section.getParsed("kind", WorkloadReader::parseKind);
     double startSeconds = readStart(section);
     double lengthSeconds = section.getDouble("for_s", MIN_SECONDS, MAX_SECONDS, MAX_SECONDS);
-    boolean isClientFault = kind.addsClients();
-    boolean selectsWorst = !isClientFault && section.isString("replicas");
+    if (kind == FaultKind.HOSTILE_HOST && !hasSeparateWormholes()) {
+      throw section.createError("kind", "expected separate_wormholes = true");
+    }
+    boolean namesReplicas =
+        kind.targetsReplicas() || (kind.targetsHosts() && kind != FaultKind.PARTITION_SITE);
+    int worstCount = 0;
+    List<Integer> slots = List.of();
+    if (kind == FaultKind.PARTITION_SITE) {
+      slots = readSiteSlots(section);
+      worstCount = slots.isEmpty() ? 1 : 0;
+    } else if (namesReplicas && section.isString("replicas")) {
+      worstCount = section.getParsed("replicas", WorkloadReader::parseWorstCount);
+    } else if (namesReplicas) {
+      slots = readIndexes(section, "replicas", Thresholds.SLOT_COUNT);
+    }
     return new Fault(
         index,
         kind,
         startSeconds,
         Math.min(durationSeconds, startSeconds + lengthSeconds),
         readGroups(section),
-        isClientFault || selectsWorst
-            ? List.of()
-            : readIndexes(section, "replicas", Thresholds.SLOT_COUNT),
-        selectsWorst ? section.getParsed("replicas", WorkloadReader::parseWorstCount) : 0,
+        slots,
+        worstCount,
         kind.isAttack() && section.getBoolean("reinfect", false),
         kind == FaultKind.SLOW && section.hasKey("delay_ms")
             ? OptionalDouble.of(section.getDouble("delay_ms", 0, MAX_MILLIS))
             : OptionalDouble.empty(),
         kind == FaultKind.FLOOD ? section.getDouble("multiplier", 0, 1_000_000, 10) : 0,
-        isClientFault ? section.getInt("count", 1, 1000) : 0);
+        kind.addsClients() ? section.getInt("count", 1, 1000) : 0,
+        kind == FaultKind.PARTITION_CLIENTS ? section.getDouble("fraction", 0.001, 1) : 0);
+  }
+
+  /** Returns no slot for "worst", which is resolved when the fault starts. */
+  private List<Integer> readSiteSlots(TomlSection section) {
+    int siteCount = network.siteSizes().size();
+    if (siteCount == 1) {
+      throw section.createError("kind", "expected two or more sites in [network]");
+    }
+    if (!section.isString("site")) {
+      return network.listSlots(section.getInt("site", 0, siteCount - 1));
+    }
+    if (!section.getString("site").equals("worst")) {
+      throw section.createError("site", "expected a site's index or \"worst\"");
+    }
+    return List.of();
   }
 
   private double readStart(TomlSection section) {
@@ -225,14 +309,17 @@ public final class WorkloadReader {
   private static Expectations readExpectations(TomlSection section) {
     double unbounded = Double.POSITIVE_INFINITY;
     long maxLateCount = section.getLong("max_late", Expectations.UNLIMITED, Long.MAX_VALUE, 0);
+    double deadlineMillis = section.getDouble("deadline_ms", 0.001, MAX_MILLIS, 200);
     return new Expectations(
-        section.getDouble("deadline_ms", 0.001, MAX_MILLIS, 200),
+        deadlineMillis,
         maxLateCount,
         section.getLong("max_late_commands", Expectations.UNLIMITED, Long.MAX_VALUE, maxLateCount),
         section.getDouble("p99_ms", 0, MAX_MILLIS, unbounded),
         section.getDouble("max_ms", 0, MAX_MILLIS, unbounded),
         section.getDouble("rebuild_s", 0, MAX_SECONDS, unbounded),
-        section.getLong("min_rebuilds", 0, Long.MAX_VALUE, 0));
+        section.getLong("min_rebuilds", 0, Long.MAX_VALUE, 0),
+        section.getDouble("max_floor_ratio", 0, 1_000_000, unbounded),
+        section.getDouble("avalanche_deadline_ms", 0.001, MAX_MILLIS, deadlineMillis));
   }
 
   private static FaultKind parseKind(String text) {

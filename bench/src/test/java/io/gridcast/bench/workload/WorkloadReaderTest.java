@@ -76,7 +76,18 @@ class WorkloadReaderTest {
         "fault = [{kind = \"kill\", at_s = 1, replicas = [1, 1]}]|replicas = [1, 1]",
         "fault = [{kind = \"kill\", at_s = 1, replicas = \"worst:8\"}]|replicas = \"worst:8\"",
         "fault = [{kind = \"kill\", at_s = 1, replicas = [0], reinfect = true}]|reinfect = true",
-        "expect = {max_late = -2}|max_late = -2"
+        "expect = {max_late = -2}|max_late = -2",
+        "followers = -1|followers = -1",
+        "network = {sites = [3, 3]}|sites = [3, 3]",
+        "network = {site_round_trip_ms = 10}|two or more sites",
+        "network = {client_loss_percent = 101}|client_loss_percent = 101",
+        "disk = {read_delay_ms = -1}|read_delay_ms = -1",
+        "state = [{mib = 1, seeded = true}, {mib = 1}]|one seeded for each group",
+        "avalanche = [{at_s = 1, for_s = 1, alarms = 201}]|points_per_substation=200",
+        "avalanche = [{at_s = 59, for_s = 2, alarms = 1}]|for_s = 2",
+        "fault = [{kind = \"partition_site\", at_s = 1, site = 0}]|two or more sites",
+        "fault = [{kind = \"partition_clients\", at_s = 1, fraction = 2}]|fraction = 2",
+        "fault = [{kind = \"hostile_host\", at_s = 1, replicas = [0]}]|separate_wormholes"
       })
   void namesKeyAndValueOfBadInput(String line, String expectedText) {
     assertThatThrownBy(() -> parseWorkload(line))
@@ -113,7 +124,7 @@ class WorkloadReaderTest {
 
   @Test
   void assignsClientsToTheSameGroupsAsTheInventory() {
-    Topology topology = new Topology(5, 12, 3, 4);
+    Topology topology = new Topology(5, 12, 3, 4, 0);
     Inventory inventory = Inventory.createLocal(5, 10_000).withClients(12, 3, 4);
     for (int group : topology.listGroups()) {
       assertThat(topology.listClients(group))
@@ -123,5 +134,21 @@ class WorkloadReaderTest {
                   .toList());
       assertThat(topology.getAdditionalSubstation(group, 0)).isEqualTo(15 + group);
     }
+  }
+
+  @Test
+  void resolvesSitesToSlots() {
+    Workload workload =
+        parseWorkload(
+            """
+  network = {sites = [2, 2, 2, 1]}
+  fault = [
+    {kind = "partition_site", at_s = 1, site = 1},
+    {kind = "partition_site", at_s = 9, site = "worst"},
+  ]
+  """);
+    assertThat(workload.network().getSite(6)).isEqualTo(3);
+    assertThat(workload.faults().get(0).slots()).containsExactly(2, 3);
+    assertThat(workload.faults().get(1).selectsWorst()).isTrue();
   }
 }
