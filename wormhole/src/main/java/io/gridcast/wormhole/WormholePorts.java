@@ -1,17 +1,15 @@
 package io.gridcast.wormhole;
 
-import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
-import java.util.function.Consumer;
 
-/** Everything outside a {@code WormholeCore}. No method may call back into the core. */
+/**
+ * The clocks, the control channel and the replicas' sockets. No method may call back into the core.
+ */
 public interface WormholePorts {
   /** The longest frame passed to {@link #sendControl}; with its headers it fits an MTU of 1500. */
   int MAX_FRAME_BYTES = 1380;
-
-  long MIN_FREE_BYTES = 16 << 20;
 
   /** Returns the monotonic clock, which is the same for all processes until the machine reboots. */
   long getNanos();
@@ -52,40 +50,9 @@ public interface WormholePorts {
    */
   void flushReplicaDevice(Runnable onFlushed);
 
-  /** Returns the image that a new cell pins. */
-  Image getConfiguredImage();
-
-  /**
-   * Checks that this host can start the image, and later passes the reason why not, or an empty
-   * string.
-   */
-  void checkImage(Digest image, Consumer<String> onChecked);
-
-  /** Starts a replica, after every earlier kill and erasure on its endpoint has taken effect. */
-  void startReplica(ReplicaLaunch launch);
-
-  /** Disconnects the replica on {@code endpoint} and kills its process tree, if there is one. */
-  void killReplica(int shard, int endpoint);
-
-  /**
-   * Erases the directory of {@code endpoint}, if any, after every earlier kill on that endpoint.
-   */
-  void eraseDirectory(int shard, int endpoint);
-
-  /** Returns whether {@code endpoint} has a directory. */
-  boolean hasDirectory(int shard, int endpoint);
-
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);
 
   /** Writes {@code message} to this wormhole's log, without blocking. */
   default void logMessage(String message) {}
-
-  /** Returns the space on the replicas' file system that they can use. */
-  long getFreeBytes();
-
-  /** Returns whether the replicas' file system has too little space for them to run. */
-  default boolean isDiskFull() {
-    return getFreeBytes() < MIN_FREE_BYTES;
-  }
 }

@@ -7,6 +7,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
@@ -28,7 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One boot of a wormhole: the production core on simulated ports. */
-public final class SimulatedWormhole implements WormholePorts {
+public final class SimulatedWormhole implements WormholePorts, AgentPorts {
   private final Environment environment;
   private final Cell cell;
   private final SimulatedHost host;
@@ -54,6 +55,7 @@ public final class SimulatedWormhole implements WormholePorts {
         new WormholeCore(
             environment.getSettings().toCoreSettings(host.getIndex()),
             Cell.ID,
+            this,
             this,
             new WormholeStorage(
                 directory,

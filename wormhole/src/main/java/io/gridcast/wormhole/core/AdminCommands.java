@@ -32,7 +32,7 @@ public final class AdminCommands {
     maxJoinMicros =
         (settings.rebuildDeadline().toMillis() * 1000) << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
     hadEmptyDisk = context.log().getStatus().diskEmpty();
-    addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
+    addOrder(new Command.ProposePin(0, context.agent().getConfiguredImage(), false));
   }
 
   public long orderRebuild(int shardId, int slot, boolean queueIfUnsafe) {
@@ -176,7 +176,7 @@ public final class AdminCommands {
     long pinCount = rollout.pinCount;
     if (pinCount != checkedPinCount && rollout.awaitsHost(context.host())) {
       context
-          .ports()
+          .agent()
           .checkImage(
               rollout.proposedImage.digest(),
               error -> addOrder(new Command.ImageChecked(pinCount, context.host(), error)));

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.log.CellLog;
 
@@ -10,6 +11,7 @@ record HostContext(
     long swapDelayNanos,
     CellLog log,
     WormholePorts ports,
+    AgentPorts agent,
     CellState state,
     ReportOutbox outbox,
     Barriers barriers,

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.CoreSettings;
-import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.log.CellLog;
@@ -25,7 +25,7 @@ final class LaunchAdmission {
   private final CoreSettings settings;
   private final CellLog log;
   private final CellState state;
-  private final WormholePorts ports;
+  private final AgentPorts agent;
   private final Set<Integer> waitingShards = new LinkedHashSet<>();
 
   /** By shard, the slot's last incarnation when its next launch was admitted. */
@@ -34,11 +34,11 @@ final class LaunchAdmission {
   private @Nullable TransferAdmission previousScan;
   private long scanAtNanos = Long.MIN_VALUE;
 
-  LaunchAdmission(CoreSettings settings, CellLog log, CellState state, WormholePorts ports) {
+  LaunchAdmission(CoreSettings settings, CellLog log, CellState state, AgentPorts agent) {
     this.settings = settings;
     this.log = log;
     this.state = state;
-    this.ports = ports;
+    this.agent = agent;
   }
 
   /** Returns false if the launch of {@code instance} must be requested again later. */
@@ -72,7 +72,7 @@ final class LaunchAdmission {
         reservedBytes += getRequiredBytes(shard);
       }
     }
-    long freeBytes = ports.getFreeBytes();
+    long freeBytes = agent.getFreeBytes();
     waitingShards.removeIf(id -> !awaitsFirstLaunch(getSlot(state.getShard(id)).getNewest()));
     for (int id : waitingShards) {
       ShardState shard = state.getShard(id);

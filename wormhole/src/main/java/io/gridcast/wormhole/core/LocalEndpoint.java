@@ -51,7 +51,7 @@ final class LocalEndpoint {
   void killProcess() {
     if (session != null) {
       session = null;
-      context.ports().killReplica(shardId, endpoint);
+      context.agent().killReplica(shardId, endpoint);
     }
   }
 
@@ -89,7 +89,7 @@ final class LocalEndpoint {
       boolean readsKeptDirectory =
           instance.equals(slot.getNewest()) || !slot.hasLaunchedSuccessor();
       context
-          .ports()
+          .agent()
           .startReplica(
               new ReplicaLaunch(
                   shardId,
@@ -117,7 +117,7 @@ final class LocalEndpoint {
         && instance.incarnation != erasedIncarnation
         && !deferral.defersErasure(shard, instance)) {
       erasedIncarnation = instance.incarnation;
-      context.ports().eraseDirectory(shardId, endpoint);
+      context.agent().eraseDirectory(shardId, endpoint);
     }
   }
 
@@ -134,7 +134,7 @@ final class LocalEndpoint {
     if (instance.stopCause == StopCause.DISK_FULL
         && startedIncarnation != 0
         && shard.isThrottled()
-        && context.ports().isDiskFull()) {
+        && context.agent().isDiskFull()) {
       return nowNanos + MAX_BACKOFF_NANOS;
     }
     if (!context.launchAdmission().tryAdmitLaunch(shard, instance, nowNanos)) {

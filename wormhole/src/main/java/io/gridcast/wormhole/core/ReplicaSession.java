@@ -196,7 +196,7 @@ final class ReplicaSession {
       admitted = true;
       blocked = false;
       if (shard.slots[context.host()].successor == null) {
-        context.ports().eraseDirectory(shard.id, 1 - instance.endpoint);
+        context.agent().eraseDirectory(shard.id, 1 - instance.endpoint);
       }
     }
     return Math.min(

@@ -49,6 +49,6 @@ final class WipeDeferral {
     return !hasWiped
         && (deferredEndpoint < 0 || deferredEndpoint == endpoint)
         && !hasRunningQuorum(shard)
-        && context.ports().hasDirectory(shard.id, endpoint);
+        && context.agent().hasDirectory(shard.id, endpoint);
   }
 }

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.core;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
@@ -23,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One boot of one wormhole, without I/O: events in, calls on {@link WormholePorts} and {@link
- * Storage} out. It is not thread-safe.
+ * One boot of one wormhole, without I/O: events in, calls on {@link WormholePorts}, {@link
+ * AgentPorts} and {@link Storage} out. It is not thread-safe.
  */
 public final class WormholeCore {
   private static final long PROGRESS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -35,6 +36,7 @@ public final class WormholeCore {
   final CellState state;
   private final CoreSettings settings;
   private final WormholePorts ports;
+  private final AgentPorts agent;
   private final CellLog log;
   private final ReportOutbox outbox;
   private final Barriers barriers;
@@ -47,9 +49,15 @@ public final class WormholeCore {
   private long progressCheckAtNanos = Long.MIN_VALUE;
 
   /** Recovers from {@code storage}, which counts as a lost disk if it is blank. */
-  public WormholeCore(CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage) {
+  public WormholeCore(
+      CoreSettings settings,
+      CellId cellId,
+      WormholePorts ports,
+      AgentPorts agent,
+      Storage storage) {
     this.settings = settings;
     this.ports = ports;
+    this.agent = agent;
     state = new CellState(ports::recordAudit);
     log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
@@ -62,11 +70,12 @@ public final class WormholeCore {
             settings.getSwapDelay().toNanos(),
             log,
             ports,
+            agent,
             state,
             outbox,
             barriers,
             sharedFlush,
-            new LaunchAdmission(settings, log, state, ports));
+            new LaunchAdmission(settings, log, state, agent));
     adminCommands = new AdminCommands(context, settings);
     settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
   }
@@ -96,7 +105,7 @@ public final class WormholeCore {
 
   /** Reports that the process ended or closed its socket. */
   public void onReplicaExited(int shard, long incarnation) {
-    if (ports.isDiskFull()) {
+    if (agent.isDiskFull()) {
       diskFullUntilNanos = ports.getNanos() + DISK_FULL_WINDOW_NANOS;
     }
     StopCause cause =

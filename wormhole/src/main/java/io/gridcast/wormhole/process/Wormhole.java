@@ -35,7 +35,9 @@ public final class Wormhole {
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
   private final SyncMarker syncMarker;
+  private final ReplicaSockets sockets = new ReplicaSockets();
   private final SystemPorts ports;
+  private final SupervisorPorts agent;
   private final FileStorage storage;
   private final WormholeCore core;
   private long transferBytesPerSecond;
@@ -54,10 +56,10 @@ public final class Wormhole {
     syncMarker = SyncMarker.openFirstExisting(listMarkerFiles(keys));
     ports =
         new SystemPorts(
-            config,
             loop,
             channel,
-            supervisor,
+            sockets,
+            supervisor.directories.flushFile,
             new AuditLog(config.getAuditFile(), diskWorker),
             keys,
             syncMarker);
@@ -71,8 +73,9 @@ public final class Wormhole {
                       task.run();
                       loop.execute(onDone);
                     }));
-    core = new WormholeCore(config.core(), config.cellId(), ports, storage);
-    ports.setCore(core);
+    agent = new SupervisorPorts(config, loop, supervisor, sockets);
+    core = new WormholeCore(config.core(), config.cellId(), ports, agent, storage);
+    agent.setCore(core);
     if (!core.getStatus().log().halted()) {
       ReplicaDirectories.claimForCell(config).ifPresent(core.getLog()::refuseDisk);
     }
@@ -96,8 +99,8 @@ public final class Wormhole {
     loop.run(
         () -> {
           long deadlineNanos = core.poll();
-          ports.flushNotices();
-          return Math.min(deadlineNanos, ports.resumeSockets());
+          sockets.flushNotices();
+          return Math.min(deadlineNanos, sockets.resumeSockets());
         },
         supervisor.exitWatcher::reportExits);
   }
@@ -113,7 +116,7 @@ public final class Wormhole {
           callOnLoop(() -> adminCommands.orderRebuild(shard, request.slot(), force));
       case PIN_IMAGE -> {
         ReplicaSupervisor.verifyImage(config, request.image());
-        Image image = ports.readImage(request.image());
+        Image image = agent.readImage(request.image());
         yield callOnLoop(() -> adminCommands.pinImage(image, force));
       }
       case ORDER_REPLAY -> runOnLoop(() -> adminCommands.orderReplay(shard));
@@ -185,7 +188,7 @@ public final class Wormhole {
         local.incarnation(),
         supervisor.getReplicaPid(endpoint, local.incarnation()),
         config.getReplicaDirectory(endpoint).toString(),
-        ports.getBackpressureCount(endpoint.shard()));
+        sockets.getBackpressureCount(endpoint.shard()));
   }
 
   private long runOnLoop(Runnable task) {

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One host of a {@link SimulatedCell}: a core, its ports and its scripted replicas. */
-final class SimulatedHost implements WormholePorts {
+final class SimulatedHost implements WormholePorts, AgentPorts {
   static final Image CONFIGURED_IMAGE =
       new Image(new Digest(1, 1, 1, 1), new ImageManifest(1, List.of(new Digest(1, 0, 0, 0))));
 
@@ -76,7 +77,7 @@ final class SimulatedHost implements WormholePorts {
 
   void start() {
     storage.setBackground(task -> scheduleEvent(syncNanos, task));
-    core = new WormholeCore(settings, cell.cellId, this, storage);
+    core = new WormholeCore(settings, cell.cellId, this, this, storage);
     core.getLog().restoreWatermark(StoredPosition.NONE, storage.storedPosition);
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});
