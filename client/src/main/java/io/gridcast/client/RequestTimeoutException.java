@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.wormhole.api.Thresholds;
 import java.time.Duration;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** No 3 members gave matching answers, with one whole copy, within the message's timeout. */
 public final class RequestTimeoutException extends OutcomeUnknownException {
@@ -15,6 +16,17 @@ public final class RequestTimeoutException extends OutcomeUnknownException {
       int answeredCount,
       boolean lacksWholeCopy,
       ClientStatus status) {
+    this(timeout, wasSent, answeredCount, lacksWholeCopy, status, null);
+  }
+
+  /** {@code refusalReason} says why the replicas refuse the client's connections, if they do. */
+  public RequestTimeoutException(
+      Duration timeout,
+      boolean wasSent,
+      int answeredCount,
+      boolean lacksWholeCopy,
+      ClientStatus status,
+      @Nullable String refusalReason) {
     super(
         String.format(
             Locale.ROOT,
@@ -29,7 +41,8 @@ public final class RequestTimeoutException extends OutcomeUnknownException {
                     + " members are connected and "
                     + Thresholds.QUORUM
                     + " must vote"
-                : "no replica supplied a lease"));
+                : "no replica supplied a lease"
+                    + (refusalReason == null ? "" : "; " + refusalReason)));
     this.wasSent = wasSent;
     this.answeredCount = answeredCount;
   }

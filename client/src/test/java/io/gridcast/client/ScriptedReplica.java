@@ -33,6 +33,7 @@ final class ScriptedReplica implements LinkListener {
 
   boolean isReachable = true;
   boolean isDenying;
+  boolean isRefusingHello;
 
   /** Answers each fetch as if its session had been evicted. */
   boolean isFetchEvicted;
@@ -140,7 +141,9 @@ final class ScriptedReplica implements LinkListener {
       frame = new ClientFrame.Submit(submit.expand(credential, openSession));
     }
     receivedFrames.add(frame);
-    if (frame instanceof ClientFrame.Hello hello) {
+    if (isRefusingHello) {
+      disconnect();
+    } else if (frame instanceof ClientFrame.Hello hello) {
       credential = hello.credential();
       if (hello.placementVersion() < group.placement.version()) {
         sendDelayed(new ReplicaFrame.PlacementUpdate(group.placement));

@@ -3,7 +3,7 @@ package io.gridcast.protocol;
 /** The size and count limits of the protocol between clients and replicas. */
 public final class Limits {
   /** The version in the first frame of every ordinary link. */
-  public static final int PROTOCOL_VERSION = 4;
+  public static final int PROTOCOL_VERSION = 5;
 
   /**
    * The version of the replicated state. Raise it whenever a replica computes another state or

@@ -312,9 +312,20 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
-  /** Returns whether {@code frame} is a {@link PlacementUpdate} or an {@link OriginNotice}. */
+  /** Answers a hello of another protocol version. Its encoding is the same in all versions. */
+  record VersionNotice(int protocolVersion) implements ReplicaFrame {
+    private static final int TYPE = 127;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).putByte(protocolVersion);
+    }
+  }
+
+  /** Returns whether {@code frame} is one of those that answer a hello. */
   static boolean isGreeting(byte[] frame) {
-    return frame.length > 0 && (frame[0] == PlacementUpdate.TYPE || frame[0] == OriginNotice.TYPE);
+    int type = frame.length > 0 ? frame[0] : -1;
+    return type == PlacementUpdate.TYPE || type == OriginNotice.TYPE || type == VersionNotice.TYPE;
   }
 
   static ReplicaFrame readFrom(Decoder decoder) {
@@ -356,6 +367,7 @@ public sealed interface ReplicaFrame extends Encodable {
               decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
       case Backoff.TYPE ->
           new Backoff(decoder.getBoundedInt("intervalMillis", Backoff.MAX_INTERVAL_MILLIS));
+      case VersionNotice.TYPE -> new VersionNotice(decoder.getByte());
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

@@ -5,10 +5,12 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.VersionMismatch;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.ordering.Authenticator;
@@ -26,8 +28,11 @@ final class AcceptedLinks {
   private static final int MAX_LINKS = 1024;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   /**
-   * The {@code claimedSlot} of a client that was told its group's shard, and is to close the link.
+   * The {@code claimedSlot} of a client that was told its group's shard or the protocol version,
+   * and is to close the link.
    */
   private static final int REDIRECTED = -2;
 
@@ -41,6 +46,7 @@ final class AcceptedLinks {
   private final PlacementLinks placementLinks;
   private final Authenticator authenticator;
   private byte[] placementFrame;
+  private long nextWarningNanos = Long.MIN_VALUE;
   private final Map<Link, Candidate> candidates = new LinkedHashMap<>();
 
   AcceptedLinks(
@@ -104,8 +110,11 @@ final class AcceptedLinks {
       placementLinks.handleFrame(link, frame);
       return;
     }
+    VersionMismatch mismatch = VersionMismatch.detectMismatch(frame);
     try {
-      if (frame.length > 0 && frame[0] == PeerFrame.HELLO_TYPE) {
+      if (mismatch != null) {
+        refuseVersion(link, mismatch, nowNanos);
+      } else if (frame.length > 0 && frame[0] == PeerFrame.HELLO_TYPE) {
         int slot = ((PeerFrame.Hello) Decoder.decode(frame, PeerFrame::readFrom)).slot();
         if (!peers.adoptLink(link, slot, nowNanos)) {
           link.setReading(false); // The dialer may have seen its view before this replica has.
@@ -118,6 +127,20 @@ final class AcceptedLinks {
     } catch (MalformedDataException e) {
       peers.restrictKey(link.getRemoteKey());
       rejectLink(link, ReplicaCounter.REJECTED_MALFORMED);
+    }
+  }
+
+  private void refuseVersion(Link link, VersionMismatch mismatch, long nowNanos) {
+    peers.restrictKey(link.getRemoteKey());
+    context.getCounters().increment(ReplicaCounter.REJECTED_MALFORMED);
+    link.send(mismatch.answer());
+    link.setReading(false);
+    candidates.put(link, new Candidate(nowNanos, REDIRECTED));
+    if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      String reason =
+          VersionMismatch.formatMismatch(mismatch.clientVersion(), Limits.PROTOCOL_VERSION);
+      context.getPorts().host().logWarning("refused a client: " + reason);
     }
   }
 

@@ -26,6 +26,9 @@ public interface HostPort {
   /** Offers the host a newer placement, whose addresses later connections must use. */
   default void exportPlacement(Placement placement) {}
 
+  /** Adds a line to the replica's log. The caller limits the rate. */
+  default void logWarning(String line) {}
+
   /** Offers the host the counters of all groups. It never waits for the disk. */
   default void exportCounters(List<GroupCounters> counters) {}
 }

@@ -8,6 +8,7 @@ import io.gridcast.client.EventListener;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.OverloadedException;
+import io.gridcast.client.RequestTimeoutException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.internal.lease.Lease;
@@ -23,6 +24,7 @@ import io.gridcast.client.internal.request.MessageBudget;
 import io.gridcast.client.internal.request.PendingMessage;
 import io.gridcast.client.internal.request.RequestPipeline;
 import io.gridcast.client.internal.request.ResultListener;
+import io.gridcast.client.internal.request.TimeoutFactory;
 import io.gridcast.client.internal.stream.RangeAcknowledger;
 import io.gridcast.client.internal.stream.Subscriptions;
 import io.gridcast.protocol.Credential;
@@ -36,7 +38,6 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ public final class ClientCore {
   private final MemberPing ping;
   private final RequestPipeline pipeline;
   private final Subscriptions subscriptions;
-  private final Supplier<ClientStatus> statusSupplier;
+  private final TimeoutFactory timeouts;
   private long polledAtNanos;
   private long streamFrameAtNanos = Long.MIN_VALUE;
   private long sampledInputBytes;
@@ -129,7 +130,15 @@ public final class ClientCore {
             this::addInternalMessage,
             this::removeMessage,
             nowNanos);
-    statusSupplier = () -> getStatus(polledAtNanos);
+    timeouts =
+        (timeout, wasSent, answeredCount, lacksWholeCopy) ->
+            new RequestTimeoutException(
+                timeout,
+                wasSent,
+                answeredCount,
+                lacksWholeCopy,
+                getStatus(polledAtNanos),
+                links.describeRefusal());
     polledAtNanos = nowNanos;
   }
 
@@ -191,7 +200,7 @@ public final class ClientCore {
     if (isClosed) {
       return completions.isEmpty() ? Long.MAX_VALUE : nowNanos;
     }
-    deadlineNanos = Math.min(deadlineNanos, pipeline.poll(statusSupplier, nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, pipeline.poll(timeouts, nowNanos));
     deadlineNanos =
         Math.min(
             deadlineNanos,

@@ -95,6 +95,11 @@ public final class HostFiles implements HostPort {
   }
 
   @Override
+  public void logWarning(String line) {
+    System.err.println("replica: " + line);
+  }
+
+  @Override
   public void exportCounters(List<GroupCounters> counters) {
     if (!counters.equals(exportedCounters)) {
       exportedCounters = counters;

@@ -38,6 +38,11 @@ public final class ReplicaLink {
   final int endpoint;
   boolean owesGrant;
 
+  /** The protocol version that the last answer to a hello suggests. */
+  int refusingVersion = HelloRefusals.NOT_REFUSED;
+
+  private boolean hasReceivedFrame;
+
   private final VerificationKey hostKey;
   private final RandomGenerator random;
   private final RedialLimiter limiter;
@@ -203,6 +208,8 @@ public final class ReplicaLink {
   void onClose(long nowNanos) {
     if (remoteKey == null) {
       finishDial(false, nowNanos);
+    } else if (!hasReceivedFrame) {
+      refusingVersion = HelloRefusals.LAST_SILENT_VERSION;
     }
   }
 
@@ -216,11 +223,19 @@ public final class ReplicaLink {
   void onOpen(VerificationKey key, long nowNanos) {
     finishDial(true, nowNanos);
     remoteKey = key;
+    hasReceivedFrame = false;
     openedAtNanos = nowNanos;
     digestThreshold = ClientFrame.DigestThreshold.NONE;
   }
 
+  /** Records that the replica has answered the hello. */
+  void onGreeting() {
+    hasReceivedFrame = true;
+    refusingVersion = HelloRefusals.NOT_REFUSED;
+  }
+
   void onFrame() {
+    onGreeting();
     isTimeoutExtended = false;
     answerDueNanos = Long.MAX_VALUE;
     maxSilenceNanos = MIN_SILENCE_NANOS;

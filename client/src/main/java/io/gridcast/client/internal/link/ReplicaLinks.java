@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links to a group's 7 slots. A slot is <em>active</em> while its link is open, the link's key
@@ -128,6 +129,11 @@ public final class ReplicaLinks implements LinkListener {
 
   public int getActiveMask() {
     return activeMask;
+  }
+
+  /** Returns why the replicas refuse this client, or null. */
+  public @Nullable String describeRefusal() {
+    return HelloRefusals.describeRefusal(links);
   }
 
   public int getPrimarySlot() {
@@ -375,6 +381,7 @@ public final class ReplicaLinks implements LinkListener {
 
   /** Takes the placement or the origin. Neither is an answer, and a standby link may carry them. */
   private void acceptGreeting(ReplicaLink source, byte[] frameBytes, long nowNanos) {
+    source.onGreeting();
     try {
       ReplicaFrame frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
       if (frame instanceof ReplicaFrame.PlacementUpdate update) {
@@ -382,6 +389,9 @@ public final class ReplicaLinks implements LinkListener {
         route.acceptPlacement(update.placement());
       } else if (frame instanceof ReplicaFrame.OriginNotice notice) {
         source.setOrigin(notice.origin());
+      } else if (frame instanceof ReplicaFrame.VersionNotice notice) {
+        source.refusingVersion = notice.protocolVersion();
+        source.close(PENALTY_NANOS, nowNanos);
       }
     } catch (MalformedDataException e) {
       source.close(PENALTY_NANOS, nowNanos);

@@ -2,13 +2,11 @@ package io.gridcast.client.internal.request;
 
 import io.gridcast.base.Encoder;
 import io.gridcast.client.BranchPosition;
-import io.gridcast.client.ClientStatus;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.MessagePosition;
 import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RejectedException;
-import io.gridcast.client.RequestTimeoutException;
 import io.gridcast.client.Result;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.internal.lease.Lease;
@@ -24,7 +22,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A signed request, from its first transmission until it and all before it are answered. */
@@ -170,7 +167,7 @@ final class InFlightRequest {
    *
    * @return the next time at which a message times out
    */
-  long failTimedOut(Supplier<ClientStatus> status, Completions completions, long nowNanos) {
+  long failTimedOut(TimeoutFactory timeouts, Completions completions, long nowNanos) {
     long deadlineNanos = Long.MAX_VALUE;
     for (PendingMessage message : messages) {
       if (message.isCompleted) {
@@ -182,12 +179,8 @@ final class InFlightRequest {
         int answeredCount = Integer.bitCount(quorum.getVoterMask());
         completions.failMessage(
             message,
-            new RequestTimeoutException(
-                message.options.timeout(),
-                true,
-                answeredCount,
-                quorum.lacksWholeCopy(),
-                status.get()));
+            timeouts.createException(
+                message.options.timeout(), true, answeredCount, quorum.lacksWholeCopy()));
       }
     }
     return deadlineNanos;

@@ -1,9 +1,7 @@
 package io.gridcast.client.internal.request;
 
-import io.gridcast.client.ClientStatus;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GridcastException;
-import io.gridcast.client.RequestTimeoutException;
 import io.gridcast.client.internal.lease.Lease;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
@@ -13,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that no request carries yet, in submission order. */
@@ -151,7 +148,7 @@ final class MessageQueue {
    *
    * @return the next time at which one does
    */
-  long failOverdue(Supplier<ClientStatus> status, long nowNanos) {
+  long failOverdue(TimeoutFactory timeouts, long nowNanos) {
     long deadlineNanos = Long.MAX_VALUE;
     for (int count = messages.size(); count > 0; count--) {
       PendingMessage message = messages.removeFirst();
@@ -165,8 +162,7 @@ final class MessageQueue {
       completions.failMessage(
           message,
           message.timeoutNanos <= message.expiryNanos
-              ? new RequestTimeoutException(
-                  message.options.timeout(), false, 0, false, status.get())
+              ? timeouts.createException(message.options.timeout(), false, 0, false)
               : new ExpiredException(null));
     }
     return deadlineNanos;

@@ -2,7 +2,6 @@ package io.gridcast.client.internal.request;
 
 import io.gridcast.base.TokenBucket;
 import io.gridcast.client.ClientClosedException;
-import io.gridcast.client.ClientStatus;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.MessagePosition;
@@ -21,7 +20,6 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +164,7 @@ public final class RequestPipeline {
   }
 
   /** Sends what is due, and returns the next deadline. */
-  public long poll(Supplier<ClientStatus> status, long nowNanos) {
+  public long poll(TimeoutFactory timeouts, long nowNanos) {
     needsClockSample = false;
     if (queue.isEmpty() && session.getRequests().isEmpty()) {
       isPacing = false;
@@ -181,7 +179,7 @@ public final class RequestPipeline {
       queue.failMatching(message -> message.checkBinding(lease));
     }
     if (nowNanos >= scanAtNanos) {
-      failOverdue(status, nowNanos);
+      failOverdue(timeouts, nowNanos);
     }
     session.abandonIfExpired(lease.getCertifiedMicros());
     long deadlineNanos = Math.min(scanAtNanos, sendRequests(nowNanos));
@@ -250,12 +248,13 @@ public final class RequestPipeline {
         && reply.status() != ReplicaFrame.Status.EXPIRED;
   }
 
-  private void failOverdue(Supplier<ClientStatus> status, long nowNanos) {
+  private void failOverdue(TimeoutFactory timeouts, long nowNanos) {
     long deadlineNanos = Long.MAX_VALUE;
     for (InFlightRequest request : session.getRequests()) {
-      deadlineNanos = Math.min(deadlineNanos, request.failTimedOut(status, completions, nowNanos));
+      deadlineNanos =
+          Math.min(deadlineNanos, request.failTimedOut(timeouts, completions, nowNanos));
     }
-    deadlineNanos = Math.min(deadlineNanos, queue.failOverdue(status, nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, queue.failOverdue(timeouts, nowNanos));
     scanAtNanos = Math.max(deadlineNanos, nowNanos + MIN_SCAN_INTERVAL_NANOS);
   }
 
