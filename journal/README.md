@@ -401,6 +401,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A report that changed only the outstation's NT bit was dropped](bugs/outstation-not-topical-bit-dropped.md)
 - [A change during a disconnection raised its alarm twice](bugs/overtaken-alarm-raised-twice.md)
 - [An inferred alarm was raised again by its report after a reconnection](bugs/overtaken-alarm-twice-after-reconnect.md)
+- [A paced replay made old values read as good](bugs/paced-replay-reads-good.md)
 - [After one unanswered command, a periodic command stayed `unknown`](bugs/periodic-command-stays-unknown.md)
 - [At 64 kbit/s, the reads before an interrogation delay reported trips](bugs/prefetch-delays-reported-trip.md)
 - [A standby whose own probe ended the lease missed the takeover](bugs/probe-hides-takeover.md)

@@ -1,5 +1,7 @@
 package io.gridcast.gateway;
 
+import static io.gridcast.gateway.BacklogDetector.MAX_REPORT_DELAY_NANOS;
+
 import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
@@ -12,9 +14,6 @@ import java.util.concurrent.TimeUnit;
 /** Reports evidence that the outstation violates an assumption on which labels and quality rest. */
 final class AssumptionMonitor {
   static final String VIOLATION_PREFIX = "the outstation probably violates an assumption: ";
-
-  /** Covers tags in whole seconds, and the time from a change to its frame. */
-  private static final long MAX_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The clocks of the gateway and the outstation differ in rate by less than its reciprocal. */
   private static final int DRIFT_DIVISOR = 1000;
@@ -87,6 +86,7 @@ final class AssumptionMonitor {
     if (tagMicros == 0 || report.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)) {
       return;
     }
+    heartbeats.recordTimeTag(tagMicros);
     long nowNanos = context.getNanos();
     long latestChangeNanos =
         referenceNanos

@@ -247,6 +247,9 @@ final class ConnectionManager {
 
   private State handleEnd(Connected connected) {
     sendsTestCommands = !connected.connection().mayHaveEndedAtTestCommand();
+    if (!connected.connection().hasWorked()) {
+      outstation.recordAddressFailure();
+    }
     if (connected.connection().getTransferNanos() > reconnectDelayNanos) {
       reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
     }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that the outstation has nothing queued: it confirms a test frame while its window is open.
- * Every change from before that frame's write is then in the log.
+ * Every change from before that frame's write is then in the log. An outstation that paces its
+ * queue confirms too, so there is no heartbeat while its time tags show a backlog.
  */
 final class Heartbeats {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -31,6 +32,7 @@ final class Heartbeats {
   private final ConnectionLog records;
   private final TransferVerifier transfer;
   private final long settlingCount;
+  private final BacklogDetector backlog = new BacklogDetector();
   private @Nullable TestFrame test;
   private long fullAtNanos;
   private long dueNanos;
@@ -89,6 +91,15 @@ final class Heartbeats {
     return lastIndex;
   }
 
+  /**
+   * Takes the unambiguous time tag of a report. A replay is expected before the first heartbeat,
+   * and likely until the connection has settled.
+   */
+  void recordTimeTag(long tagMicros) {
+    int minStepCount = heartbeatCount == 0 ? 0 : isSettled() ? 2 : 1;
+    backlog.recordTimeTag(tagMicros, context.getNanos(), minStepCount);
+  }
+
   /** Makes a heartbeat due now, unless their count still measures the time to settle. */
   void expediteHeartbeat() {
     if (isSettled()) {
@@ -112,7 +123,9 @@ final class Heartbeats {
     // The outstation saw no later acknowledgement before it confirmed.
     boolean mayHaveBeenFull =
         link.getReceivedCount() - confirmed.acknowledgedCount() >= window.getMinSize();
-    if (fullAtNanos >= confirmed.sendNanos() || mayHaveBeenFull) {
+    if (fullAtNanos >= confirmed.sendNanos()
+        || mayHaveBeenFull
+        || backlog.hasBacklog(context.getNanos())) {
       return false;
     }
     if (++heartbeatCount == settlingCount) {
@@ -130,6 +143,15 @@ final class Heartbeats {
     transfer.sendTestCommand();
     long nowNanos = context.getNanos();
     if (link.isTestPending() || nowNanos < dueNanos) {
+      return;
+    }
+    if (backlog.hasBacklog(nowNanos)) {
+      dueNanos = nowNanos;
+      context
+          .log()
+          .writeLimitedLine(
+              "backlog",
+              "all points are not_topical: the time tags show that the outstation sends a backlog");
       return;
     }
     if (nowNanos - fullAtNanos >= MIN_OPEN_NANOS) {

@@ -99,6 +99,11 @@ final class OutstationConnection {
     return transfer.isFirstTestUnanswered();
   }
 
+  /** Returns whether the outstation has started data transfer, and sent an I frame. */
+  boolean hasWorked() {
+    return link.isStarted() && link.getReceivedCount() > 0;
+  }
+
   boolean isActive() {
     return phase == Phase.ACTIVE;
   }

@@ -27,6 +27,9 @@ public interface OutstationPort {
   /** Sends FIN. The connection stays readable. */
   void shutDownOutput() throws IOException;
 
+  /** Records that the open connection has never worked, so its address is tried last. */
+  void recordAddressFailure();
+
   /** Resets the connection or cancels the attempt, if there is one. Unsent bytes are discarded. */
   void closeConnection();
 }

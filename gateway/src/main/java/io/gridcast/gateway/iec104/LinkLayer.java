@@ -219,9 +219,6 @@ public final class LinkLayer {
   }
 
   private void acceptSendSequence(int sendSequence, long nowNanos) throws ProtocolException {
-    if (!started) {
-      throw new ProtocolException("an I frame arrived before the confirmation of STARTDT");
-    }
     if (sendSequence != (receivedCount & SEQUENCE_MASK)) {
       throw new ProtocolException(
           "sendSequence=" + sendSequence + ", expected " + (receivedCount & SEQUENCE_MASK));
@@ -245,11 +242,13 @@ public final class LinkLayer {
   private void handleUnnumberedFrame(int control) throws IOException {
     if (control == TESTFR_ACT) {
       writeFrame(TESTFR_CON, 0, NO_ASDU, Long.MAX_VALUE);
+    } else if (control == STARTDT_ACT) { // An outstation that is also a controlling station.
+      writeFrame(STARTDT_CON, 0, NO_ASDU, Long.MAX_VALUE);
     } else if (control == awaitedConfirmation) {
       started = true;
       deliveredCount = testedSentCount;
       awaitedConfirmation = 0;
-    } else if (control != TESTFR_CON) {
+    } else if (control != TESTFR_CON && control != STARTDT_CON) {
       throw new ProtocolException("unexpected U frame: control=0x" + Integer.toHexString(control));
     }
   }

@@ -4,6 +4,8 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -29,6 +31,9 @@ public enum MonitorType {
   NORMALIZED_VALUE_WITHOUT_QUALITY(PointType.NORMALIZED, 21, -1, -1, 2);
 
   static final double NORMALIZED_SCALE = 32_768;
+
+  /** A float preserves any decimal of this many digits, and 9 identify any float. */
+  private static final int MIN_FLOAT_DIGITS = 6;
 
   private final PointType pointType;
   private final int plainTypeId;
@@ -133,8 +138,7 @@ public enum MonitorType {
           case NORMALIZED_VALUE, NORMALIZED_VALUE_WITHOUT_QUALITY ->
               input.getShort() / NORMALIZED_SCALE;
           case SCALED_VALUE -> input.getShort();
-          // Through decimal text, so that 0.1f becomes 0.1 and not 0.10000000149011612.
-          case FLOAT_VALUE -> Double.parseDouble(Float.toString(input.getFloat()));
+          case FLOAT_VALUE -> widenFloat(input.getFloat());
           case INTEGRATED_TOTAL -> input.getInt();
           case PROTECTION_START -> input.get() & 0x3f;
           case PROTECTION_OUTPUT -> input.get() & 0x0f;
@@ -147,6 +151,23 @@ public enum MonitorType {
         : new PointUpdate(point, 0).withQuality(quality.withFlag(Quality.Flag.INVALID));
   }
 
+  /**
+   * Keeps a whole number exact, and otherwise takes the fewest digits that identify {@code value},
+   * so that 0.1f becomes 0.1. The digits of {@link Float#toString} depend on the JDK.
+   */
+  private static double widenFloat(float value) {
+    if (!Float.isFinite(value) || value == Math.rint(value)) {
+      return value;
+    }
+    BigDecimal exact = new BigDecimal(value);
+    for (int digitCount = MIN_FLOAT_DIGITS; ; digitCount++) {
+      String decimal = exact.round(new MathContext(digitCount)).toString();
+      if (Float.parseFloat(decimal) == value) {
+        return Double.parseDouble(decimal);
+      }
+    }
+  }
+
   private Quality readQuality(ByteBuffer input) {
     return switch (this) {
       case NORMALIZED_VALUE_WITHOUT_QUALITY -> Quality.GOOD;
@@ -155,6 +176,8 @@ public enum MonitorType {
       case INTEGRATED_TOTAL -> {
         int flags = input.get();
         Quality quality = new Quality(flags & 0x80);
+        quality =
+            (flags & 0x40) != 0 ? quality.withFlag(Quality.Flag.SUBSTITUTED) : quality; // Adjusted.
         yield (flags & 0x20) != 0 ? quality.withFlag(Quality.Flag.OVERFLOW) : quality; // Carry.
       }
       default -> new Quality(input.get() & 0xf1);

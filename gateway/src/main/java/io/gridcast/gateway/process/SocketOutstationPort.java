@@ -11,8 +11,8 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +28,8 @@ final class SocketOutstationPort implements OutstationPort {
   /** How long one of a host's addresses may stay silent if another remains. */
   private static final long ADDRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final int MAX_FAILED_ADDRESS_COUNT = 64;
+
   /** Looks up a host's addresses, as {@link InetAddress#getAllByName} does. */
   interface Resolver {
     InetAddress[] resolveHost(String host) throws IOException;
@@ -37,7 +39,12 @@ final class SocketOutstationPort implements OutstationPort {
   private final Resolver resolver;
   private final Selector selector;
   private final Consumer<String> log;
-  private @Nullable CompletableFuture<Deque<InetAddress>> untriedAddresses;
+  private @Nullable CompletableFuture<List<InetAddress>> untriedAddresses;
+  private @Nullable InetAddress attemptedAddress;
+
+  /** The addresses whose connection opened but never worked, with the latest failure last. */
+  private final List<InetAddress> failedAddresses = new ArrayList<>();
+
   private long attemptStartNanos;
   private @Nullable SocketChannel channel;
 
@@ -80,13 +87,14 @@ final class SocketOutstationPort implements OutstationPort {
     if (untriedAddresses == null || !untriedAddresses.isDone()) {
       return false;
     }
-    Deque<InetAddress> addresses = untriedAddresses.join();
+    List<InetAddress> addresses = untriedAddresses.join();
     if (channel == null && addresses.isEmpty()) {
       throw new IOException("unknown host");
     }
     try {
       if (channel == null) {
-        startAttempt(addresses.remove());
+        addresses.sort(Comparator.comparingInt(failedAddresses::indexOf));
+        startAttempt(addresses.remove(0));
       }
       if (getChannel().finishConnect()) {
         return true;
@@ -145,20 +153,30 @@ final class SocketOutstationPort implements OutstationPort {
   }
 
   @Override
+  public void recordAddressFailure() {
+    failedAddresses.remove(attemptedAddress);
+    failedAddresses.add(Objects.requireNonNull(attemptedAddress));
+    if (failedAddresses.size() > MAX_FAILED_ADDRESS_COUNT) {
+      failedAddresses.remove(0);
+    }
+  }
+
+  @Override
   public void closeConnection() {
     closeChannel();
     untriedAddresses = null;
   }
 
-  private Deque<InetAddress> resolveAddresses() {
+  private List<InetAddress> resolveAddresses() {
     try {
-      return new ArrayDeque<>(List.of(resolver.resolveHost(address.getHostString())));
+      return new ArrayList<>(List.of(resolver.resolveHost(address.getHostString())));
     } catch (IOException e) {
-      return new ArrayDeque<>();
+      return new ArrayList<>();
     }
   }
 
   private void startAttempt(InetAddress hostAddress) throws IOException {
+    attemptedAddress = hostAddress;
     attemptStartNanos = BootClock.getNanos();
     channel = SocketChannel.open();
     channel.configureBlocking(false);

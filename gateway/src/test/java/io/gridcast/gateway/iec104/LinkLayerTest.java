@@ -115,6 +115,28 @@ class LinkLayerTest {
   }
 
   @Test
+  void acceptsInformationFrameBeforeStartConfirmation() throws IOException {
+    LinkLayer starting = new LinkLayer(LinkParameters.DEFAULT, this::recordFrame);
+    starting.startDataTransfer(0, Long.MAX_VALUE);
+    byte[] frame = HexFormat.of().parseHex("680e0000000046010400010000000000");
+    assertThat(starting.receiveAsdu(ByteBuffer.wrap(frame), 0)).isNotNull();
+    assertThat(starting.isStarted()).isFalse();
+  }
+
+  @Test
+  void repeatedStartConfirmationConfirmsNoTestFrame() throws IOException {
+    link.sendTestFrame(0);
+    receiveFrame("68040b000000", 0);
+    assertThat(link.isTestPending()).isTrue();
+  }
+
+  @Test
+  void confirmsStartActivationOfOutstation() throws IOException {
+    receiveFrame("680407000000", 0);
+    assertThat(sentFrames).containsExactly("68040b000000");
+  }
+
+  @Test
   void refusesMalformedAndOutOfSequenceFrames() throws IOException {
     assertThat(receiveFrame("680e0000", 0)).isNull();
     for (String frame :

@@ -82,6 +82,23 @@ class MonitorTypeTest {
         .isEqualTo(Quality.GOOD);
   }
 
+  /** {@code Float.toString} gives other digits for the last two on JDK 17 than on JDK 19. */
+  @ParameterizedTest
+  @CsvSource({"0.1", "-230.45", "0.33333334", "1.0e-10", "-0.0", "33554448", "2147483648"})
+  void decodesFloatIndependentlyOfJdk(double expectedValue) throws IOException {
+    ByteBuffer object = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN);
+    Asdu asdu = new Asdu(13, 1, 3, 1, object.putFloat(3, (float) expectedValue).array());
+    assertThat(MonitorType.FLOAT_VALUE.decodeObjects(asdu, ZONE, NOW).get(0).value())
+        .isEqualTo(expectedValue);
+  }
+
+  @Test
+  void flagsAdjustedCounterAsSubstituted() throws IOException {
+    Asdu asdu = new Asdu(15, 1, 3, 1, HexFormat.of().parseHex("010000070000005f"));
+    assertThat(MonitorType.INTEGRATED_TOTAL.decodeObjects(asdu, ZONE, NOW).get(0).quality())
+        .isEqualTo(Quality.GOOD.withFlag(Quality.Flag.SUBSTITUTED));
+  }
+
   @Test
   void dropsInvalidOrImpossibleTime() throws IOException {
     assertThat(decodeSourceTime("00009e02190a1a")).isEqualTo(Instant.EPOCH);

@@ -14,6 +14,7 @@ import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Selector;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,24 @@ class SocketOutstationPortTest {
   }
 
   @Test
+  void triesAddressLastWhoseConnectionNeverWorked() throws IOException {
+    InetAddress otherAddress = InetAddress.getByAddress(new byte[] {127, 0, 0, 3});
+    try (ServerSocket otherListener = new ServerSocket(listener.getLocalPort(), 1, otherAddress)) {
+      connectPort(host -> new InetAddress[] {listener.getInetAddress(), otherAddress});
+      for (ServerSocket expectedListener : List.of(listener, otherListener, listener)) {
+        expectedListener.setSoTimeout(10_000);
+        try (Socket peer = expectedListener.accept()) {
+          port.shutDownOutput();
+          assertThat(peer.getInputStream().read()).isEqualTo(-1);
+        }
+        port.recordAddressFailure();
+        port.closeConnection();
+        openConnection();
+      }
+    }
+  }
+
+  @Test
   void reportsRefusalOfLastAddress() {
     assertThatThrownBy(
             () -> connectPort(host -> new InetAddress[] {refusingSocket.getLocalAddress()}))
@@ -90,6 +109,10 @@ class SocketOutstationPortTest {
     InetSocketAddress address =
         InetSocketAddress.createUnresolved("outstation", listener.getLocalPort());
     port = new SocketOutstationPort(address, resolver, selector, line -> {});
+    openConnection();
+  }
+
+  private void openConnection() throws IOException {
     port.openConnection();
     while (!port.finishConnection()) {
       port.waitForInput(10);

@@ -5,11 +5,14 @@ import static io.gridcast.gateway.simulation.SimulatedSubstation.STATUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
+import io.gridcast.gateway.outstation.OutstationVariant.TimeTags;
 import io.gridcast.gateway.simulation.Findings.Oracle;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a point reads as good. */
 class QualityScenarioTest extends ScenarioFixture {
@@ -125,6 +128,54 @@ class QualityScenarioTest extends ScenarioFixture {
     assertThat(simulation.findings.getFailures().remove(Oracle.STALE_GOOD_VALUE))
         .as("the stale value that the violation causes")
         .isNotNull();
+  }
+
+  /** The outstation sends an event every 400 ms, so it replays faster or slower than real time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 1000, 60_000})
+  void valueOfPacedReplayIsNotTopical(int eventIntervalMillis) {
+    startSettledGateway(BUFFERED.withDeviation(Deviation.PACED_EVENTS));
+    stopPrimary();
+    reportChanges(101, eventIntervalMillis + 1);
+
+    primary.startProcess();
+
+    assertThat(simulation.advanceUntil(() -> isGood(STATUS) && hasOldValue(STATUS), 45_000))
+        .isFalse();
+    waitUntil(() -> isGood(STATUS), 10_000);
+    assertThat(primary.logLines).anyMatch(line -> line.contains("sends a backlog"));
+  }
+
+  @Test
+  void pacedBacklogOnSettledConnectionMakesPointsNotTopical() {
+    startSettledGateway(BUFFERED.withDeviation(Deviation.PACED_EVENTS));
+    reportChanges(101, 1);
+
+    waitUntil(() -> !isGood(STATUS), 9000);
+
+    assertThat(simulation.advanceUntil(() -> isGood(STATUS) && hasOldValue(STATUS), 40_000))
+        .isFalse();
+    waitUntil(() -> isGood(STATUS), 10_000);
+  }
+
+  @Test
+  void coarseTimeTagsKeepPointGood() {
+    startSettledGateway(BUFFERED.withTimeTags(TimeTags.COARSE));
+    for (int second = 0; second < 200; second++) {
+      reportValues(STATUS, (second + 1) % 2);
+      assertThat(simulation.advanceUntil(() -> !isGood(STATUS), 1100)).isFalse();
+    }
+  }
+
+  private void reportChanges(int changeCount, int intervalMillis) {
+    for (int index = 1; index <= changeCount; index++) {
+      reportValues(STATUS, index % 2);
+      advanceTime(intervalMillis);
+    }
+  }
+
+  private boolean hasOldValue(int address) {
+    return readPoint(address).value() != getPoint(address).value();
   }
 
   /** Starts a gateway, and returns how long after STARTDT a changed point becomes good. */

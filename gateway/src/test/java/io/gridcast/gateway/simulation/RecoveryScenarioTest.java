@@ -17,6 +17,17 @@ import org.junit.jupiter.api.Test;
 /** A gateway that meets a restore, a rejection or a partial failure gives up nothing. */
 class RecoveryScenarioTest extends ScenarioFixture {
   @Test
+  void onlyConnectionWithoutDataCountsAsFailureOfItsAddress() {
+    startSettledGateway(BUFFERED);
+    resetConnection();
+    assertThat(primary.socket.addressFailureCount).isZero();
+
+    primary.socket.cutConnection();
+
+    waitUntil(() -> primary.socket.addressFailureCount == 1, 20_000);
+  }
+
+  @Test
   void commandsOfEarlierEpochAreUnknownAndDelayNoOther() {
     createSimulation(BUFFERED, SINGLE_CONFIRMATIONS);
     for (int count = 0; count < 10; count++) {

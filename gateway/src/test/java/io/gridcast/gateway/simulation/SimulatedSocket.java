@@ -14,6 +14,8 @@ import java.util.Deque;
 
 /** A gateway's TCP connections to the outstation, one at a time. Reads end within frames. */
 final class SimulatedSocket implements OutstationPort {
+  int addressFailureCount;
+
   private static final int STARTDT_ACT = 0x07;
   private static final int FRAME_HEADER_BYTES = 6;
 
@@ -173,6 +175,11 @@ final class SimulatedSocket implements OutstationPort {
   @Override
   public void shutDownOutput() {
     isOutputShutDown = true;
+  }
+
+  @Override
+  public void recordAddressFailure() {
+    addressFailureCount++;
   }
 
   @Override
