@@ -3,7 +3,6 @@ package io.gridcast.host;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.provisioning.bundle.ImageRules;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.IsolationSpec;
@@ -132,7 +131,7 @@ public final class ImageCaches {
     ImageStore store = bundle.getImageStore();
     store.verifyImage(image);
     Path directory = store.getImageDirectory(image);
-    ImageRules.checkVersions(directory);
+
     FileTrees.makeReadable(directory); // A copy to this host may have lost the modes.
     FileTrees.syncTree(directory); // And it may not have reached the disk yet.
     FileTrees.syncPath(directory.resolve(".."));

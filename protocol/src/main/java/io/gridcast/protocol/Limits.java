@@ -9,7 +9,7 @@ public final class Limits {
    * The version of the replicated state. Raise it whenever a replica computes another state or
    * reply from the same log and application: images that differ in it cannot share a group.
    */
-  public static final int STATE_VERSION = 5;
+  public static final int STATE_VERSION = 6;
 
   /** The largest frame on a link that has not yet said who it is. */
   public static final int MAX_HELLO_BYTES = 512;

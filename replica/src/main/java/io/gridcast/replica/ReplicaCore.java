@@ -175,14 +175,7 @@ public final class ReplicaCore implements ReplicaHandler {
       authenticator.setHistoryId(welcome.historyId());
       installView(welcome.view(), nowNanos);
       delivery =
-          new DeliveryQueue(
-              context,
-              scheduler,
-              fetcher,
-              ordering,
-              welcome,
-              parts.applications(),
-              new ShardRouter());
+          new DeliveryQueue(context, scheduler, fetcher, ordering, welcome, new ShardRouter());
     }
   }
 

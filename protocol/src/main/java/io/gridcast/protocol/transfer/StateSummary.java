@@ -31,10 +31,8 @@ public record StateSummary(int stateVersion, Digest application, long applicatio
   }
 
   /** Returns the digest of the grid application, with the extension of {@code extensionDigest}. */
-  public static Digest identifyGrid(boolean hasRevisedRules, @Nullable Digest extensionDigest) {
-    if (!hasRevisedRules) {
-      return GRID_APPLICATION;
-    }
+  public static Digest identifyGrid(@Nullable Digest extensionDigest) {
+
     return extensionDigest == null ? PLAIN_GRID_APPLICATION : identifyExtension(extensionDigest);
   }
 

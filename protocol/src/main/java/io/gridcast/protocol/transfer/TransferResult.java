@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a {@link TransferOrder} that was not refused.
  *
  * @param isAdopted whether the group has already adopted the order's snapshot
- * @param roster the answer to {@link TransferOrder#createRosterQuery}, under the revised rules
+ * @param roster the answer to {@link TransferOrder#createRosterQuery}
  */
 public record TransferResult(
     StateSummary summary, boolean isAdopted, Ownership ownership, @Nullable RosterPage roster)

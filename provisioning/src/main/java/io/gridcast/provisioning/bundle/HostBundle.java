@@ -371,7 +371,7 @@ public record HostBundle(
             "directory=%s has no image=%s of this release".formatted(directory, initialImage));
       }
       store.verifyImage(initialImage);
-      ImageRules.checkVersions(store.getImageDirectory(initialImage));
+
       bundle.writeHostFile();
     }
     InitialImages.setImageUnknown(directory, false);

@@ -6,6 +6,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.worker.CodeVersion;
 import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.ApplicationJars;
 import io.gridcast.worker.instrument.Jars;
@@ -54,7 +55,7 @@ public record ImageStore(Path directory) {
   private static final String GRID_CLASS = "io.gridcast.grid.application.GridStateMachine";
 
   private interface JarWriter {
-    /** Returns the jar's {@link io.gridcast.worker.VersionRules#codeVersion}. */
+    /** Returns the jar's {@link CodeVersion}. */
     Digest writeJar(Path target) throws IOException;
   }
 
@@ -182,7 +183,7 @@ public record ImageStore(Path directory) {
       for (Map.Entry<String, String> jar : REPLICA_CLASSES.entrySet()) {
         copyAsJar(Jars.locateClass(jar.getValue()), staging.resolve(jar.getKey()));
       }
-      ImageRules.writeRevision(staging);
+
       addApplications(staging, source, storedVersions);
       return installImage(staging);
     } finally {
@@ -196,7 +197,7 @@ public record ImageStore(Path directory) {
     Files.createDirectories(unnamedJar.resolveSibling(""));
     Digest target = null;
     if (source != null) {
-      ImageRules.addRules(unnamedJar, source.writeJar(unnamedJar));
+      CodeVersion.completeJar(unnamedJar, source.writeJar(unnamedJar));
       target = Digest.compute(Files.readAllBytes(unnamedJar));
       Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
     }

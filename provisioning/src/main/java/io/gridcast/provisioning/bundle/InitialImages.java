@@ -4,8 +4,8 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.worker.CodeVersion;
 import io.gridcast.worker.ExecutionMode;
-import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -126,11 +126,10 @@ public final class InitialImages {
   private static Digest identifyApplication(Path imageDirectory, Digest version)
       throws IOException {
     Path jar = ImageManifest.getApplicationJar(imageDirectory, version);
-    VersionRules rules = VersionRules.readRules(jar, version);
+    Digest codeVersion = CodeVersion.read(jar, version);
     ExecutionMode mode = ExecutionMode.readMode(jar);
     return mode == ExecutionMode.VERIFIED
-        ? rules.codeVersion()
-        : StateSummary.identifyGrid(
-            rules.isRevised(), mode == ExecutionMode.EXTENDED ? rules.codeVersion() : null);
+        ? codeVersion
+        : StateSummary.identifyGrid(mode == ExecutionMode.EXTENDED ? codeVersion : null);
   }
 }

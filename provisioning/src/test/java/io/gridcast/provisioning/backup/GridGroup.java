@@ -37,7 +37,6 @@ final class GridGroup implements ApplyListener {
 
   GridGroup(long startMicros) {
     this.startMicros = startMicros;
-    executor.setRevisedRules(true);
   }
 
   /** Returns a group that a placement with its assignment founds at {@code startMicros}. */

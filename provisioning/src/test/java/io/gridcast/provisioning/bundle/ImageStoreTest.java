@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
+import io.gridcast.worker.CodeVersion;
 import io.gridcast.worker.ExecutionMode;
-import io.gridcast.worker.VersionRules;
 import io.gridcast.worker.instrument.ApplicationJars;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
@@ -33,8 +33,7 @@ class ImageStoreTest {
   }
 
   @Test
-  void addsItsRulesToANewVersionAndKeepsTheIdentityOfItsCode(@TempDir Path directory)
-      throws IOException {
+  void keepsTheIdentityOfAVersionsCode(@TempDir Path directory) throws IOException {
     ImageStore store = new ImageStore(directory.resolve("images"));
     Digest image = store.buildImage(null);
     Digest version = store.listApplications(image).get(0);
@@ -45,21 +44,7 @@ class ImageStoreTest {
 
     Path jar = ImageManifest.getApplicationJar(store.getImageDirectory(image), version);
 
-    assertThat(VersionRules.readRules(jar, version))
-        .isEqualTo(new VersionRules(VersionRules.LATEST_REVISION, releasedVersion));
-    assertThat(VersionRules.readRules(releasedJar, releasedVersion))
-        .isEqualTo(new VersionRules(VersionRules.FIRST_REVISION, releasedVersion));
-  }
-
-  @Test
-  void refusesAVersionWhoseRulesTheImagesReplicasLack(@TempDir Path directory) throws IOException {
-    ImageStore store = new ImageStore(directory);
-    Path image = store.getImageDirectory(store.buildImage(null));
-    ImageRules.checkVersions(image);
-
-    Files.delete(image.resolve(ImageRules.FILE_NAME));
-
-    assertThatThrownBy(() -> ImageRules.checkVersions(image))
-        .hasMessageContaining("an earlier release's replicas");
+    assertThat(CodeVersion.read(jar, version)).isEqualTo(releasedVersion).isNotEqualTo(version);
+    assertThat(CodeVersion.read(releasedJar, releasedVersion)).isEqualTo(releasedVersion);
   }
 }

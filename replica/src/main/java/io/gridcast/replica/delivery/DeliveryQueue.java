@@ -3,7 +3,6 @@ package io.gridcast.replica.delivery;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.storage.ShardStore;
@@ -69,7 +68,6 @@ public final class DeliveryQueue {
       BatchFetcher fetcher,
       Ordering ordering,
       WormholeNotice.Welcome welcome,
-      Applications applications,
       ShardListener listener) {
     this.context = context;
     this.scheduler = scheduler;
@@ -82,14 +80,7 @@ public final class DeliveryQueue {
     syncReporter = new SyncReporter(context, checkpoints);
     dispatcher =
         new EntryDispatcher(
-            context,
-            fetcher,
-            ordering,
-            scheduler,
-            checkpoints,
-            syncReporter,
-            applications,
-            listener);
+            context, fetcher, ordering, scheduler, checkpoints, syncReporter, listener);
     ordering.startFrom(welcome.checkpoint());
     dispatcher.activateVersion(welcome.application());
     context.getPorts().shardStore().startRestore(welcome.checkpoint());

@@ -10,7 +10,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.batchlog.BatchLog;
-import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.LogEntry;
@@ -50,7 +49,7 @@ final class EntryDispatcher {
   private final BatchRetention retention = new BatchRetention();
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private final ShardListener listener;
-  private final Applications applications;
+
   private Digest applicationVersion = Digest.ZERO;
   private int cachedBytes;
 
@@ -67,10 +66,9 @@ final class EntryDispatcher {
       ApplyScheduler scheduler,
       Checkpoints checkpoints,
       SyncReporter syncReporter,
-      Applications applications,
       ShardListener listener) {
     this.listener = listener;
-    this.applications = applications;
+
     this.context = context;
     this.fetcher = fetcher;
     this.ordering = ordering;
@@ -80,9 +78,7 @@ final class EntryDispatcher {
     batchLog = context.getPorts().batchLog();
     shardState =
         new ShardLogState(
-            context.getSettings().shard(),
-            context.getSettings().checkpointIntervalMicros(),
-            version -> applications.getRules(version).isRevised());
+            context.getSettings().shard(), context.getSettings().checkpointIntervalMicros());
     loader = new BatchLoader(batchLog, fetcher);
     appliedReporter = new AppliedReporter(context, shardState);
   }
@@ -153,7 +149,7 @@ final class EntryDispatcher {
   private List<Integer> listFounders(byte[] metadata) {
     ReplicaSettings settings = context.getSettings();
     // An upgrade has written the metadata, and given each host the first version.
-    if (metadata.length > 0 || !applications.getRules(applicationVersion).isRevised()) {
+    if (metadata.length > 0) {
       return settings.listGroups();
     }
     Placement placement = settings.placement();

@@ -5,7 +5,6 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
-import java.util.function.Predicate;
 
 /**
  * Tells, as replicated state, whether a replay may have replaced the version that first applied the
@@ -16,16 +15,10 @@ import java.util.function.Predicate;
 final class ReplayDetector implements Encodable {
   private static final long NO_REPLAY = 0;
 
-  private final Predicate<Digest> hasRevisedRules;
   private Digest version = Digest.ZERO;
 
   /** The first entry that may be replayed. */
   private long replayIndex = NO_REPLAY;
-
-  /** The state of a version without revised rules is empty, as in release 0.4.0. */
-  ReplayDetector(Predicate<Digest> hasRevisedRules) {
-    this.hasRevisedRules = hasRevisedRules;
-  }
 
   /** Sets the version of the checkpoint that {@link #resumeFrom} gets. */
   void setVersion(Digest activeVersion) {
@@ -42,8 +35,6 @@ final class ReplayDetector implements Encodable {
     if (entry instanceof LogEntry.ApplicationActivated activation) {
       if (activation.version().equals(version)) {
         replayIndex = activation.index();
-      } else if (!hasRevisedRules.test(version)) {
-        replayIndex = NO_REPLAY; // It was not stored.
       }
       version = activation.version();
     } else if (entry instanceof LogEntry.CheckpointCommitted commit
@@ -58,8 +49,6 @@ final class ReplayDetector implements Encodable {
 
   @Override
   public void writeTo(Encoder encoder) {
-    if (hasRevisedRules.test(version)) {
-      encoder.put(version).putLong(replayIndex);
-    }
+    encoder.put(version).putLong(replayIndex);
   }
 }

@@ -13,7 +13,6 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ public final class ShardLogState {
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;
 
-  /** What a checkpoint says of the placement. Release 0.4.0 has the first two, as a boolean. */
+  /** What a checkpoint says of the placement. */
   private enum PlacementState {
     NONE,
     COMMITTED,
@@ -34,7 +33,7 @@ public final class ShardLogState {
 
   private final AgreedLimits limits = new AgreedLimits(GroupLimits.DEFAULT);
   private final HistoryHash history = new HistoryHash();
-  private final ReplayDetector replayDetector;
+  private final ReplayDetector replayDetector = new ReplayDetector();
   private final long checkpointIntervalMicros;
   private final long checkpointPhaseMicros;
   private long lastIndex;
@@ -49,11 +48,7 @@ public final class ShardLogState {
   private View view = View.INITIAL;
 
   public ShardLogState(int shard, long checkpointIntervalMicros) {
-    this(shard, checkpointIntervalMicros, version -> true);
-  }
 
-  ShardLogState(int shard, long checkpointIntervalMicros, Predicate<Digest> hasRevisedRules) {
-    replayDetector = new ReplayDetector(hasRevisedRules);
     this.checkpointIntervalMicros = checkpointIntervalMicros;
     // Fibonacci hashing spreads the checkpoints of a host's shards over the interval.
     checkpointPhaseMicros =

@@ -4,7 +4,6 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.transfer.StateSummary;
 import io.gridcast.replica.execution.verified.Worker;
-import io.gridcast.worker.VersionRules;
 import org.jspecify.annotations.Nullable;
 
 /** The application versions of a replica's image. */
@@ -16,9 +15,9 @@ public interface Applications {
    */
   @Nullable StateMachine findDirectApplication(int group, Digest version);
 
-  /** Like the mode, the rules must depend on the jar alone. */
-  default VersionRules getRules(Digest version) {
-    return new VersionRules(VersionRules.LATEST_REVISION, version);
+  /** See {@link io.gridcast.worker.CodeVersion}. */
+  default Digest getCodeVersion(Digest version) {
+    return version;
   }
 
   /** Returns what a backup and a move record for a direct or an extended {@code version}. */

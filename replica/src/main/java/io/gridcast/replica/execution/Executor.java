@@ -71,7 +71,6 @@ public final class Executor {
   /** Whether {@code directApplication} may defer a call, behind which later ones then queue. */
   private boolean isExtended;
 
-  private boolean hasRevisedRules = true;
   private boolean mayEndReplay = true;
   private GroupOrigin groupOrigin = GroupOrigin.INITIAL;
   private GroupLimits limits = GroupLimits.DEFAULT;
@@ -100,13 +99,10 @@ public final class Executor {
     this.quota = new StateQuota(store, () -> limits);
     this.timers = new Timers(store);
     this.ownership = sessions.getOwnership();
-    this.adoption =
-        new AdoptionState(store, group, quota, ownership, () -> limits, this::hasRevisedRules);
+    this.adoption = new AdoptionState(store, group, quota, ownership, () -> limits);
     this.runner =
         new RequestRunner(store, sessions, streams, quota, timers, meter, workQuota, adoption);
-    this.rounds =
-        new Rounds(
-            group, store, sessions, runner, () -> limits, () -> epochMicros, this::hasRevisedRules);
+    this.rounds = new Rounds(group, store, sessions, runner, () -> limits, () -> epochMicros);
     this.rowServer = new RowServer(store, streams, quota);
   }
 
@@ -166,16 +162,6 @@ public final class Executor {
     rounds.setDirectPart(directPart);
   }
 
-  /** Sets the rules of the next entry. See {@link io.gridcast.worker.VersionRules}. */
-  public void setRevisedRules(boolean isRevised) {
-    hasRevisedRules = isRevised;
-  }
-
-  /** Returns false while entries must give the results that they gave in release 0.4.0. */
-  public boolean hasRevisedRules() {
-    return hasRevisedRules;
-  }
-
   public @Nullable StateMachine findDirectApplication() {
     return directApplication;
   }
@@ -201,9 +187,7 @@ public final class Executor {
       applyView(change);
     } else if (started instanceof LogEntry.ApplicationActivated) {
       rounds.invalidateRound();
-      if (hasRevisedRules) {
-        adoption.recordActivation(started.timestampMicros());
-      }
+      adoption.recordActivation(started.timestampMicros());
     }
     return continueEntry(listener);
   }
@@ -266,7 +250,7 @@ public final class Executor {
         isMove
             ? AdoptedRows.createMovedOrigin(snapshot, store, groupOrigin, shardEntry, viewOffset)
             : AdoptedRows.createOrigin(snapshot, groupOrigin, shardEntry, viewOffset);
-    if (isMove && hasRevisedRules && AdoptedRows.isForeignEpoch(store, shardEpochMicros)) {
+    if (isMove && AdoptedRows.isForeignEpoch(store, shardEpochMicros)) {
       groupOrigin = groupOrigin.withOwnEpoch();
     }
     store.put(StateKeys.ORIGIN, groupOrigin.encode());
@@ -376,8 +360,7 @@ public final class Executor {
       rounds.invalidateRound();
       // A move carries the rows of a frozen copy to its target.
       boolean isFrozen = ownership.getState() == Ownership.State.FROZEN;
-      if (hasRevisedRules
-          && (ownership.isServing() || (isFrozen && Truncations.isTruncation(change)))) {
+      if (ownership.isServing() || (isFrozen && Truncations.isTruncation(change))) {
         adoption.recordEndOfEpoch(epochMicros, change);
       }
     }
@@ -458,9 +441,7 @@ public final class Executor {
    * rows have shrunk, the store's own policy suffices, and no stream's header is read.
    */
   public long getLiveBytes() {
-    if (!hasRevisedRules) {
-      return StateStore.UNKNOWN_LIVE_BYTES;
-    }
+
     StateQuota.Usage usage = quota.getTotalUsage();
     return usage.peakBytes() - usage.usedBytes() < UNCOUNTED_ROW_BYTES
         ? StateStore.UNKNOWN_LIVE_BYTES
@@ -539,7 +520,7 @@ public final class Executor {
       return;
     }
     adoption.recordRequest(request);
-    ownership.followOrders(request, batch.timestampMicros(), epochMicros, hasRevisedRules);
+    ownership.followOrders(request, batch.timestampMicros(), epochMicros);
     if (directApplication == null || !rounds.isQueueEmpty()) {
       sessions.consumeSequence(request, batch.index(), null);
       rounds.addRequest(signed, batch);
@@ -549,8 +530,7 @@ public final class Executor {
     if (request.sequence() == 1) {
       sessions.applyRosterEntry(Sessions.createSenderEntry(request));
     }
-    if (RequestExpiry.hasPassed(
-        request, batch.timestampMicros(), epochMicros, store, hasRevisedRules)) {
+    if (RequestExpiry.hasPassed(request, batch.timestampMicros(), epochMicros, store)) {
       answerRequest(signed, batch, ReplicaFrame.Status.EXPIRED, List.of(), listener);
     } else {
       Origin origin =

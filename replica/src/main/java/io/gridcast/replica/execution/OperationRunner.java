@@ -247,7 +247,7 @@ public final class OperationRunner {
         entries -> {
           // The previous entry tells concurrent commands which of them was first.
           Outcome outcome =
-              operation.kind() == Operation.Kind.PROVISION && adoption.hasRevisedRules()
+              operation.kind() == Operation.Kind.PROVISION
                   ? readRosterEntry(entries.get(0).client())
                   : new Outcome(true, NO_VALUE);
           entries.forEach(sessions::applyRosterEntry);

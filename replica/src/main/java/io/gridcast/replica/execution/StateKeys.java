@@ -37,10 +37,10 @@ public final class StateKeys {
   /** The time of the last activation of a version. Absent if the group has had none. */
   public static final byte[] ACTIVATION = {14, 2};
 
-  /** The group's first epoch that ended under the revised rules. Absent until then. */
+  /** The group's first epoch that has ended. Absent until then. */
   public static final byte[] FIRST_EPOCH = {14, 3};
 
-  /** See {@link Truncations}. Absent until the first under the revised rules. */
+  /** See {@link Truncations}. Absent until the first . */
   public static final byte[] TRUNCATIONS = {14, 4};
 
   /** See {@link AdoptionState#recordFounding}. Absent if the group began without an assignment. */

@@ -8,8 +8,8 @@ import io.gridcast.replica.execution.verified.Worker;
 import io.gridcast.replica.process.worker.SharedWorkers;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.worker.ApplicationLoader;
+import io.gridcast.worker.CodeVersion;
 import io.gridcast.worker.ExecutionMode;
-import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ final class ImageApplications implements Applications {
   private final WorkerPool workers;
   private final List<Digest> versions;
   private final Map<Digest, StateMachine> directApplications = new HashMap<>();
-  private final Map<Digest, VersionRules> rules = new HashMap<>();
+  private final Map<Digest, Digest> codeVersions = new HashMap<>();
   private final Map<Digest, SharedWorkers> sharedWorkers = new HashMap<>();
 
   /** Waits for the newest version, so that a faulty one ends the replica before its activation. */
@@ -38,7 +38,7 @@ final class ImageApplications implements Applications {
     this.versions = ImageManifest.read(imageDirectory).applications();
     for (int index = 0; index < versions.size(); index++) {
       Path jar = getJar(versions.get(index));
-      rules.put(versions.get(index), VersionRules.readRules(jar, versions.get(index)));
+      codeVersions.put(versions.get(index), CodeVersion.read(jar, versions.get(index)));
       ExecutionMode mode = ExecutionMode.readMode(jar);
       if (mode == ExecutionMode.EXTENDED) {
         sharedWorkers.put(
@@ -62,16 +62,15 @@ final class ImageApplications implements Applications {
   }
 
   @Override
-  public VersionRules getRules(Digest version) {
+  public Digest getCodeVersion(Digest version) {
     checkVersion(version);
-    return Objects.requireNonNull(rules.get(version));
+    return Objects.requireNonNull(codeVersions.get(version));
   }
 
   @Override
   public Digest getGridDigest(Digest version) {
-    VersionRules versionRules = getRules(version);
-    return StateSummary.identifyGrid(
-        versionRules.isRevised(), isExtended(version) ? versionRules.codeVersion() : null);
+
+    return StateSummary.identifyGrid(isExtended(version) ? getCodeVersion(version) : null);
   }
 
   @Override

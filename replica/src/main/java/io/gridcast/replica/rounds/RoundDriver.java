@@ -19,7 +19,6 @@ import io.gridcast.replica.execution.verified.DecisionListener;
 import io.gridcast.replica.execution.verified.Round;
 import io.gridcast.replica.execution.verified.Rounds;
 import io.gridcast.replica.ordering.GroupOrdering;
-import io.gridcast.worker.VersionRules;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.EnumMap;
@@ -119,11 +118,13 @@ public final class RoundDriver implements DecisionListener {
       executor.setDirectApplication(directApplication);
     }
     isVerified = directApplication == null;
-    VersionRules rules = applications.getRules(version);
-    executor.setRevisedRules(rules.isRevised());
+
     executor
         .getAdoptionState()
-        .setApplication(isVerified ? rules.codeVersion() : applications.getGridDigest(version));
+        .setApplication(
+            isVerified
+                ? applications.getCodeVersion(version)
+                : applications.getGridDigest(version));
     hasWorker = needsWorker();
     supervisor.setVersion(hasWorker ? version : null);
     supervisor.setNeeded(!isExtended);

@@ -191,9 +191,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
     }
     boolean mayPredict = clock.getNanos() >= predictionResumeNanos;
     supervisor.startRun(
-        new WorkerMessages.Run(
-            overlay, mayPredict, round.marksFaults(), round.limits(), maxResultBytes, calls),
-        this);
+        new WorkerMessages.Run(overlay, mayPredict, round.limits(), maxResultBytes, calls), this);
   }
 
   @Override

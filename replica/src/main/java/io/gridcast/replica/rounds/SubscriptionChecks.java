@@ -56,7 +56,7 @@ final class SubscriptionChecks implements WorkerSupervisor.RunListener {
       List<Call> calls = List.of(Call.createSubscriptionCheck(client));
       supervisor.startRun(
           new WorkerMessages.Run(
-              WorkerMessages.Overlay.CONTINUED, false, false, GroupLimits.DEFAULT, 0, calls),
+              WorkerMessages.Overlay.CONTINUED, false, GroupLimits.DEFAULT, 0, calls),
           this);
     }
   }

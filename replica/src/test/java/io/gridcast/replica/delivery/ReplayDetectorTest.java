@@ -9,7 +9,7 @@ import io.gridcast.wormhole.api.LogEntry;
 import org.junit.jupiter.api.Test;
 
 class ReplayDetectorTest {
-  private static final Digest RELEASED = new Digest(1, 0, 0, 0);
+
   private static final Digest FIRST = new Digest(2, 0, 0, 0);
   private static final Digest SECOND = new Digest(3, 0, 0, 0);
 
@@ -49,21 +49,13 @@ class ReplayDetectorTest {
     assertThat(detector.mayBeInReplay()).isTrue();
   }
 
-  @Test
-  void releasedVersionStoresNothingAndItsRolloutIsNoReplay() {
-    detector = resumeDetector(RELEASED, 10, new byte[0]);
-    assertThat(detector.encode()).isEmpty();
-    detector.addEntry(new LogEntry.ApplicationActivated(11, 0, FIRST));
-    assertThat(detector.mayBeInReplay()).isFalse();
-  }
-
   private void commitCheckpoint(long index) {
     detector.addEntry(
         new LogEntry.CheckpointCommitted(index + 2, 0, new Checkpoint(index, Digest.ZERO)));
   }
 
   private static ReplayDetector resumeDetector(Digest version, long index, byte[] state) {
-    ReplayDetector resumed = new ReplayDetector(candidate -> !candidate.equals(RELEASED));
+    ReplayDetector resumed = new ReplayDetector();
     resumed.setVersion(version);
     resumed.resumeFrom(index, new Decoder(state));
     return resumed;

@@ -168,8 +168,6 @@ class ExecutorTest {
     nowMicros += 2;
 
     assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.EXPIRED);
-    executor.setRevisedRules(false);
-    assertThat(commit(createUpdate(1, 2)).get(0).status()).isEqualTo(Status.APPLIED);
   }
 
   /** A client of release 0.4.0 names the shard's epoch, also if the group has kept its own. */

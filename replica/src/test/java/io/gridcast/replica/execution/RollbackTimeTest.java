@@ -63,17 +63,6 @@ class RollbackTimeTest {
   }
 
   @Test
-  void ignoresTheEpochsThatTheOldRulesHaveApplied() {
-    fixture.executor.setRevisedRules(false);
-    beginEpoch();
-    long epochMicros = beginEpoch();
-    fixture.executor.setRevisedRules(true);
-    commitView(epochMicros);
-
-    assertThat(readRollbackMicros()).isZero();
-  }
-
-  @Test
   void restoreTimeRisesAtATruncationAndAtNoColdStart() {
     truncateLog(); // A group's first epoch may have a view in its first microsecond.
     beginEpoch();
@@ -90,14 +79,6 @@ class RollbackTimeTest {
   }
 
   @Test
-  void ignoresATruncationThatTheOldRulesHaveApplied() {
-    beginEpoch();
-    fixture.executor.setRevisedRules(false);
-
-    assertThat(readRestoreMicros(truncateLog())).isZero();
-  }
-
-  @Test
   void restoreTimeIsTheFoundingUntilATruncation() {
     long epochMicros = beginEpoch();
     long foundingMicros = fixture.nowMicros;
@@ -108,16 +89,6 @@ class RollbackTimeTest {
     assertThat(readRestoreMicros(beginEpoch())).isEqualTo(foundingMicros);
     long truncationMicros = truncateLog();
     assertThat(readRestoreMicros(truncationMicros)).isEqualTo(truncationMicros);
-  }
-
-  @Test
-  void ignoresAFoundingThatTheOldRulesHaveApplied() {
-    long epochMicros = beginEpoch();
-    fixture.executor.setRevisedRules(false);
-    fixture.executor.getAdoptionState().recordFounding(fixture.nowMicros);
-    fixture.executor.setRevisedRules(true);
-
-    assertThat(readRestoreMicros(epochMicros)).isZero();
   }
 
   /** The epoch of a cold start precedes its first record. */

@@ -39,7 +39,7 @@ class StateQuotaTest {
   }
 
   @Test
-  void liveBytesAreKnownOnlyAfterDeletionsUnderTheRevisedRules() {
+  void liveBytesAreKnownOnlyAfterDeletions() {
     fixture.declareLimits(LIMITS, 0, 1, 2, 3);
     long rowCount = fillQuota(WRITER, LARGE_BYTES) / LARGE_BYTES;
     assertThat(fixture.executor.getLiveBytes()).isEqualTo(StateStore.UNKNOWN_LIVE_BYTES);
@@ -51,8 +51,6 @@ class StateQuotaTest {
     fixture.restoreFromCheckpoint();
 
     assertThat(fixture.executor.getLiveBytes()).isBetween(9L << 20, 10L << 20);
-    fixture.executor.setRevisedRules(false);
-    assertThat(fixture.executor.getLiveBytes()).isEqualTo(StateStore.UNKNOWN_LIVE_BYTES);
   }
 
   @Test

@@ -303,7 +303,7 @@ class RoundsTest {
     byte[] body = member.computeResult().getBody();
     byte[] success = new Outcome(true, new byte[0]).encode();
     byte[] longResult = new Outcome(true, new byte[1025]).encode();
-    Round shifted = new Round(round.index(), round.calls().subList(1, 2), round.limits(), true);
+    Round shifted = new Round(round.index(), round.calls().subList(1, 2), round.limits());
     List<byte[]> bodies = new ArrayList<>();
     IntStream.range(0, body.length).forEach(length -> bodies.add(Arrays.copyOf(body, length)));
     bodies.add(round.encodeResult(List.of()));

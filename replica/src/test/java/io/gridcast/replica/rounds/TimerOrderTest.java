@@ -11,7 +11,6 @@ import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,15 +61,6 @@ class TimerOrderTest {
     assertThat(member.listOutcomes()).last().isEqualTo("abcde");
     member.restoreFromCheckpoint();
     assertThat(member.executor.getRounds().isQueueEmpty()).isTrue();
-  }
-
-  @Test
-  void releasedRulesFireOnlyTheTimersThatTheRecordListed() {
-    member.executor.setRevisedRules(false);
-    queueCallsBeforeTimers(true);
-    member.decideAllRounds();
-
-    assertThat(member.listOutcomes()).last().isEqualTo("bd");
   }
 
   /** If {@code sharesRound}, the worker calls the listed timers in one round with the update. */

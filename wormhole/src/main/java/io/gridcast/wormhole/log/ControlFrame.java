@@ -12,7 +12,7 @@ record ControlFrame(
     long senderBranchId,
     ControlMessage message)
     implements Encodable {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   static ControlFrame readFrom(Decoder decoder) {
     decoder.expectVersion("control frame", VERSION);

@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /** The checksum and the version with which a snapshot and each block of a segment begin. */
 final class StoredFormat {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private StoredFormat() {}
 

@@ -87,7 +87,7 @@ class ColdStartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(bytes = {3, 4, 6})
+  @ValueSource(bytes = {3, 4, 5, 7})
   void ignoresAndReportsControlFramesOfAnotherVersion(byte version) {
     byte[] frame = new byte[100];
     frame[0] = version;

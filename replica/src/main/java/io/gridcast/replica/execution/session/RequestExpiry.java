@@ -15,10 +15,9 @@ public final class RequestExpiry {
    * A rollback under wall clocks that are behind begins an epoch before those that it withdraws.
    */
   public static boolean hasPassed(
-      Request request, long nowMicros, long epochMicros, RowStore store, boolean hasRevisedRules) {
+      Request request, long nowMicros, long epochMicros, RowStore store) {
     return Expiry.hasPassed(request.epochMicros(), request.expiryMicros(), nowMicros, epochMicros)
-        || (hasRevisedRules
-            && request.expiryMicros() != Transaction.NO_EXPIRY
+        || (request.expiryMicros() != Transaction.NO_EXPIRY
             && request.epochMicros() > epochMicros
             && !mayBeShardEpoch(request.epochMicros(), AdoptedRows.readOrigin(store)));
   }

@@ -22,7 +22,6 @@ import io.gridcast.replica.execution.StateQuota;
 import io.gridcast.replica.execution.session.Roster;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.LogEntry;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ public final class AdoptionState {
   private final StateQuota quota;
   private final OwnershipState ownership;
   private final Supplier<GroupLimits> limits;
-  private final BooleanSupplier hasRevisedRules;
+
   private Digest application = StateSummary.GRID_APPLICATION;
 
   /** Whether the group was ever sent an update or a multicast, or has brought a state with it. */
@@ -48,18 +47,13 @@ public final class AdoptionState {
       int group,
       StateQuota quota,
       OwnershipState ownership,
-      Supplier<GroupLimits> limits,
-      BooleanSupplier hasRevisedRules) {
-    this.hasRevisedRules = hasRevisedRules;
+      Supplier<GroupLimits> limits) {
+
     this.ownership = ownership;
     this.store = store;
     this.group = group;
     this.quota = quota;
     this.limits = limits;
-  }
-
-  public boolean hasRevisedRules() {
-    return hasRevisedRules.getAsBoolean();
   }
 
   /** Once this is false, it stays so until the group has left the shard. */
@@ -86,7 +80,7 @@ public final class AdoptionState {
 
   /** A backup can fill a reserved group, since a truncation may have lost the rows of its move. */
   public boolean isRestorableReservation() {
-    return ownership.getState() == Ownership.State.RESERVED && hasRevisedRules();
+    return ownership.getState() == Ownership.State.RESERVED;
   }
 
   public void restoreState(GroupOrigin origin) {
@@ -129,9 +123,7 @@ public final class AdoptionState {
    * rollback may have erased an earlier state of that group, and no remaining row would show it.
    */
   public void recordFounding(long timestampMicros) {
-    if (hasRevisedRules()) {
-      store.put(StateKeys.FOUNDING, new Encoder(Long.BYTES).putLong(timestampMicros).toBytes());
-    }
+    store.put(StateKeys.FOUNDING, new Encoder(Long.BYTES).putLong(timestampMicros).toBytes());
   }
 
   /** Returns the time in the row of {@link #recordFounding}, or 0 if {@code row} is null. */
@@ -193,12 +185,12 @@ public final class AdoptionState {
     boolean isAdopted =
         snapshot != null
             && adoptedRoot.equals(snapshot.root())
-            && (!adoptedRoot.equals(Digest.ZERO) || (hasData && hasRevisedRules()));
+            && (!adoptedRoot.equals(Digest.ZERO) || hasData);
     String refusal =
         snapshot == null || isAdopted || order.moveId() != 0
             ? null
             : findRefusal(snapshot, summary, nowMicros);
-    ClientId rosterStart = hasRevisedRules() ? order.findRosterStart() : null;
+    ClientId rosterStart = order.findRosterStart();
     RosterPage page = rosterStart == null ? null : roster.readPage(rosterStart);
     return refusal == null
         ? new Outcome(

@@ -122,11 +122,10 @@ public final class OwnershipState {
    * An order takes effect as it commits, so no call enters the queue behind a freeze. It is void in
    * any other shard than its own, where a hostile member can replay it.
    */
-  public void followOrders(
-      Request request, long nowMicros, long epochMicros, boolean hasRevisedRules) {
+  public void followOrders(Request request, long nowMicros, long epochMicros) {
     if (!isTransferRequest(request)
         || !request.credential().permitsOperation(Operation.Kind.TRANSFER)
-        || RequestExpiry.hasPassed(request, nowMicros, epochMicros, store, hasRevisedRules)) {
+        || RequestExpiry.hasPassed(request, nowMicros, epochMicros, store)) {
       return;
     }
     for (Operation operation : request.operations()) {
@@ -137,7 +136,7 @@ public final class OwnershipState {
         continue; // Its outcome says so.
       }
       long id = order.moveId();
-      if (hasRevisedRules && isForAnotherShard(order)) {
+      if (isForAnotherShard(order)) {
         continue;
       }
       if (order.step() == TransferOrder.Step.FREEZE

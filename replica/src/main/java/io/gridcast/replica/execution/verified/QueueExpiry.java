@@ -8,7 +8,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.session.RequestExpiry;
 import io.gridcast.storage.RowStore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Decides which queued requests have expired, as replicated state. The answer for a request does
@@ -21,7 +20,6 @@ final class QueueExpiry implements Encodable {
 
   private final RequestQueue queue;
   private final RowStore store;
-  private final BooleanSupplier hasRevisedRules;
 
   /** A request with an earlier expiry has expired. */
   private long cutoffMicros;
@@ -38,10 +36,9 @@ final class QueueExpiry implements Encodable {
   /** See {@link #isReplayed}. */
   private long replayedEndNumber;
 
-  QueueExpiry(RequestQueue queue, RowStore store, BooleanSupplier hasRevisedRules) {
+  QueueExpiry(RequestQueue queue, RowStore store) {
     this.queue = queue;
     this.store = store;
-    this.hasRevisedRules = hasRevisedRules;
   }
 
   /**
@@ -69,8 +66,7 @@ final class QueueExpiry implements Encodable {
         request,
         isReplayed ? item.timestampMicros() : Math.max(item.timestampMicros(), cutoffMicros),
         isReplayed ? item.epochMicros() : epochMicros,
-        store,
-        hasRevisedRules.getAsBoolean());
+        store);
   }
 
   boolean hasDecision() {

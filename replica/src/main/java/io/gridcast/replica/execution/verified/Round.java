@@ -12,9 +12,8 @@ import java.util.List;
  * The calls at the head of the queue, on whose effects the members vote next.
  *
  * @param index the entry that opened it
- * @param marksFaults whether the effects of an aborted call say so, unlike in release 0.4.0
  */
-public record Round(long index, List<Call> calls, GroupLimits limits, boolean marksFaults) {
+public record Round(long index, List<Call> calls, GroupLimits limits) {
   public static final int MAX_CALLS = 1024;
 
   /** A result ends with the call whose effects take it past this size. */

@@ -30,7 +30,6 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -88,7 +87,7 @@ public final class Rounds {
   private final Sessions sessions;
   private final Supplier<GroupLimits> limits;
   private final LongSupplier epochMicros;
-  private final BooleanSupplier hasRevisedRules;
+
   private final RequestRunner runner;
   private final RequestQueue queue;
   private final QueueExpiry expiry;
@@ -117,9 +116,8 @@ public final class Rounds {
       Sessions sessions,
       RequestRunner runner,
       Supplier<GroupLimits> limits,
-      LongSupplier epochMicros,
-      BooleanSupplier hasRevisedRules) {
-    this.hasRevisedRules = hasRevisedRules;
+      LongSupplier epochMicros) {
+
     this.runner = runner;
     this.group = group;
     this.store = store;
@@ -127,7 +125,7 @@ public final class Rounds {
     this.limits = limits;
     this.epochMicros = epochMicros;
     queue = new RequestQueue(store);
-    expiry = new QueueExpiry(queue, store, hasRevisedRules);
+    expiry = new QueueExpiry(queue, store);
     revocations = new QueueRevocations(queue, sessions);
     applier =
         new QueueApplier(
@@ -148,11 +146,7 @@ public final class Rounds {
   public @Nullable Round findOpenRound() {
     if (cachedRound == null && roundIndex != NO_ROUND) {
       cachedRound =
-          new Round(
-              roundIndex,
-              applier.listCalls(roundEndNumber, roundLimit),
-              limits.get(),
-              hasRevisedRules.getAsBoolean());
+          new Round(roundIndex, applier.listCalls(roundEndNumber, roundLimit), limits.get());
     }
     return cachedRound;
   }
@@ -232,7 +226,7 @@ public final class Rounds {
 
   /** {@code mayEndReplay} is false if no other version can have applied the queued requests. */
   public void addView(LogEntry.ViewCommitted entry, boolean mayEndReplay) {
-    if (!mayEndReplay && hasRevisedRules.getAsBoolean()) {
+    if (!mayEndReplay) {
       expiry.handleDecision(); // No direct version has confirmed what is queued.
     }
     if (IntStream.range(0, Thresholds.SLOT_COUNT).noneMatch(entry.view()::isMember)) {
@@ -243,7 +237,7 @@ public final class Rounds {
   }
 
   public void addTimer(PendingTimer timer, LogEntry entry) {
-    if (hasRevisedRules.getAsBoolean() && !queue.isEmpty() && !queue.hasTimer()) {
+    if (!queue.isEmpty() && !queue.hasTimer()) {
       queue.reserveNumbers(Timers.MAX_TIMERS_PER_RECORD - 1); // For refreshHeadTimers.
     }
     queue.addTimer(entry, epochMicros.getAsLong(), timer);
@@ -257,7 +251,6 @@ public final class Rounds {
     RequestQueue.Item head = queue.findHead();
     if (head != null
         && head.isTimer()
-        && hasRevisedRules.getAsBoolean()
         && queue.replaceHeadTimers(
             runner.getTimers().listDueTimers(head.timestampMicros(), this::getFiringMicros),
             minNumber)) {
@@ -336,12 +329,8 @@ public final class Rounds {
             && sender != null
             && sender.role() == Role.SUBSTATION
             && !expiry.isReplayed(call.number())
-            && refusesValidations(call.origin().timestampMicros());
+            && throttles.refusesValidations(call.origin().timestampMicros());
     return isRefused ? Effects.createReadOnly(RequestRunner.OVER_BUDGET) : effects;
-  }
-
-  private boolean refusesValidations(long commitMicros) {
-    return hasRevisedRules.getAsBoolean() && throttles.refusesValidations(commitMicros);
   }
 
   /** See {@link DeferringStateMachine#applyRejectedUpdate}. */
@@ -443,9 +432,6 @@ public final class Rounds {
         for (byte[] encoded : encodedEffects) {
           Call.Kind kind = round.calls().get(effects.size()).kind();
           effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
-          if (effects.getLast().isFaulty && !round.marksFaults()) {
-            throw new MalformedDataException("a rejected " + kind + " has trailing bytes");
-          }
         }
         yield () -> startResult(round, encodedEffects, effects, entry);
       }
@@ -545,11 +531,7 @@ public final class Rounds {
               rejected.origin().sender()));
     }
 
-    if (hasRevisedRules.getAsBoolean()) {
-      throttles.chargeFault(rejected, true, entry.timestampMicros());
-    } else {
-      throttles.chargeTimeout(rejected, entry.timestampMicros());
-    }
+    throttles.chargeFault(rejected, true, entry.timestampMicros());
     decisionListeners.forEach(observer -> observer.onCallTimedOut(rejected));
   }
 
@@ -574,7 +556,7 @@ public final class Rounds {
     if (queue.isEmpty()) {
       expiry.resetMargin();
     }
-    if (refusesValidations(entry.timestampMicros())) {
+    if (throttles.refusesValidations(entry.timestampMicros())) {
       roundLimit = 1; // Only the queue's head is known to need the worker, and not to be refused.
     }
     roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();

@@ -99,7 +99,7 @@ final class Throttles implements Encodable {
    * An extension's timers share one account. Otherwise its faults would refuse the telemetry of the
    * substations that own them, and 4 substations could use all of the group's time.
    */
-  void chargeTimeout(Call rejected, long nowMicros) {
+  private void chargeTimeout(Call rejected, long nowMicros) {
     if (hasExtension && rejected.kind() == Call.Kind.TIMER) {
       // The next timer records the failure. If it were refused, the event could repeat without end.
       addTimeoutDebt(null, rejected.number() + 1, nowMicros);

@@ -50,23 +50,16 @@ public final class WorkerMessages {
   /**
    * Calls to make in order.
    *
-   * @param marksFaults see {@link Round#marksFaults}
    * @param maxResultBytes the run ends with the call whose effects take it past this size
    */
   public record Run(
-      Overlay overlay,
-      boolean mayPredict,
-      boolean marksFaults,
-      GroupLimits limits,
-      int maxResultBytes,
-      List<Call> calls)
+      Overlay overlay, boolean mayPredict, GroupLimits limits, int maxResultBytes, List<Call> calls)
       implements Encodable {
     private static final Overlay[] OVERLAYS = Overlay.values();
 
     public static Run readFrom(Decoder decoder) {
       return new Run(
           decoder.getEnum(OVERLAYS),
-          decoder.getBoolean(),
           decoder.getBoolean(),
           GroupLimits.fromBits(decoder.getLong()),
           decoder.getInt(),
@@ -75,7 +68,7 @@ public final class WorkerMessages {
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putEnum(overlay).putBoolean(mayPredict).putBoolean(marksFaults);
+      encoder.putEnum(overlay).putBoolean(mayPredict);
       encoder.putLong(limits.toBits()).putInt(maxResultBytes).putList(calls);
     }
   }

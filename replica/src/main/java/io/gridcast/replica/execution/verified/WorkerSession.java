@@ -134,7 +134,7 @@ public final class WorkerSession {
       startActivity(WorkerMessages.Status.CALLING);
       long startNanos = cpuNanos;
       long startSendNanos = meter.getSendNanos();
-      byte[] effects = runCall(calls.get(index), run.marksFaults());
+      byte[] effects = runCall(calls.get(index));
       cpuNanos = threadCpuNanos.getAsLong();
       long workNanos = priceCall(cpuNanos - startNanos) + meter.getSendNanos() - startSendNanos;
       finishCall(new WorkerMessages.Result(effects, workNanos));
@@ -146,10 +146,10 @@ public final class WorkerSession {
     return WorkerMessages.Status.READY;
   }
 
-  private byte[] runCall(Call call, boolean marksFaults) {
+  private byte[] runCall(Call call) {
     try {
       Effects effects = state.runCall(application, call);
-      effects.isFaulty = marksFaults && isDamaged.getAsBoolean() && !effects.outcome.succeeded();
+      effects.isFaulty = isDamaged.getAsBoolean() && !effects.outcome.succeeded();
       return effects.encode();
     } catch (VirtualMachineError e) {
       // Names the call, which spares the group a search for it that costs a worker for each step.

@@ -31,7 +31,6 @@ public final class WorkerWarmUp implements WorkerSession.Channel {
         new WorkerMessages.Run(
                 WorkerMessages.Overlay.DISCARDED,
                 true,
-                false,
                 GroupLimits.DEFAULT,
                 Round.MAX_RESULT_BYTES,
                 Collections.nCopies(CALLS_PER_RUN, call))

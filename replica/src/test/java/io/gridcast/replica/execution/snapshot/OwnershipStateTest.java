@@ -29,7 +29,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Placements and orders that commit late or twice cannot make a second shard serve a group. */
 class OwnershipStateTest {
@@ -56,19 +55,11 @@ class OwnershipStateTest {
 
   /** The group was frozen at time 500, and arrives at 1000. */
   @ParameterizedTest
-  @CsvSource({
-    "true, 400, 400, 0",
-    "true, 600, 600, 600",
-    "true, 400, 1100, 1100",
-    "false, 400, 400, 400"
-  })
+  @CsvSource({"400, 400, 0", "600, 600, 600", "400, 1100, 1100"})
   void movedGroupIgnoresOnlyEpochsOfTheTargetBeforeItsFreeze(
-      boolean hasRevisedRules,
-      long arrivalEpochMicros,
-      long laterEpochMicros,
-      long expectedMicros) {
+      long arrivalEpochMicros, long laterEpochMicros, long expectedMicros) {
     Executor executor = fixture.executor;
-    executor.setRevisedRules(hasRevisedRules);
+
     executor.resumeFrom(0, arrivalEpochMicros, GroupLimits.DEFAULT);
     LogEntry adoption = new LogEntry.BatchCommitted(1, 1000, Digest.ZERO);
     executor.applyAdoption(
@@ -132,10 +123,9 @@ class OwnershipStateTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, SERVING", "false, RELEASED"})
-  void targetIgnoresTheSourcesOrders(boolean hasRevisedRules, Ownership.State expectedState) {
-    fixture.executor.setRevisedRules(hasRevisedRules);
+  @Test
+  void targetIgnoresTheSourcesOrders() {
+
     ownership.handleReplacedRows(Ownership.State.ABSENT);
     ownership.followAssignment(OUTBOUND, 1, 0, 0);
     ownership.handleReplacedRows(Ownership.State.SERVING);
@@ -143,7 +133,7 @@ class OwnershipStateTest {
     sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.FREEZE, 2);
     sendOrder(Role.ADMINISTRATOR, TransferOrder.Step.RELEASE, 2);
 
-    assertThat(ownership.getState()).isEqualTo(expectedState);
+    assertThat(ownership.getState()).isEqualTo(Ownership.State.SERVING);
   }
 
   @Test
@@ -158,35 +148,16 @@ class OwnershipStateTest {
     assertThat(ownership.getState()).isEqualTo(Ownership.State.RELEASED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void secondClaimOfAGroupReturnsTheFirst(boolean hasRevisedRules) {
-    fixture.executor.setRevisedRules(hasRevisedRules);
+  @Test
+  void secondClaimOfAGroupReturnsTheFirst() {
+
     Operation claim = new RosterEntry(new ClientId(Role.ADMINISTRATOR, 9), 1, true).toOperation();
 
     List<Outcome> outcomes =
         fixture.commitOperations(
             new ClientId(Role.ADMINISTRATOR, 0), claim.kind(), 2, claim.payload());
 
-    assertThat(outcomes)
-        .map(Outcome::value)
-        .containsExactly(new byte[0], hasRevisedRules ? claim.encode() : new byte[0]);
-  }
-
-  @Test
-  void rosterQueryHasTheAnswerOfAnEndUnderTheEarlierRules() {
-    fixture.executor.setRevisedRules(false);
-
-    assertThat(commitOrder(TransferOrder.createRosterQuery(9)))
-        .isEqualTo(commitOrder(new TransferOrder(TransferOrder.Step.END, 0, null)));
-  }
-
-  private byte[] commitOrder(TransferOrder order) {
-    return fixture
-        .commitOperations(
-            new ClientId(Role.ADMINISTRATOR, 0), Operation.Kind.TRANSFER, 1, order.encode())
-        .get(0)
-        .value();
+    assertThat(outcomes).map(Outcome::value).containsExactly(new byte[0], claim.encode());
   }
 
   private void sendOrder(Role role, TransferOrder.Step step, long moveId) {
@@ -198,9 +169,6 @@ class OwnershipStateTest {
     Credential credential = Credential.issue(signer, 0, new ClientId(role, 0), 0, signer.getKey());
     Operation operation = new Operation(Operation.Kind.TRANSFER, order.encode());
     ownership.followOrders(
-        new Request(credential, 1, 1, 1, orderEpochMicros, false, List.of(operation)),
-        0,
-        0,
-        fixture.executor.hasRevisedRules());
+        new Request(credential, 1, 1, 1, orderEpochMicros, false, List.of(operation)), 0, 0);
   }
 }
