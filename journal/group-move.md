@@ -56,7 +56,7 @@ as many again. That margin is an estimate: no shard was filled to test it.
 | A move signs a stale placement, gives up on it after 60 s, or splits the shards with another move. | [Fixed](bugs/concurrent-change-pauses-move.md). |
 | One shard activates a version during the pause. | [Fixed](bugs/activation-prolongs-move-pause.md) for the target, and open for the source. |
 | A move into a truncated shard expires the group's earlier commands and shelvings. | [Fixed](bugs/move-imports-truncation-epoch.md). |
-| A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md), unless every host with the newest placement is late. |
+| A host with an old placement founds other groups after a format. | [Fixed](bugs/stale-placement-founds-other-groups.md). |
 | A truncation to before a shard's first placement serves a moved group empty. | [Fixed](bugs/truncation-founds-moved-group.md). |
 | A shard that has gained over 4 groups does not begin after a format, if 4 hosts have an old placement. | [Fixed](bugs/stale-heaps-block-founding.md). |
 | Clients and hosts keep a placement that never commits. | [Fixed](bugs/concurrent-placement-is-never-merged.md). |

@@ -49,6 +49,7 @@ makes the slot a [suspect](../docs/concepts/recovery.md#the-schedule).
 | `CertificateRequest(nonceRoot)` | a signed view, after a quorum round | 10/s |
 | `FailureReport(diverged, location)` | raises `REPLICA_DIVERGED` or `APPLICATION_FAILED` on this host, for 5 minutes | only the last is kept |
 | `Heartbeat(blocked, stateBytes)` | sets the replica's [progress](../docs/reference/cli.md#status), and the size for [admission](measured-admission.md#admission) | 2 changes a second reach the log |
+| `FirstPlacement(version, digest)` | 4 equal votes decide a new cell's [first placement](bugs/stale-placement-founds-other-groups.md) | the newest one |
 | `MissingData(index)` | lets an operator [truncate the log](log-truncation.md#rules-in-detail) | an index that it was sent; 2 changes a second reach the log |
 | `AppliedReport`, `CounterReport` | shown in the status, as untrusted | 32 counters |
 

@@ -7,10 +7,9 @@ By reading, a repeat of the move would have taken the empty copy for the newest,
 
 **Cause.** The truncated shard had no placement, so it took itself for that of a formatted cell, and founded every group that the newest placement routes to it.
 
-**Fix.** A shard that awaits its founders notes a [truncation or a forced start](truncation-reuses-command-numbers.md) after its first epoch. Its first record then founds no group with a move.
+**Fix.** A shard's first record founds no group whose move is not that of the [cell's first placement](stale-placement-founds-other-groups.md), which the cell log keeps through a truncation.
 Such a group is reserved or absent, as after [any truncation to before its move](truncation-deletes-moved-group.md), so a repeat finds its rows, or a restore fills it.
-
-**Cost.** A checkpoint between the truncation and the record stores the note, as a third value of the byte that says whether it has a placement. No shard that 0.4.0 can run awaits founders, so no other checkpoint changes.
+An earlier fix inferred the truncation from the shard's views, and stored that in its checkpoints.
 
 **Considered.** A shard that takes no checkpoint before its first placement would have none to return to. But the number of entries between two checkpoints must stay bounded.
 

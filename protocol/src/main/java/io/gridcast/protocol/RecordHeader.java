@@ -40,7 +40,10 @@ public record RecordHeader(
     ADOPT,
     /** Empty. It fires the timers that are due at its entry, if the subject is the group's. */
     TIMER,
-    /** A signed placement. The header's group is the shard's id, and the subject is 0. */
+    /**
+     * A signed placement. The header's group is the shard's id. The subject is the highest id of a
+     * move whose group may begin with the shard's first such record.
+     */
     PLACEMENT
   }
 

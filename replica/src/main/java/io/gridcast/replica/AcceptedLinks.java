@@ -163,6 +163,9 @@ final class AcceptedLinks {
         return false;
       }
       link.markGenuineHello();
+      if (isRouted) {
+        placements.getFirstPlacementVoter().recordClient();
+      }
       // A client with a newer placement dials again, until this replica has caught up.
       if (isRouted
           || hello.placementVersion() > placement.version()
@@ -173,6 +176,7 @@ final class AcceptedLinks {
       link.setReading(false);
       candidates.put(link, new Candidate(nowNanos, REDIRECTED));
     }
+    placements.getFirstPlacementVoter().recordClient();
     if (hello.placementVersion() < placement.version()) {
       link.send(placementFrame);
     }

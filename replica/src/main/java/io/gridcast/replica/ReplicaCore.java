@@ -166,6 +166,8 @@ public final class ReplicaCore implements ReplicaHandler {
           Objects.requireNonNull(delivery, "an entry came before the welcome"), entry, nowNanos);
     } else if (notice instanceof WormholeNotice.Flushed flushed) {
       ports.batchLog().onFlushed(flushed.writeNumber());
+    } else if (notice instanceof WormholeCall.FirstPlacement first) {
+      placements.getFirstPlacementVoter().handleDecision(first);
     } else if (notice instanceof WormholeNotice.Certificate signed) {
       context.getAgreedTime().addSample(signed.certificate().timestampMicros(), nowNanos);
       clients.onCertificate(signed.certificate());
@@ -316,7 +318,7 @@ public final class ReplicaCore implements ReplicaHandler {
   }
 
   private List<GroupCounters> sampleGroups(long nowNanos) {
-    if (delivery == null || !delivery.isRestored()) {
+    if (delivery == null || !delivery.isRestored() || placements.isAwaitingClient()) {
       return List.of(); // No group's ownership is known yet.
     }
     List<Integer> routedGroups =

@@ -3,17 +3,19 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.replica.GroupCounters;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SharedPlacement;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.cluster.SimulatedShard;
+import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** A cell starts after a format, and only one host has the placement of a complete move. */
 class LatePlacementScenarioTest {
   private static final int GROUP = 0;
+  private static final int UNMOVED_GROUP = 1;
   private static final int SOURCE = 0;
   private static final int TARGET = 1;
   private static final int CURRENT_HOST = 6;
@@ -48,7 +51,6 @@ class LatePlacementScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("stale-placement-founds-other-groups")
   void targetServesTheGroupIfTheHostIsLate() {
     Fault outage = faults.cutPower(CURRENT_HOST, 0);
     cell.runFor(10 * Nanos.SECOND);
@@ -60,7 +62,6 @@ class LatePlacementScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("stale-placement-founds-other-groups")
   void atMostOneShardServesTheGroupIfTheHostIsLateForTheSourceAlone() {
     faults.stallJoiners(SOURCE, CURRENT_HOST);
     List<Fault> stalls =
@@ -71,6 +72,56 @@ class LatePlacementScenarioTest {
     cell.runUntil(() -> listServingShards().size() > 1, 20 * Nanos.SECOND);
 
     assertThat(listServingShards()).hasSizeLessThan(2);
+  }
+
+  @Test
+  void groupsAreNotPausedAndBeginForTheFirstClientWhileAHostIsDown() {
+    faults.cutPower(CURRENT_HOST, 0);
+    cell.runFor(20 * Nanos.SECOND);
+    assertThat(cell.getShard(SOURCE).getReplicas())
+        .flatMap(SimulatedReplica::getGroupCounters)
+        .noneMatch(GroupCounters::isPaused);
+
+    new Workload(cell).setRate(50);
+
+    assertThat(cell.runUntil(this::hasConfirmedWrite, 2 * Nanos.SECOND)).isTrue();
+  }
+
+  @Test
+  void targetFoundsNoGroupThatTheSourceHasServed() {
+    faults.stallJoiners(SOURCE, CURRENT_HOST);
+    List<Fault> stalls =
+        Faults.ALL_HOSTS.stream().map(slot -> faults.stallJoiners(TARGET, slot)).toList();
+    new Workload(cell).setRate(50);
+    assertThat(cell.runUntil(this::hasConfirmedWrite, 20 * Nanos.SECOND)).isTrue();
+
+    stalls.forEach(Fault::end);
+
+    assertThat(cell.runUntil(() -> listServingShards().contains(TARGET), 20 * Nanos.SECOND))
+        .isFalse();
+    assertThat(cell.getShard(TARGET).getReplicas())
+        .as("the group that never moved")
+        .hasSize(Thresholds.SLOT_COUNT)
+        .allMatch(replica -> replica.servesGroup(UNMOVED_GROUP));
+  }
+
+  @Test
+  void sourceFoundsNoGroupThatTheTargetHasServed() {
+    faults.stallJoiners(SOURCE, CURRENT_HOST);
+    List<Fault> stalls =
+        Faults.ALL_HOSTS.stream().map(slot -> faults.stallJoiners(SOURCE, slot)).toList();
+    new Workload(cell).setRate(50);
+    assertThat(cell.runUntil(() -> !listServingShards().isEmpty(), 20 * Nanos.SECOND)).isTrue();
+
+    stalls.forEach(Fault::end);
+
+    assertThat(cell.runUntil(() -> listServingShards().contains(SOURCE), 20 * Nanos.SECOND))
+        .isFalse();
+    assertThat(hasConfirmedWrite()).isTrue();
+  }
+
+  private boolean hasConfirmedWrite() {
+    return cell.getShard(SOURCE).getFirstGroup().getHistory().getAcknowledgedCount() > 0;
   }
 
   private static Cell startCell(Environment environment) {

@@ -161,17 +161,15 @@ final class EntryDispatcher {
   }
 
   /**
-   * Returns the groups that begin with the first placement record. After a truncation, a group's
-   * move may have followed the discarded record, and another shard may still have its rows.
+   * Returns the groups that begin with the first placement record. One whose move is after {@code
+   * maxMoveId} may have begun in another shard.
    */
-  private List<Integer> listRecordFounders(Placement placement) {
+  private List<Integer> listRecordFounders(Placement placement, long maxMoveId) {
     return placement.getShard(context.getSettings().shard()).groups().stream()
         .filter(
             group -> {
               GroupAssignment assignment = placement.findAssignment(group);
-              return assignment == null
-                  || !assignment.isMove()
-                  || !shardState.isTruncatedBeforeFounding();
+              return assignment == null || !assignment.isMove() || assignment.id() <= maxMoveId;
             })
         .toList();
   }
@@ -284,9 +282,6 @@ final class EntryDispatcher {
       dispatchBatch((LogEntry.BatchCommitted) entry, content, queued.arrivalNanos, nowNanos);
       return;
     }
-    if (awaitsFounders) {
-      shardState.detectTruncation(entry);
-    }
     shardState.addEntry(entry);
     if (entry instanceof LogEntry.ApplicationActivated activation) {
       applicationVersion = activation.version();
@@ -320,7 +315,7 @@ final class EntryDispatcher {
       if (shardState.tryCommitPlacement(placement)) {
         if (awaitsFounders) {
           awaitsFounders = false;
-          for (int group : listRecordFounders(placement)) {
+          for (int group : listRecordFounders(placement, header.subject())) {
             addGroupIfAbsent(group);
             getQueue(group).setFoundingIndex(entry.index());
             queueEntry(group, entry, content, arrivalNanos);

@@ -58,6 +58,7 @@ public final class PlacementLinks {
     link.setReading(false);
     try {
       tracker.offerPlacement(Decoder.decode(frame, Placement::readFrom));
+      tracker.getFirstPlacementVoter().recordClient();
     } catch (MalformedDataException e) {
       context.getCounters().increment(ReplicaCounter.REJECTED_MALFORMED);
     }

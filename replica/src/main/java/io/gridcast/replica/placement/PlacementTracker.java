@@ -14,7 +14,6 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,24 +26,21 @@ public final class PlacementTracker {
   /** A replica's heap is sized at its start for full states, which leaves room for more groups. */
   private static final int MIN_SPARE_GROUPS = 4;
 
-  /** A new shard's member waits this long for all peers' placements, of which any may be newer. */
-  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final ReplicaContext context;
   private final RecordVoter voter;
   private final Peers peers;
   private final int maxGroupCount;
   private final List<BiConsumer<Placement, Placement>> listeners = new ArrayList<>();
+  private final FirstPlacementVoter firstPlacement;
   private Placement placement;
   private long committedVersion = Placement.FIRST_VERSION;
   private @Nullable Digest voteDigest;
-  private int offeringSlotMask;
-  private long offerDeadlineNanos = Long.MAX_VALUE;
 
   public PlacementTracker(ReplicaContext context, RecordVoter voter, Peers peers) {
     this.context = context;
     this.voter = voter;
     this.peers = peers;
+    firstPlacement = new FirstPlacementVoter(context);
     placement = context.getSettings().placement();
     maxGroupCount = countStoredGroups() + Math.max(MIN_SPARE_GROUPS, countStoredGroups() / 2);
   }
@@ -56,6 +52,15 @@ public final class PlacementTracker {
 
   public Placement getPlacement() {
     return placement;
+  }
+
+  public FirstPlacementVoter getFirstPlacementVoter() {
+    return firstPlacement;
+  }
+
+  /** Returns whether the shard has no group yet, since no client has asked for one. */
+  public boolean isAwaitingClient() {
+    return committedVersion == Placement.NO_VERSION && firstPlacement.isAwaitingClient();
   }
 
   public PlacementStatus getStatus() {
@@ -79,7 +84,7 @@ public final class PlacementTracker {
 
   /** Like {@link #offerPlacement}, for the offer of {@code slot}. */
   public boolean handlePeerOffer(int slot, Placement candidate) {
-    offeringSlotMask |= 1 << slot;
+    firstPlacement.recordOffer(slot);
     return offerPlacement(candidate);
   }
 
@@ -107,18 +112,14 @@ public final class PlacementTracker {
    * unless the shard has no group yet: all are empty then, and none serves without the vote.
    */
   public void updateVote(long nowNanos) {
-    if (placement.version() > committedVersion
-        && voteDigest == null
-        && (committedVersion == Placement.NO_VERSION || countStoredGroups() <= maxGroupCount)
-        && !awaitsOffers(nowNanos)) {
-      voteDigest =
-          voter.addRecord(
-              MemberRecord.create(
-                  context.getSettings().shard(),
-                  RecordHeader.Kind.PLACEMENT,
-                  0,
-                  placement.encode()),
-              nowNanos);
+    if (placement.version() <= committedVersion || voteDigest != null) {
+      return;
+    }
+    if (committedVersion == Placement.NO_VERSION) {
+      firstPlacement.updateVote(placement, nowNanos);
+      firstPlacement.findMaxMoveId(placement).ifPresent(id -> addRecord(id, nowNanos));
+    } else if (countStoredGroups() <= maxGroupCount) {
+      addRecord(0, nowNanos);
     }
   }
 
@@ -129,13 +130,12 @@ public final class PlacementTracker {
     }
   }
 
-  private boolean awaitsOffers(long nowNanos) {
-    if (committedVersion != Placement.NO_VERSION
-        || Integer.bitCount(offeringSlotMask) == Thresholds.SLOT_COUNT - 1) {
-      return false;
-    }
-    offerDeadlineNanos = Math.min(offerDeadlineNanos, nowNanos + OFFER_TIMEOUT_NANOS);
-    return !context.isDue(offerDeadlineNanos, nowNanos);
+  private void addRecord(long maxMoveId, long nowNanos) {
+    int shard = context.getSettings().shard();
+    voteDigest =
+        voter.addRecord(
+            MemberRecord.create(shard, RecordHeader.Kind.PLACEMENT, maxMoveId, placement.encode()),
+            nowNanos);
   }
 
   private void replacePlacement(Placement next) {

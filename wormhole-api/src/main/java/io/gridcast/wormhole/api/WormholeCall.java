@@ -160,6 +160,24 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
+  /**
+   * As a call, it replaces the member's vote for the placement with which a new cell begins. The
+   * first that a quorum of any one shard votes for holds for all shards, and is sent to each
+   * incarnation as a notice. Both fields are opaque to the wormhole.
+   */
+  record FirstPlacement(long version, Digest movesDigest) implements WormholeCall, WormholeNotice {
+    static final int TYPE = 20;
+
+    static FirstPlacement readFields(Decoder decoder) {
+      return new FirstPlacement(decoder.getCounter(), Digest.readFrom(decoder));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).putLong(version).put(movesDigest);
+    }
+  }
+
   default byte[] encodeFrame() {
     return new Encoder(FRAME_BYTES).put(this).toPaddedBytes();
   }
@@ -189,6 +207,7 @@ public sealed interface WormholeCall extends Encodable {
       case 9 -> FailureReport.readFields(decoder);
       case 12 -> new FlushRequest(decoder.getCounter());
       case 13 -> new MissingData(decoder.getCounter());
+      case FirstPlacement.TYPE -> FirstPlacement.readFields(decoder);
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }

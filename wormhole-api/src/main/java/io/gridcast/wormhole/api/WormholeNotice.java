@@ -10,7 +10,11 @@ import io.gridcast.base.MalformedDataException;
  * Everything that a wormhole tells its replica. On the socket, each follows its length as an int.
  */
 public sealed interface WormholeNotice extends Encodable
-    permits WormholeNotice.Welcome, WormholeNotice.Certificate, WormholeNotice.Flushed, LogEntry {
+    permits WormholeNotice.Welcome,
+        WormholeNotice.Certificate,
+        WormholeNotice.Flushed,
+        WormholeCall.FirstPlacement,
+        LogEntry {
   /**
    * The first notice. Every entry after {@code checkpoint} follows, in order. A replica that falls
    * behind the entries that the wormhole retains is restarted. If an operator has selected an older
@@ -86,6 +90,7 @@ public sealed interface WormholeNotice extends Encodable
           new LogEntry.ApplicationActivated(
               decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
       case 9 -> new Flushed(decoder.getCounter());
+      case WormholeCall.FirstPlacement.TYPE -> WormholeCall.FirstPlacement.readFields(decoder);
       default -> throw new MalformedDataException("unknown notice type=" + type);
     };
   }

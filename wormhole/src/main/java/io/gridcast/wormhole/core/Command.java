@@ -194,12 +194,13 @@ sealed interface Command extends Encodable {
     }
   }
 
-  /** A host's latest checkpoint votes and accusations. It never enters the log. */
+  /** A host's latest votes and accusations. It never enters the log. */
   record MemberReport(
       int shard,
       long incarnation,
       List<Checkpoint> checkpoints,
-      List<WormholeCall.Accusation> accusations)
+      List<WormholeCall.Accusation> accusations,
+      List<WormholeCall.FirstPlacement> placementVotes)
       implements ShardCommand {
     @Override
     public void writeTo(Encoder encoder) {
@@ -208,7 +209,16 @@ sealed interface Command extends Encodable {
           .putInt(shard)
           .putLong(incarnation)
           .putList(checkpoints)
-          .putList(accusations);
+          .putList(accusations)
+          .putList(placementVotes);
+    }
+  }
+
+  /** A quorum's vote. Only the first of a cell has an effect. */
+  record SetFirstPlacement(WormholeCall.FirstPlacement placement) implements Command {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(60).put(placement);
     }
   }
 
@@ -321,6 +331,10 @@ sealed interface Command extends Encodable {
     return commands;
   }
 
+  static WormholeCall.FirstPlacement readFirstPlacement(Decoder decoder) {
+    return readCall(decoder, WormholeCall.FirstPlacement.class);
+  }
+
   private static <T extends WormholeCall> T readCall(Decoder decoder, Class<T> type) {
     WormholeCall call = WormholeCall.readFrom(decoder);
     if (!type.isInstance(call)) {
@@ -368,7 +382,8 @@ sealed interface Command extends Encodable {
               in.getList(Budgets.CHECKPOINT_WINDOW, Checkpoint::readFrom),
               in.getList(
                   Thresholds.SLOT_COUNT,
-                  element -> readCall(element, WormholeCall.Accusation.class)));
+                  element -> readCall(element, WormholeCall.Accusation.class)),
+              in.getList(1, Command::readFirstPlacement));
       case 13 -> new Barrier(in.getLong(), in.getLong());
       case 14 -> new ProposePin(in.getLong(), Image.readFrom(in), in.getBoolean());
       case 15 -> new ImageChecked(in.getLong(), readSlot(in), Rollout.getText(in));
@@ -384,6 +399,7 @@ sealed interface Command extends Encodable {
       case 33 -> new ResumeSchedule(in.getCounter());
       case 50 -> new SetMissingIndex(in.getInt(), readSlot(in), in.getLong(), in.getCounter());
       case 51 -> new RecoverData(in.getInt(), in.getLong(), in.getCounter());
+      case 60 -> new SetFirstPlacement(readFirstPlacement(in));
       default -> throw new MalformedDataException("unknown command type=" + type);
     };
   }

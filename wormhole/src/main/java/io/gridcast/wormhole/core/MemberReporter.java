@@ -4,13 +4,16 @@ import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.WormholeCall.Accusation;
+import io.gridcast.wormhole.api.WormholeCall.FirstPlacement;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** One incarnation's checkpoint votes and accusations, sent as one bounded report. */
+/**
+ * One incarnation's accusations, and its votes but those for batches, sent as one bounded report.
+ */
 final class MemberReporter {
   /** The interval at which a report is repeated while any part of it is undecided. */
   static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -26,6 +29,7 @@ final class MemberReporter {
   private final NavigableMap<Long, Checkpoint> checkpoints = new TreeMap<>();
   private final Map<Integer, TimedAccusation> accusations = new TreeMap<>();
 
+  private List<FirstPlacement> placementVotes = List.of();
   private long dueAtNanos = Long.MIN_VALUE;
 
   MemberReporter(ReportOutbox outbox, long incarnation, long nowNanos) {
@@ -51,6 +55,11 @@ final class MemberReporter {
     }
   }
 
+  void setPlacementVotes(List<FirstPlacement> votes) {
+    placementVotes = votes;
+    resendReport();
+  }
+
   void resendReport() {
     dueAtNanos = Long.MIN_VALUE;
   }
@@ -71,7 +80,7 @@ final class MemberReporter {
                             timed.accusation().incarnation()));
 
     long waitNanos = budget.getWaitNanos(1, nowNanos);
-    if (!withdrawn && checkpoints.isEmpty() && accusations.isEmpty()) {
+    if (!withdrawn && checkpoints.isEmpty() && accusations.isEmpty() && placementVotes.isEmpty()) {
       dueAtNanos = Long.MAX_VALUE;
     } else if (waitNanos > 0) {
       dueAtNanos = nowNanos + waitNanos;
@@ -81,7 +90,7 @@ final class MemberReporter {
           accusations.values().stream().map(TimedAccusation::accusation).toList();
       outbox.trySend(
           new Command.MemberReport(
-              shard.id, incarnation, List.copyOf(checkpoints.values()), active));
+              shard.id, incarnation, List.copyOf(checkpoints.values()), active, placementVotes));
       dueAtNanos = nowNanos + REPEAT_NANOS;
     }
     return dueAtNanos;

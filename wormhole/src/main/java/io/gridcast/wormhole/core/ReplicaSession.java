@@ -23,6 +23,7 @@ import io.gridcast.wormhole.api.WormholeCall.Vote;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ final class ReplicaSession {
   private long nextIndex;
 
   private boolean admitted;
+  private boolean hasQueuedFirstPlacement;
   private boolean blocked;
   private long heartbeatDueNanos;
   private long stateBytes;
@@ -124,6 +126,8 @@ final class ReplicaSession {
       syncedIndex = Math.max(syncedIndex, synced.index());
     } else if (call instanceof CheckpointVote vote && vote.checkpoint().index() < nextIndex) {
       reporter.addCheckpoint(vote.checkpoint());
+    } else if (call instanceof WormholeCall.FirstPlacement vote) {
+      reporter.setPlacementVotes(hasQueuedFirstPlacement ? List.of() : List.of(vote));
     } else if (call instanceof Accusation accusation && accusation.slot() != context.host()) {
       if (admitted && shard.slots[accusation.slot()].isRunning(accusation.incarnation())) {
         reporter.addAccusation(accusation, nowNanos);
@@ -259,6 +263,11 @@ final class ReplicaSession {
 
   private void deliverNotices(ShardState shard, ReplicaInstance instance) {
     queueWelcome(shard, instance);
+    if (!hasQueuedFirstPlacement && !context.state().firstPlacement.isEmpty()) {
+      hasQueuedFirstPlacement = true;
+      queuedNotices.addAll(context.state().firstPlacement);
+      reporter.setPlacementVotes(List.of());
+    }
     sendQueuedNotices(shard, instance);
     if (writable && nextIndex <= shard.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
       WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);

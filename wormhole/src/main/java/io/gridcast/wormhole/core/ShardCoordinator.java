@@ -35,6 +35,12 @@ final class ShardCoordinator {
     } else if (command instanceof Command.MemberReport report) {
       ShardState shard = state.getShard(report.shard());
       getTally(shard).onReport(shard, host, report, nowNanos);
+      if (state.firstPlacement.isEmpty() && !report.placementVotes().isEmpty()) {
+        getTally(shard)
+            .findFirstPlacement(shard)
+            .map(Command.SetFirstPlacement::new)
+            .ifPresent(queue::addCommand);
+      }
     } else if (command instanceof Command.Contradiction report) {
       ShardState shard = state.getShard(report.shard());
       getTally(shard).onContradiction(shard, host, report.location(), nowNanos);

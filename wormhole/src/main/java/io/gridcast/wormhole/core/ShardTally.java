@@ -6,6 +6,7 @@ import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall.Accusation;
+import io.gridcast.wormhole.api.WormholeCall.FirstPlacement;
 import io.gridcast.wormhole.core.Command.MemberReport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,6 +64,18 @@ final class ShardTally {
       queuedCheckpointIndex = 0;
     }
     decideCheckpoint(shard);
+  }
+
+  /** Returns the first placement for which a quorum of the members votes. */
+  Optional<FirstPlacement> findFirstPlacement(ShardState shard) {
+    List<FirstPlacement> placementVotes = new ArrayList<>();
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      MemberReport report = getMemberReport(shard, slot);
+      placementVotes.addAll(report == null ? List.of() : report.placementVotes());
+    }
+    return placementVotes.stream()
+        .filter(vote -> Collections.frequency(placementVotes, vote) >= Thresholds.QUORUM)
+        .findFirst();
   }
 
   /** Returns the most frequent reason if a quorum accuses the slot's running incarnation. */

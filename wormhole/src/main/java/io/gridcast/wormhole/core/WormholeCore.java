@@ -208,7 +208,8 @@ public final class WormholeCore {
         state.applyCommand(command);
         if (command instanceof Command.ShardCommand shardCommand) {
           requestPoll(replicas.get(shardCommand.shard()));
-        } else if (command instanceof Command.Barrier barrier && barriers.onCommitted(barrier)) {
+        } else if (command instanceof Command.SetFirstPlacement
+            || (command instanceof Command.Barrier barrier && barriers.onCommitted(barrier))) {
           replicas.values().forEach(WormholeCore.this::requestPoll);
         }
         if (coordinator != null) {

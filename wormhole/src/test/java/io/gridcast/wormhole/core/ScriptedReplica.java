@@ -21,6 +21,7 @@ final class ScriptedReplica {
   final ReplicaLaunch launch;
 
   final List<ViewCertificate> certificates = new ArrayList<>();
+  final List<WormholeCall.FirstPlacement> firstPlacements = new ArrayList<>();
   View view = View.INITIAL;
   long lastIndex;
   long checkpointIndex;
@@ -55,6 +56,8 @@ final class ScriptedReplica {
     if (notice instanceof WormholeNotice.Welcome welcome) {
       joinIndex = welcome.viewIndex();
       lastIndex = welcome.checkpoint().index();
+    } else if (notice instanceof WormholeCall.FirstPlacement first) {
+      firstPlacements.add(first);
     } else if (notice instanceof LogEntry entry) {
       assertThat(entry.index()).isEqualTo(++lastIndex);
       if (entry instanceof LogEntry.ViewCommitted committed) {
