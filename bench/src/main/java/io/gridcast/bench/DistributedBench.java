@@ -1,5 +1,6 @@
 package io.gridcast.bench;
 
+import io.gridcast.bench.disk.HostDisks;
 import io.gridcast.bench.host.HostDriver;
 import io.gridcast.bench.host.HostLogs;
 import io.gridcast.bench.load.LoadGenerator;
@@ -100,6 +101,9 @@ public final class DistributedBench {
       log.accept("running without " + String.join(", ", isolation.getMissingGuards()));
       HostBundle bundle = installBundle(index, data);
       cleanup.addSyncMarker(bundle);
+      HostDisks disks = new HostDisks(workload, data);
+      cleanup.addStep(disks::close);
+      disks.prepareHosts(List.of(bundle), startEpochSeconds, log);
       Host host = Host.open(bundle, HostDriver.createLaunchOptions(workload, log), isolation);
       cleanup.addStep(
           () -> {
@@ -107,7 +111,9 @@ public final class DistributedBench {
             HostLogs.saveLogs(host, directories.output());
           });
       if (!resumed) {
-        host.initialize();
+        if (!workload.hasSeededState()) {
+          host.initialize();
+        }
         FileTrees.writePrivateFile(data.resolve(STARTED_MARKER), "");
         FileTrees.syncPath(directories.dataParent());
       }

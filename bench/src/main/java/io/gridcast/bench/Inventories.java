@@ -135,9 +135,6 @@ final class Inventories {
     refuseKey(workload.hasFault(FaultKind.HOSTILE_HOST::equals), "kind = \"hostile_host\"");
     refuseKey(workload.hasSeparateWormholes(), "separate_wormholes = true");
 
-    refuseKey(workload.disk().isDelayed(), "a delay in [disk]");
-    refuseKey(workload.states().stream().anyMatch(Workload.State::isSeeded), "seeded = true");
-
     refuseKey(workload.network().isImpaired(), "a delay or loss in [network]");
     refuseKey(workload.topology().followerCount() > 0, "followers");
     refuseKey(!workload.traffic().avalanches().isEmpty(), "[[avalanche]]");

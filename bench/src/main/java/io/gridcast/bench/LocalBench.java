@@ -1,5 +1,6 @@
 package io.gridcast.bench;
 
+import io.gridcast.bench.disk.HostDisks;
 import io.gridcast.bench.host.HostDriver;
 import io.gridcast.bench.host.HostLogs;
 import io.gridcast.bench.host.LoadStatus;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -95,6 +97,9 @@ public final class LocalBench {
     for (HostBundle host : deployment.getHostBundles()) {
       cleanup.addSyncMarker(host);
     }
+    HostDisks disks = new HostDisks(workload, data);
+    cleanup.addStep(disks::close);
+    disks.prepareHosts(deployment.getHostBundles(), Instant.now().getEpochSecond(), log);
     Isolation isolation = Isolation.createLocal();
     if (!isolation.getMissingGuards().isEmpty()) {
       log.accept("running without " + String.join(", ", isolation.getMissingGuards()));
@@ -108,7 +113,8 @@ public final class LocalBench {
             HostLogs.saveLogs(host, output);
           }
         });
-    cell.waitUntilReady(Duration.ofSeconds(60 + 5L * groupCount));
+    cell.waitUntilReady(
+        Duration.ofSeconds(60 + 5L * groupCount).plus(HostDisks.getVerificationTimeout(workload)));
     return cell;
   }
 

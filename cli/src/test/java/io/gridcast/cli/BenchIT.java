@@ -1,6 +1,7 @@
 package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -96,6 +97,37 @@ class BenchIT {
       assertThat(dataDirectory).isEmptyDirectory();
       assertThat(syncMarkers).noneMatch(Files::exists);
     }
+  }
+
+  @Test
+  void checksSeededStateOnDelayedDisksAndLeavesNoMount() throws Exception {
+    assumeTrue(FileTrees.isRoot(), "loop devices need root");
+    Files.writeString(
+        workloadFile,
+        """
+        duration_s = 2
+        warmup_s = 0
+        groups = 2
+        shards = 1
+        substations = 5
+        consoles = 1
+        rate_per_s = 40
+        record_fraction = 0.9
+        rebuild_interval_s = 0
+        state = [{mib = 1, record_bytes = 2000, seeded = true}]
+        disk = {read_delay_ms = 3, sync_delay_ms = 1}
+        expect = {max_late = -1, max_late_commands = -1}
+        """);
+    Installation.Outcome outcome = startBench().waitForExit();
+    assertThat(outcome.exitCode()).as(outcome.toString()).isZero();
+    JsonNode report = new ObjectMapper().readTree(outputDirectory.resolve("report.json").toFile());
+    assertThat(report.at("/checked/records_read_back").asLong()).isGreaterThan(1000);
+    assertThat(report.get("disks"))
+        .hasSize(7)
+        .allMatch(disk -> disk.get("read_ms").asDouble() >= 3)
+        .allMatch(disk -> disk.get("sync_ms").asDouble() >= 1);
+    assertThat(dataDirectory).isEmptyDirectory();
+    assertThat(Path.of("/proc/self/mounts")).content().doesNotContain(dataDirectory.toString());
   }
 
   @Test

@@ -26,6 +26,11 @@ public final class HostileReplicaMain implements ReplicaAssembly {
     ReplicaMain.startReplica(arguments, HostileReplicaMain::new);
   }
 
+  /** For a main class that wraps this one. */
+  public static ReplicaAssembly createAssembly(ReplicaProcess process) {
+    return new HostileReplicaMain(process);
+  }
+
   @Override
   public ReplicaHandler createHandler(
       ReplicaSettings settings, ReplicaPorts ports, Applications applications) {

@@ -188,7 +188,7 @@ final class GridModel {
           default -> new Key(Table.RECORD, invocation.substation(), invocation.key());
         };
     return registers.computeIfAbsent(
-        key, unused -> new Register(key.table == Table.RECORD && records.isSeeded() ? 1 : 0));
+        key, unused -> new Register(key.table == Table.RECORD && records.isComputed() ? 1 : 0));
   }
 
   private void applyWrite(Call call) {
@@ -299,7 +299,7 @@ final class GridModel {
     Register register = getRegister(call);
     Call write = register.lastWrite;
     readRecordCount++;
-    if ((write != null || records.isSeeded()) && register.unknownWriteCount == 0) {
+    if ((write != null || records.isComputed()) && register.unknownWriteCount == 0) {
       RecordDigest expected =
           write == null
               ? describePreloadedRecord(call)

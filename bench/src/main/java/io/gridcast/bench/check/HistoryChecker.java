@@ -98,7 +98,7 @@ public final class HistoryChecker {
             history.calls().size(),
             history.deliveries().size() - groupStream.size(),
             model.checkListedPoints(),
-            records.isSeeded()
+            records.isComputed()
                 ? records.recordCount()
                 : appliedCalls.stream()
                     .filter(call -> call.getKind() == Invocation.Kind.RECORD_LOAD)

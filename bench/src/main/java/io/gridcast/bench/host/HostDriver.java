@@ -2,6 +2,8 @@ package io.gridcast.bench.host;
 
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.Tasks;
+import io.gridcast.bench.disk.DiskLatencyProbe;
+import io.gridcast.bench.disk.HostDisks;
 import io.gridcast.bench.result.HostJournal;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.SlowMessage;
@@ -51,13 +53,15 @@ public final class HostDriver {
               GridUpdate.class);
     }
     long traceMicros = SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis());
-    return new LaunchOptions(
-        options.wormholeMainClass(),
-        options.replicaMainClass(),
-        options.extraClassPath(),
-        List.of("-D" + CommitTracer.THRESHOLD_PROPERTY + "=" + traceMicros),
-        false,
-        log);
+    return HostDisks.adaptOptions(
+        new LaunchOptions(
+            options.wormholeMainClass(),
+            options.replicaMainClass(),
+            options.extraClassPath(),
+            List.of("-D" + CommitTracer.THRESHOLD_PROPERTY + "=" + traceMicros),
+            false,
+            log),
+        workload);
   }
 
   /**
@@ -113,6 +117,11 @@ public final class HostDriver {
     sampler.recordFinalState();
     HostLogs.journalSlowCommits(context);
     context.audit().readNewLines();
+    context
+        .journal()
+        .append(
+            DiskLatencyProbe.measureLatency(
+                context.index(), context.getBundle().getStateDirectory()));
     context.journal().append(new HostRecord.End(context.clock().getMicros()));
     context.journal().sync();
   }

@@ -276,7 +276,7 @@ final class GroupDriver {
               .getBytes(StandardCharsets.UTF_8);
       call = new Call(group, invocation, classifyFailure(cause), nowMicros, 0, 0, text);
     }
-    if (!records.isSeeded() || invocation.kind() != Invocation.Kind.RECORD_LOAD) {
+    if (!records.isComputed() || invocation.kind() != Invocation.Kind.RECORD_LOAD) {
       history.append(call);
     }
     pendingCallCount.decrementAndGet();

@@ -6,6 +6,7 @@ import io.gridcast.bench.RunClock;
 import io.gridcast.bench.Tasks;
 import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.bench.check.HistoryChecker;
+import io.gridcast.bench.disk.HostDisks;
 import io.gridcast.bench.history.GroupHistory;
 import io.gridcast.bench.history.HistorySpool;
 import io.gridcast.bench.history.HistoryWriter;
@@ -15,6 +16,7 @@ import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.Json;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
@@ -96,16 +98,18 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Waits until every client is connected to a complete group, then loads the state. */
   public void prepareGroups() throws InterruptedException {
-    if (!Tasks.waitUntil(CONNECT_TIMEOUT, () -> listUnreadyGroups().isEmpty())) {
+    Duration timeout = CONNECT_TIMEOUT.plus(HostDisks.getVerificationTimeout(workload));
+    if (!Tasks.waitUntil(timeout, () -> listUnreadyGroups().isEmpty())) {
       throw new BenchException(
-          "groups "
-              + listUnreadyGroups()
-              + " were not ready in "
-              + CONNECT_TIMEOUT.toSeconds()
-              + " s");
+          "groups " + listUnreadyGroups() + " were not ready in " + timeout.toSeconds() + " s");
     }
     drivers.values().forEach(GroupDriver::subscribeAll);
-    long totalMib = drivers.keySet().stream().mapToLong(workload::getStateBytes).sum() >> 20;
+    long totalMib =
+        drivers.keySet().stream()
+                .filter(group -> !RecordLayout.create(workload, group).isSeeded())
+                .mapToLong(workload::getStateBytes)
+                .sum()
+            >> 20;
     long startNanos = System.nanoTime();
     AtomicLong lastProgressNanos = new AtomicLong(startNanos);
     new StateAccess(workload, List.copyOf(drivers.values()))

@@ -19,7 +19,10 @@ final class PreloadPlan implements Iterator<PlannedMessage> {
 
   PreloadPlan(RecordLayout layout, int minWriterCount) {
     this.layout = layout;
-    waitingSubstations = layout.substations().stream().limit(layout.recordCount()).iterator();
+    waitingSubstations =
+        layout.substations().stream()
+            .limit(layout.isSeeded() ? 0 : layout.recordCount())
+            .iterator();
     // Passes of equal size, so that no substation is left to write alone.
     int passCount = Math.max(1, layout.substations().size() / minWriterCount);
     for (int count = 0; count < layout.substations().size(); count += passCount) {

@@ -3,6 +3,7 @@ package io.gridcast.bench.report;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.gridcast.bench.result.Coverage;
 import io.gridcast.bench.result.GroupSummary.LateMessage;
+import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.LatencyHistogram.Percentiles;
 import io.gridcast.bench.result.Violation;
 import java.util.List;
@@ -47,6 +48,7 @@ public record Report(
     long digestComparisons,
     long viewComparisons,
     Setup setup,
+    List<HostRecord.DiskLatency> disks,
     List<FaultResult> faults,
     List<MachineLoad> machines,
     LatencyTrace trace,

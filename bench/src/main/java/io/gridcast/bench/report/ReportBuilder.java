@@ -199,6 +199,7 @@ public final class ReportBuilder {
         digestComparisonCount,
         viewComparisonCount,
         describeSetup(),
+        results.listRecords(HostRecord.DiskLatency.class),
         faultResults,
         resources.listMachineLoads(),
         LatencyTrace.create(

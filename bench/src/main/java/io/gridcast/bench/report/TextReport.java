@@ -78,6 +78,7 @@ public final class TextReport {
             + report.exclusions().correct()
             + " correct");
     figures.put("cost", describeCost(report));
+    figures.put("disks", formatDisks(report));
     Report.ControlChannel channel = report.controlChannel();
     figures.put(
         "longest stalls",
@@ -133,6 +134,12 @@ public final class TextReport {
             latency.p99(),
             latency.p999(),
             latency.max());
+  }
+
+  private static String formatDisks(Report report) {
+    return report.disks().stream()
+        .map(disk -> String.format(Locale.ROOT, "%.1f/%.1f", disk.readMs(), disk.syncMs()))
+        .collect(Collectors.joining(", ", "", " ms to read/sync"));
   }
 
   private static String formatBatches(Report.Batches batches) {

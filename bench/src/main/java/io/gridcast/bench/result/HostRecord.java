@@ -10,6 +10,7 @@ import java.util.Map;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(HostRecord.Start.class),
+  @JsonSubTypes.Type(HostRecord.DiskLatency.class),
   @JsonSubTypes.Type(HostRecord.Usage.class),
   @JsonSubTypes.Type(HostRecord.ShardControlBytes.class),
   @JsonSubTypes.Type(HostRecord.Allocation.class),
@@ -47,6 +48,9 @@ public sealed interface HostRecord {
       long wormholeSyncMicros,
       double controlBudgetShare)
       implements HostRecord {}
+
+  /** The medians of an uncached read and of a write with a sync, after the load has ended. */
+  record DiskLatency(int host, double readMs, double syncMs) implements HostRecord {}
 
   /** By shard, the control bytes that the host sent for it in the measured time. */
   record ShardControlBytes(Map<Integer, Long> bytes) implements HostRecord {}

@@ -129,6 +129,10 @@ public record Workload(
         .sum();
   }
 
+  public boolean hasSeededState() {
+    return states.stream().anyMatch(State::isSeeded);
+  }
+
   /** Returns the largest state of any group. */
   public long getMaxStateBytes() {
     return IntStream.range(0, topology.groupCount()).mapToLong(this::getStateBytes).max().orElse(0);

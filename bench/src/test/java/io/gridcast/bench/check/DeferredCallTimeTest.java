@@ -28,7 +28,7 @@ class DeferredCallTimeTest {
   private static boolean isAccepted(long callMicros) {
     ViolationLog violations = new ViolationLog();
     GridModel model =
-        new GridModel(new RecordLayout(1, List.of(0), 10, 200, false), violations, true);
+        new GridModel(new RecordLayout(1, List.of(0), 10, 200, false, 0), violations, true);
     model.applyCall(createWrite(1, 950, 990));
     model.applyCall(createWrite(2, callMicros, 1000));
     return violations.listViolations().isEmpty();

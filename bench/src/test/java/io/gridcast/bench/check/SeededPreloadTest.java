@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SeededPreloadTest {
-  private static final RecordLayout RECORDS = new RecordLayout(1, List.of(0), 10, 200, true);
+  private static final RecordLayout RECORDS = new RecordLayout(1, List.of(0), 10, 200, true, 0);
 
   private final ViolationLog violations = new ViolationLog();
   private final GridModel model = new GridModel(RECORDS, violations, false);
@@ -32,7 +32,7 @@ class SeededPreloadTest {
 
   @Test
   void batchesCoverEachRecordOnce() {
-    RecordLayout layout = new RecordLayout(1, List.of(4, 9, 14), 3 * 256 + 2, 200, true);
+    RecordLayout layout = new RecordLayout(1, List.of(4, 9, 14), 3 * 256 + 2, 200, true, 0);
     assertThat(layout.getBatchSize(14, 0)).isEqualTo(256);
     assertThat(layout.getBatchSize(14, 256)).isZero();
     RecordBatch lastBatch = (RecordBatch) layout.createPreloadUpdate(9, 256);

@@ -21,9 +21,9 @@ class PreloadPlanTest {
     assertThat(listMessages(0, true)).isEmpty();
   }
 
-  private static List<String> listMessages(int recordCount, boolean isSeeded) {
+  private static List<String> listMessages(int recordCount, boolean isComputed) {
     List<String> messages = new ArrayList<>();
-    new PreloadPlan(new RecordLayout(1, List.of(4, 9, 14, 19), recordCount, 200, isSeeded), 2)
+    new PreloadPlan(new RecordLayout(1, List.of(4, 9, 14, 19), recordCount, 200, isComputed, 0), 2)
         .forEachRemaining(message -> messages.add(message.substation() + ":" + message.key()));
     return messages;
   }

@@ -1,0 +1,147 @@
+package io.gridcast.bench.disk;
+
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.bench.workload.RecordLayout;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.grid.message.RecordInfo;
+import io.gridcast.protocol.Placement;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.replica.delivery.ShardLogState;
+import io.gridcast.replica.execution.StateKeys;
+import io.gridcast.replica.execution.StateQuota;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.lsm.BulkLoader;
+import io.gridcast.storage.lsm.ShardManifest;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.ImageManifest;
+import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.core.InitialShard;
+import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.process.DataDirectories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Writes the first checkpoint and the cell log of hosts that have never started, as an upgrade
+ * does. Groups of equal size get clones of one template's files: see {@link RecordKeyMapper}.
+ */
+final class StateSeeder {
+  private static final long CHECKPOINT_INDEX = 1;
+  private static final String TEMPLATE_PREFIX = "state-0-";
+
+  private record Shape(int recordCount, int recordBytes) {}
+
+  private record Template(Path directory, Digest root) {}
+
+  private final Workload workload;
+  private final Path templateDirectory;
+  private final Map<Shape, Template> templates = new HashMap<>();
+
+  StateSeeder(Workload workload, Path templateDirectory) {
+    this.workload = workload;
+    this.templateDirectory = templateDirectory;
+  }
+
+  void seedHosts(List<HostBundle> hosts, long epochMicros) throws IOException {
+    for (HostBundle host : hosts) {
+      Digest digest = host.image();
+      Image image =
+          new Image(digest, ImageManifest.read(host.getImageStore().getImageDirectory(digest)));
+      List<InitialShard> shards = new ArrayList<>();
+      for (Placement.Shard shard : host.getShards()) {
+        shards.add(
+            new InitialShard(
+                shard.id(),
+                View.INITIAL,
+                new Checkpoint(CHECKPOINT_INDEX, seedShard(host, shard)),
+                image.manifest().getTargetApplication()));
+      }
+      DataDirectories.initializeDataDirectory(
+          host.getWormholeDataDirectory(),
+          host.getCellId(),
+          host.getSlot(),
+          new Genesis(
+              new HistoryId(epochMicros),
+              epochMicros,
+              InitialShard.encodeCell(epochMicros, shards, image, "")));
+    }
+    FileTrees.deleteTree(templateDirectory);
+    Programs.runProgram("sync", "--file-system", templateDirectory.resolveSibling("."));
+  }
+
+  /** Passes the rows that the preload would leave to {@code rowWriter}, in ascending key order. */
+  static void writeRows(RecordLayout layout, BiConsumer<byte[], byte[]> rowWriter) {
+    long usedBytes = 0;
+    for (int table : List.of(RecordKeyMapper.INDEX_TABLE, RecordKeyMapper.DATA_TABLE)) {
+      for (int ordinal = 0; ordinal < layout.getOwnerCount(); ordinal++) {
+        int substation = layout.substations().get(ordinal);
+        int recordCount = layout.countRecords(substation);
+        for (long number = 0; number < recordCount; number++) {
+          byte[] key =
+              StateKeys.getApplicationKey(
+                  new Encoder(13).putByte(table).putInt(ordinal).putLong(number).toBytes());
+          byte[] value =
+              table == RecordKeyMapper.INDEX_TABLE
+                  ? new RecordInfo(number, 1, layout.recordBytes(), 0).encode()
+                  : layout.createPreloadedData(substation, number);
+          rowWriter.accept(key, value);
+          usedBytes += StateQuota.getRowBytes(key, value);
+        }
+      }
+    }
+    rowWriter.accept(StateKeys.TOTAL_USAGE, new StateQuota.Usage(usedBytes, 0, 0).encode());
+  }
+
+  private Digest seedShard(HostBundle host, Placement.Shard shard) throws IOException {
+    FileTrees.createPrivateDirectory(host.getReplicasDirectory());
+    Path directory = Files.createDirectories(host.getReplicaDirectory(shard.id(), 0));
+    SortedMap<Integer, Digest> roots = new TreeMap<>();
+    for (int group : shard.groups()) {
+      RecordLayout layout = RecordLayout.create(workload, group);
+      if (layout.isSeeded()) {
+        Template template =
+            templates.computeIfAbsent(
+                new Shape(layout.recordCount(), layout.recordBytes()),
+                unused -> writeTemplate(layout));
+        cloneFiles(template, directory, group);
+        roots.put(group, template.root);
+      }
+    }
+    return new ShardManifest(
+            roots, ShardLogState.encodeInitial(host.inventory().recovery().getGroupLimits()))
+        .publishFile(FileSystemDisk.openWritable(directory), LsmOptions.DEFAULT);
+  }
+
+  private Template writeTemplate(RecordLayout layout) {
+    Path directory = templateDirectory.resolve(Integer.toString(templates.size()));
+    try (BulkLoader loader =
+        new BulkLoader(FileSystemDisk.openWritable(directory), 0, LsmOptions.DEFAULT)) {
+      writeRows(layout, loader::addRow);
+      return new Template(directory, loader.finishLoad());
+    }
+  }
+
+  /** A clone is a file of its own, with its own pages in the cache, unlike a hard link. */
+  private static void cloneFiles(Template template, Path directory, int group) throws IOException {
+    Path clones = directory.resolve("clones");
+    Programs.runProgram("cp", "--recursive", "--reflink=always", template.directory, clones);
+    for (Path file : FileTrees.listDirectory(clones)) {
+      String name = String.valueOf(file.getFileName());
+      Files.move(file, directory.resolve(name.replace(TEMPLATE_PREFIX, "state-" + group + "-")));
+    }
+    Files.delete(clones);
+  }
+}
