@@ -1,13 +1,18 @@
 package io.gridcast.bench.load;
 
 import io.gridcast.bench.BenchException;
+import io.gridcast.bench.RunClock;
 import io.gridcast.bench.history.Call;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Seeds;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.GridQuery;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -17,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class StateAccess {
   /** One generator reads back all of its groups' records up to this count, else a seeded sample. */
   private static final int MAX_READ_RECORDS = 49_152;
+
+  /** Each of these reads waits for the disk. */
+  private static final int MAX_READ_SEEDED_RECORDS = 8192;
 
   private static final int MAX_LOAD_ATTEMPTS = 3;
 
@@ -76,6 +84,10 @@ final class StateAccess {
       }
     }
     List<RecordLayout> layouts = listLayouts();
+    if (workload.hasSeededState()) {
+      readSeededRecords(layouts);
+      return;
+    }
     long recordCount = layouts.stream().mapToLong(RecordLayout::recordCount).sum();
     double sampledShare = (double) MAX_READ_RECORDS / Math.max(1, recordCount);
     int maxRecordCount = layouts.stream().mapToInt(RecordLayout::recordCount).max().orElse(0);
@@ -93,6 +105,43 @@ final class StateAccess {
       }
     }
     window.waitUntilEmpty();
+  }
+
+  /** A uniform sample of so many records would contain hardly one that the traffic has written. */
+  private void readSeededRecords(List<RecordLayout> layouts) throws InterruptedException {
+    List<Iterator<PlannedMessage>> samples = new ArrayList<>();
+    for (int index = 0; index < drivers.size(); index++) {
+      samples.add(sampleRecords(drivers.get(index).getGroup(), layouts.get(index)).iterator());
+    }
+    while (firstFailure.get() == null && samples.stream().anyMatch(Iterator::hasNext)) {
+      for (int index = 0; index < drivers.size(); index++) {
+        if (samples.get(index).hasNext()) {
+          submitMessage(drivers.get(index), samples.get(index).next());
+        }
+      }
+    }
+    window.waitUntilEmpty();
+  }
+
+  /** Returns reads of overwritten records, and of evenly spaced ones if those are too few. */
+  private List<PlannedMessage> sampleRecords(int group, RecordLayout layout) {
+    int sampleSize = Math.min(layout.recordCount(), MAX_READ_SEEDED_RECORDS / drivers.size());
+    List<PlannedMessage> reads = new ArrayList<>();
+    TrafficSchedule schedule = new TrafficSchedule(workload, group);
+    while (schedule.getNextMicros() < RunClock.toMicros(workload.durationSeconds())) {
+      PlannedMessage message = schedule.takeMessage();
+      if (message.kind() == Invocation.Kind.RECORD_OVERWRITE) {
+        reads.add(
+            PlannedMessage.createOwn(
+                Invocation.Kind.READ_RECORD, message.substation(), message.key(), 0));
+      }
+    }
+    Collections.shuffle(reads, new Random(workload.seed()));
+    for (long index = 0; reads.size() < sampleSize; index++) {
+      int recordIndex = (int) (index * layout.recordCount() / sampleSize);
+      reads.add(PlannedMessage.createForRecord(Invocation.Kind.READ_RECORD, layout, recordIndex));
+    }
+    return reads.subList(0, sampleSize);
   }
 
   private List<RecordLayout> listLayouts() {
