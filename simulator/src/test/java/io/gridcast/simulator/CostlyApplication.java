@@ -6,6 +6,7 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.replica.execution.ReadPredictor;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -22,8 +23,10 @@ record CostlyApplication(StateMachine checked, BiConsumer<Message, Transaction> 
     if (message.sender().index() < FIRST_SENDER) {
       return checked.applyUpdate(message, transaction);
     }
-    transaction.put(new byte[] {-1, -1}, new byte[0]); // A prediction ends here.
-    costlyUpdate.accept(message, transaction);
+    transaction.put(new byte[] {-1, -1}, new byte[0]);
+    if (!ReadPredictor.isPrediction(transaction)) {
+      costlyUpdate.accept(message, transaction);
+    }
     return new byte[0];
   }
 

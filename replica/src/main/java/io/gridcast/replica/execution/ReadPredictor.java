@@ -13,14 +13,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Predicts the keys that operations will read, by calling the application on an empty state. A call
- * is aborted at its first effect, since later reads would have to see that effect.
+ * Predicts the keys that operations will read, by calling the application on an empty state that
+ * discards all effects.
  */
 public final class ReadPredictor {
-  private static final int MAX_KEYS_PER_OPERATION = 8;
+  /** Covers the largest batch of records, and ends a call that loops on an empty state. */
+  private static final int MAX_ACCESSES_PER_OPERATION = 1024;
 
   /** Ends a call. It has no stack trace, which would cost more than the call. */
   private static final class AbortedCallException extends RuntimeException {
@@ -68,11 +71,14 @@ public final class ReadPredictor {
     } catch (Throwable e) {
       // The real call decides the outcome. The keys that were read so far are still useful.
     }
-    return state.readKeys;
+    return List.copyOf(state.readKeys);
   }
 
   private static final class EmptyState implements Transaction {
-    final List<byte[]> readKeys = new ArrayList<>();
+    /** A set, since a call usually writes a key that it has read. */
+    final Set<byte[]> readKeys = new TreeSet<>(Arrays::compareUnsigned);
+
+    private int accessCount;
 
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -94,36 +100,46 @@ public final class ReadPredictor {
     @Override
     public void put(byte[] key, byte[] value) {
       recordKey(key); // A write reads the size of the value that it replaces.
-      throw new AbortedCallException();
     }
 
     @Override
     public void delete(byte[] key) {
       recordKey(key);
-      throw new AbortedCallException();
+    }
+
+    @Override
+    public void setTimer(byte[] key, long dueMicros) {
+      countAccess();
+    }
+
+    @Override
+    public void cancelTimer(byte[] key) {
+      countAccess();
     }
 
     @Override
     public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
-      throw new AbortedCallException();
+      countAccess();
+      return true;
     }
 
     @Override
     public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
-      throw new AbortedCallException();
+      countAccess();
     }
 
     private void recordKey(byte[] key) {
-      if (readKeys.size() == MAX_KEYS_PER_OPERATION || key.length > MAX_KEY_BYTES) {
+      countAccess();
+      if (key.length > MAX_KEY_BYTES) {
         throw new AbortedCallException();
       }
-      byte[] storeKey = StateKeys.getApplicationKey(key);
-      for (byte[] recordedKey : readKeys) {
-        if (Arrays.equals(recordedKey, storeKey)) {
-          return; // A call usually writes a key that it has read, which would be loaded twice.
-        }
+      readKeys.add(StateKeys.getApplicationKey(key));
+    }
+
+    private void countAccess() {
+      if (++accessCount > MAX_ACCESSES_PER_OPERATION) {
+        throw new AbortedCallException();
       }
-      readKeys.add(storeKey);
     }
   }
 }

@@ -21,6 +21,7 @@ import io.gridcast.protocol.ReplyPart;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Origin;
+import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.execution.verified.Round;
 import java.nio.charset.StandardCharsets;
@@ -50,7 +51,7 @@ class RoundsTest {
             transaction.put(new byte[] {0, (byte) row}, new byte[StateReader.MAX_VALUE_BYTES]);
           }
           transaction.put(payload, payload);
-          callCount++;
+          callCount += ReadPredictor.isPrediction(transaction) ? 0 : 1;
           return payload;
         }
 
