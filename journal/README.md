@@ -26,6 +26,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Spacing a replica's rounds](round-pacing.md)
 - [The path of a shard's round](shared-rounds.md)
 - [The replica's short path](short-path.md)
+- [I/O threads that run only while the ordering thread is busy](io-threads.md)
 
 ### Shards
 
@@ -506,6 +507,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A group that moves back sees replica keys return to its view](bugs/keys-return-after-a-move-back.md)
 - [After a killed `image build --application`, a plain build took that jar](bugs/killed-build-keeps-unpinned-jar.md)
 - [A move that is killed in its pause leaves the group paused](bugs/killed-move-leaves-group-paused.md)
+- [A proposer that stays just within the hedge delay is not demoted](bugs/slow-proposer-is-not-demoted.md)
 - [Lowering `rebuild_interval_s` removes members before their successors are ready](bugs/lower-interval-removes-three-members.md)
 - [Without a cell's first host bundle, `client revoke` could not run](bugs/moved-host-bundle-breaks-fleet.md)
 - [A rotation from an old directory restores a control key](bugs/old-directory-restores-control-key.md)

@@ -133,6 +133,7 @@ public sealed interface ClientFrame extends Encodable {
       List<Operation> operations,
       byte[] signature)
       implements ClientFrame {
+    private static final int TYPE = 6;
     private static final int URGENT_FLAG = 1;
     private static final int PROPOSAL_FLAG = 2;
 
@@ -170,7 +171,9 @@ public sealed interface ClientFrame extends Encodable {
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(6).putByte((urgent ? URGENT_FLAG : 0) | (needsProposal ? PROPOSAL_FLAG : 0));
+      encoder
+          .putByte(TYPE)
+          .putByte((urgent ? URGENT_FLAG : 0) | (needsProposal ? PROPOSAL_FLAG : 0));
       Varint.write(encoder, sequence).putLong(expiryMicros);
       Varint.writeList(encoder, operations);
       encoder.putFixedBytes(signature);
@@ -236,6 +239,13 @@ public sealed interface ClientFrame extends Encodable {
     }
   }
 
+  /** Returns whether {@code frame} is an urgent {@link CompactSubmit}, without decoding it. */
+  static boolean isUrgentRequest(byte[] frame) {
+    return frame.length > 1
+        && frame[0] == CompactSubmit.TYPE
+        && (frame[1] & CompactSubmit.URGENT_FLAG) != 0;
+  }
+
   static ClientFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -254,7 +264,7 @@ public sealed interface ClientFrame extends Encodable {
               decoder.getBoolean() ? StreamFilter.readFrom(decoder) : null);
       case 4 -> new Unsubscribe(decoder.getEnum(StreamId.values()));
       case OpenSession.TYPE -> new OpenSession(decoder.getCounter(), decoder.getCounter());
-      case 6 -> CompactSubmit.readBody(decoder);
+      case CompactSubmit.TYPE -> CompactSubmit.readBody(decoder);
       case 7 ->
           new FetchReply(Varint.readCounter(decoder), decoder.getLong(), decoder.getBoolean());
       case 8 -> new DigestThreshold(decoder.getInt());

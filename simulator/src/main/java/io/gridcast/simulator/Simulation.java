@@ -104,6 +104,7 @@ public final class Simulation {
     if (features.contains(Feature.EXTENDED)) {
       environment.useExtendedVersions();
     }
+    environment.useIoThreads();
     if (!isTimely && seed % 2 == 0) {
       environment.setLsmOptions(
           LsmOptions.TINY); // Its backlog is so small that writes are throttled.

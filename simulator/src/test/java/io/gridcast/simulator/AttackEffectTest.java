@@ -3,8 +3,11 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
+import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.AttackedGroup.FirstProposers;
 import io.gridcast.simulator.check.Invariant;
@@ -13,9 +16,12 @@ import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -92,11 +98,16 @@ class AttackEffectTest {
   void membersThatProposeOutOfTurnGetAlmostNoVotes() {
     List<Integer> lastRanks = List.of(5, 6);
     lastRanks.forEach(scenario::rebuildSlot);
-    long initialBatchCount = countHostileBatches();
+    Set<Digest> hostileDigests = recordProposals(lastRanks);
     shard.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
     shard.measureLatencies(3 * Nanos.SECOND);
 
-    assertThat(countHostileBatches() - initialBatchCount).isZero();
+    assertThat(hostileDigests).isNotEmpty();
+    assertThat(scenario.shard.getLog().getEntries())
+        .noneMatch(
+            entry ->
+                entry instanceof LogEntry.BatchCommitted commit
+                    && hostileDigests.contains(commit.digest()));
     assertThat(shard.countActions(AttackKind.FLOOD)).isGreaterThan(100);
   }
 
@@ -155,15 +166,22 @@ class AttackEffectTest {
     assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
   }
 
-  /** Counts the committed batches except direct ones, compactions and proposals of slots 0 to 4. */
-  private long countHostileBatches() {
-    return shard.countBatches()
-        - scenario.shard.getCompactions().getCommitCount()
-        - scenario.getReplica(0).getCounter(ReplicaCounter.DIRECT_VOTES)
-        - IntStream.range(0, 5)
-            .mapToLong(
-                slot -> scenario.getReplica(slot).getCounter(ReplicaCounter.PROPOSED_BATCHES))
-            .sum();
+  /** Returns a set that gets the digest of each later proposal of the replicas in {@code slots}. */
+  private Set<Digest> recordProposals(List<Integer> slots) {
+    Set<Digest> digests = new HashSet<>();
+    byte proposalType = new PeerFrame.Proposal(new byte[0]).encode()[0];
+    scenario.cell.addFrameObserver(
+        (link, frame) -> {
+          if (slots.stream()
+                  .anyMatch(
+                      slot -> link.getProcess().equals(scenario.getReplica(slot).getProcess()))
+              && frame[0] == proposalType) {
+            digests.add(
+                Digest.compute(
+                    ((PeerFrame.Proposal) Decoder.decode(frame, PeerFrame::readFrom)).batch()));
+          }
+        });
+    return digests;
   }
 
   private long countFetches(int slot) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A burst on disks whose syncs take 12 ms. Times are simulated. */
@@ -61,10 +62,12 @@ class BurstScenarioTest {
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
-      assertThat(getMedian(burst.commandNanos()))
-          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3);
+      assertThat(getMedian(burst.commandNanos())).isLessThan(getMedian(burst.updateNanos()));
       bursts.add(burst);
     }
+    // The median of one burst's 50 commands varies by a tenth with any change of timing.
+    assertThat(getPooledMedian(bursts, AttackedGroup.BurstLatencies::commandNanos))
+        .isLessThan(getPooledMedian(bursts, AttackedGroup.BurstLatencies::updateNanos) * 3 / 5);
     return bursts;
   }
 
@@ -124,6 +127,13 @@ class BurstScenarioTest {
           Operation.Kind.UPDATE, TestMessage.Action.PUT, key, new byte[2048], SendOptions.DEFAULT);
     }
     shard.scenario.waitUntil("outcomes", () -> !client.hasPendingMessages());
+  }
+
+  private static long getPooledMedian(
+      List<AttackedGroup.BurstLatencies> bursts,
+      Function<AttackedGroup.BurstLatencies, long[]> selector) {
+    return getMedian(
+        bursts.stream().map(selector).flatMapToLong(Arrays::stream).sorted().toArray());
   }
 
   private static long getMedian(long[] sortedValues) {

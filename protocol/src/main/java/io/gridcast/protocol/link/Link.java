@@ -17,6 +17,11 @@ public interface Link {
    */
   void send(byte[] frame);
 
+  /** Like {@link #send}, but frames of that method may overtake {@code frame}. */
+  default void sendBulk(byte[] frame) {
+    send(frame);
+  }
+
   /**
    * Sends the first {@code length} bytes of {@code buffer} as a frame. {@code onReleased} runs once
    * the buffer may change, or never if the link closes first. It must not use the link.
@@ -45,6 +50,14 @@ public interface Link {
   /** Returns a count that grows with each arrival of bytes, also within a frame, or else 0. */
   default long getReceivedBytes() {
     return 0;
+  }
+
+  /**
+   * Returns since when the frame that is being delivered may have waited for this process: the poll
+   * before the one that read it, or that poll if the thread slept.
+   */
+  default long getArrivalNanos(long nowNanos) {
+    return nowNanos;
   }
 
   /** Returns how long the handshake of a connection took that this link shares, or else 0. */

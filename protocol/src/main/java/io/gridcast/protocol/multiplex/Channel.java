@@ -43,6 +43,7 @@ final class Channel implements Link {
   private int maxFrameBytes = Limits.MAX_HELLO_BYTES;
   private boolean isAuthorized;
   private boolean hasGenuineHello;
+  private boolean isHelloDeferred;
   private boolean isReading = true;
   private boolean isKnownToPeer;
   private boolean hasOpened;
@@ -102,6 +103,11 @@ final class Channel implements Link {
   @Override
   public long getReceivedBytes() {
     return parent.getLink().getReceivedBytes();
+  }
+
+  @Override
+  public long getArrivalNanos(long nowNanos) {
+    return parent.getLink().getArrivalNanos(nowNanos);
   }
 
   @Override
@@ -166,13 +172,25 @@ final class Channel implements Link {
     return frame;
   }
 
-  boolean hasGenuineHello() {
-    return isAuthorized || hasGenuineHello;
+  /** Stops the whole link, since its next frames are checked against the hello's result. */
+  void deferHello() {
+    isHelloDeferred = true;
+    parent.getLink().setReading(false);
   }
 
-  /** Returns the costs of the input that the listener has not been given. */
-  int getBufferedBytes() {
-    return isClosed ? 0 : receivedBytes - deliveredBytes;
+  void finishHello(long nowNanos) {
+    isHelloDeferred = false;
+    parent.getLink().setReading(true);
+    parent.checkHello(this, nowNanos);
+  }
+
+  boolean isHelloRefused() {
+    return !isHelloDeferred && !isAuthorized && !hasGenuineHello;
+  }
+
+  /** Returns the costs of the input that the listener has not been given, or still holds. */
+  long getBufferedBytes() {
+    return isClosed ? 0 : receivedBytes - deliveredBytes + listener.getBufferedBytes(this);
   }
 
   void addCredit() {

@@ -66,6 +66,22 @@ public final class LinkDemultiplexer implements LinkListener {
     scheduler.serveLinks(nowNanos);
   }
 
+  /**
+   * Lets the listener judge the first frame of {@code link} later. If that is a channel, its
+   * connection delivers nothing until {@link #finishHello}, even if the channel closes.
+   */
+  public static void deferHello(Link link) {
+    if (link instanceof Channel channel) {
+      channel.deferHello();
+    }
+  }
+
+  public static void finishHello(Link link, long nowNanos) {
+    if (link instanceof Channel channel) {
+      channel.finishHello(nowNanos);
+    }
+  }
+
   @Override
   public void onOpen(Link link, long nowNanos) {
     listener.onOpen(link, nowNanos);
@@ -96,7 +112,7 @@ public final class LinkDemultiplexer implements LinkListener {
   @Override
   public long getBufferedBytes(Link link) {
     MultiplexedLink multiplexed = links.get(link);
-    return multiplexed == null ? 0 : multiplexed.countBufferedBytes();
+    return multiplexed == null ? listener.getBufferedBytes(link) : multiplexed.countBufferedBytes();
   }
 
   private final class ChannelAcceptor implements MultiplexedLink.Acceptor {

@@ -138,8 +138,8 @@ public final class MultiplexedLink implements LinkListener {
           channels.remove(channel.id, channel);
         }
       }
-      if (acceptor != null && isNewChannel && !channel.hasGenuineHello()) {
-        acceptor.onChannelRefused(this, nowNanos);
+      if (isNewChannel) {
+        checkHello(channel, nowNanos);
       }
     } catch (MalformedDataException e) {
       failLink(nowNanos);
@@ -177,6 +177,12 @@ public final class MultiplexedLink implements LinkListener {
   void markAuthorized() {
     isAuthorized = true;
     getLink().setMaxFrameBytes(ChannelFrame.HEADER_BYTES + ChannelFrame.FRAGMENT_BYTES);
+  }
+
+  void checkHello(Channel channel, long nowNanos) {
+    if (acceptor != null && channel.isHelloRefused()) {
+      acceptor.onChannelRefused(this, nowNanos);
+    }
   }
 
   void scheduleEvents() {

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,7 @@ final class Acceptor implements ChannelHandler {
   private final ServerSocketChannel server;
   private final TlsContext tls;
   private final TransportLimits limits;
-  private final BiConsumer<TlsChannel, VerificationKey> receiver;
+  private final Function<VerificationKey, TlsNetwork.Receiver> router;
   private final CoreHandle handle;
   private final TokenBucket handshakeBudget;
   private final AdmissionTable<InetAddress, IncomingConnection> table = new AdmissionTable<>();
@@ -52,12 +52,12 @@ final class Acceptor implements ChannelHandler {
       ServerSocketChannel server,
       TlsContext tls,
       TransportLimits limits,
-      BiConsumer<TlsChannel, VerificationKey> receiver) {
+      Function<VerificationKey, TlsNetwork.Receiver> router) {
     this.handshaker = handshaker;
     this.server = server;
     this.tls = tls;
     this.limits = limits;
-    this.receiver = receiver;
+    this.router = router;
     this.handle = handshaker.getLoop().createHandle();
     this.handshakeBudget =
         new TokenBucket(
@@ -211,7 +211,11 @@ final class Acceptor implements ChannelHandler {
           handshake = new Handshake(socket, tls.createEngine(false));
         }
         if (handshake.advance(key, handshaker.getScratch())) {
-          handshaker.handOver(key, handshake.getChannel(), receiver);
+          handshaker.handOver(
+              key,
+              handshake.getChannel(),
+              remoteKey -> router.apply(remoteKey).getLoop(),
+              (channel, remoteKey) -> router.apply(remoteKey).acceptLink(channel, remoteKey));
           unregister();
         }
       } catch (IOException e) {

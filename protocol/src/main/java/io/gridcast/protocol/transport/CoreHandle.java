@@ -37,6 +37,15 @@ public final class CoreHandle extends DeadlineHeap.Timer implements AutoCloseabl
     }
   }
 
+  /** Like {@link #wake}, but another thread's call does not end a pause of the loop. */
+  public void wakeAfterPause() {
+    if (loop.isLoopThread()) {
+      requestPoll();
+    } else {
+      loop.executeAfterPause(this::requestPoll);
+    }
+  }
+
   /** Stops polling the core. */
   @Override
   public void close() {

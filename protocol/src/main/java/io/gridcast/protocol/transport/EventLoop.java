@@ -8,6 +8,8 @@ import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * One thread that serves channels, runs tasks and polls cores. A round costs time in proportion to
  * the channels and cores that have work. A deadline fires less than a millisecond late, never
  * early. An exception from a handler, task or core ends the loop and closes its channels.
+ *
+ * <p>{@link ElasticLoops} makes a loop the guest of another, whose thread and selector then serve
+ * both.
  */
 public final class EventLoop implements Executor, AutoCloseable {
   private static final int MAX_TASKS_PER_ROUND = 1024;
@@ -29,13 +34,19 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private static final int MIN_BUSY_POLLS_PER_SECOND = 800;
 
+  /** A link that no selector holds, since its loop is changing threads. */
+  record Registration(TlsLink link, int ops) {}
+
   private final Selector selector;
-  private final Consumer<SelectionKey> keyDispatcher = EventLoop::dispatchKey;
+  private final Consumer<SelectionKey> keyDispatcher = this::dispatchKey;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<CoreHandle> readyCores = new ArrayDeque<>();
   private final LoopPause pause = new LoopPause();
   private final DeadlineHeap timers = new DeadlineHeap();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final RoundClock clock = new RoundClock();
+  private final List<EventLoop> guests = new ArrayList<>();
+  private volatile @Nullable EventLoop host;
   private @Nullable LinkScheduler linkScheduler;
   private volatile @Nullable Thread thread;
   private volatile boolean closed;
@@ -43,6 +54,9 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Set after a task is added, so that a round without tasks does not touch their queue. */
   private volatile boolean hasTasks;
+
+  /** The same for tasks that do not end a pause. */
+  private volatile boolean hasDeferredTasks;
 
   /** Creates a loop that belongs to the calling thread, which must then call {@link #run}. */
   public EventLoop() {
@@ -56,9 +70,15 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Creates a loop and runs it on a new daemon thread. */
   public static EventLoop start(String threadName) {
+    return start(threadName, Thread.NORM_PRIORITY);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // No result depends on it.
+  static EventLoop start(String threadName, int priority) {
     EventLoop loop = new EventLoop();
     Thread loopThread = new Thread(loop::run, threadName);
     loopThread.setDaemon(true);
+    loopThread.setPriority(priority);
     loop.thread = loopThread;
     loopThread.start();
     return loop;
@@ -99,9 +119,17 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
     tasks.add(task);
     hasTasks = true;
-    if (!isLoopThread() && !pause.tryWake()) {
-      selector.wakeup();
+    EventLoop runner = getRunner();
+    if (!isLoopThread() && !runner.pause.tryWake()) {
+      runner.selector.wakeup();
     }
+  }
+
+  /** Like {@link #execute}, but does not end a pause. The loop must not be a guest. */
+  void executeAfterPause(Runnable task) {
+    tasks.add(task);
+    hasDeferredTasks = true;
+    selector.wakeup();
   }
 
   /** Returns the handle for a new core. Thread-safe. */
@@ -112,7 +140,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   /** Registers a non-blocking channel, which is closed with the loop. Loop thread only. */
   public SelectionKey register(SelectableChannel channel, int interestOps, ChannelHandler handler)
       throws ClosedChannelException {
-    return channel.register(selector, interestOps, handler);
+    return channel.register(getRunner().selector, interestOps, handler);
   }
 
   /**
@@ -176,19 +204,74 @@ public final class EventLoop implements Executor, AutoCloseable {
     return linkScheduler;
   }
 
-  private void runRound() {
+  RoundClock getClock() {
+    return getRunner().clock;
+  }
+
+  /** Makes the calling thread the owner. It must then call {@link #runRound}, unless hosted. */
+  void acquire(@Nullable EventLoop newHost, List<Registration> registrations) {
+    thread = Thread.currentThread();
+    host = newHost;
+    if (newHost != null) {
+      newHost.guests.add(this);
+    }
+    registrations.forEach(registration -> registration.link().registerAgain(registration.ops()));
+  }
+
+  /** Gives up the loop between two rounds, and returns the links for {@link #acquire}. */
+  List<Registration> release() {
+    EventLoop runner = getRunner();
+    List<Registration> registrations = new ArrayList<>();
+    for (SelectionKey key : runner.selector.keys()) {
+      if (key.isValid() && key.attachment() instanceof TlsLink link && equals(link.getLoop())) {
+        registrations.add(new Registration(link, key.interestOps()));
+        key.cancel();
+      }
+    }
+    if (!runner.guests.remove(this)) {
+      selectNow(key -> {}); // Only a selection lets the socket of a cancelled key close.
+    }
+    thread = null;
+    host = null;
+    return registrations;
+  }
+
+  void runRound() {
     serveChannels();
-    if (hasTasks) {
-      runTasks();
-    }
     long nowNanos = BootClock.getNanos();
-    while (timers.getFirstDeadline() <= nowNanos) {
-      ((CoreHandle) timers.removeFirst()).requestPoll();
-    }
+    clock.finishWait(nowNanos);
+    runDueTasks(nowNanos);
+    runGuests();
     if (pollMeter != null && selector.keys().size() >= MIN_BUSY_CHANNELS) {
       pollMeter.addEvents(readyCores.size(), nowNanos);
       pause.setEnd(pollMeter.isBusy(nowNanos) ? nowNanos + NANOS_PER_MILLI : nowNanos);
     }
+    pollCores();
+  }
+
+  private EventLoop getRunner() {
+    EventLoop current = host;
+    return current == null ? this : current;
+  }
+
+  private void runDueTasks(long nowNanos) {
+    if (hasTasks || hasDeferredTasks) {
+      runTasks();
+    }
+    while (timers.getFirstDeadline() <= nowNanos) {
+      ((CoreHandle) timers.removeFirst()).requestPoll();
+    }
+  }
+
+  private void runGuests() {
+    for (int index = 0; index < guests.size(); index++) {
+      EventLoop guest = guests.get(index);
+      guest.runDueTasks(clock.getRoundStartNanos());
+      guest.pollCores();
+    }
+  }
+
+  private void pollCores() {
     for (int count = readyCores.size(); count > 0; count--) {
       readyCores.remove().poll();
       flushLinks();
@@ -198,6 +281,7 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private void runTasks() {
     hasTasks = false;
+    hasDeferredTasks = false;
     for (int count = 0; count < MAX_TASKS_PER_ROUND; count++) {
       Runnable task = tasks.poll();
       if (task == null) {
@@ -208,20 +292,41 @@ public final class EventLoop implements Executor, AutoCloseable {
     hasTasks = true;
   }
 
-  private void flushLinks() {
+  /** Writes the frames of its links, and lets its guests write those that they were handed. */
+  void flushLinks() {
     if (linkScheduler != null) {
       linkScheduler.flush();
+    }
+    runGuests();
+  }
+
+  /** Returns when this loop or a guest has work, apart from that of channels. */
+  private long getDeadlineNanos() {
+    long deadlineNanos =
+        hasTasks || !readyCores.isEmpty() ? Long.MIN_VALUE : timers.getFirstDeadline();
+    for (int index = 0; index < guests.size(); index++) {
+      deadlineNanos = Math.min(deadlineNanos, guests.get(index).getDeadlineNanos());
+    }
+    return deadlineNanos;
+  }
+
+  private void selectNow(Consumer<SelectionKey> dispatcher) {
+    try {
+      selector.selectNow(dispatcher);
+    } catch (IOException e) {
+      throw new UncheckedIOException("select failed: " + e.getMessage(), e);
     }
   }
 
   private void serveChannels() {
     try {
       long nowNanos = BootClock.getNanos();
-      long deadlineNanos = timers.getFirstDeadline();
-      if (deadlineNanos <= nowNanos || hasTasks || !readyCores.isEmpty()) {
-        selector.selectNow(keyDispatcher);
+      long deadlineNanos = getDeadlineNanos();
+      clock.startWait(nowNanos);
+      if (deadlineNanos <= nowNanos) {
+        selectNow(keyDispatcher);
       } else if (pause.isActive(nowNanos)) {
-        pause.awaitEnd(() -> hasTasks);
+        pause.awaitEnd(() -> getDeadlineNanos() == Long.MIN_VALUE);
         serveChannels();
       } else if (deadlineNanos == Long.MAX_VALUE) {
         selector.select(keyDispatcher);
@@ -238,13 +343,17 @@ public final class EventLoop implements Executor, AutoCloseable {
     return (nanos - 1) / NANOS_PER_MILLI + 1;
   }
 
-  private static void dispatchKey(SelectionKey key) {
+  private void dispatchKey(SelectionKey key) {
+    if (clock.isWaiting()) {
+      clock.finishWait(BootClock.getNanos());
+    }
     if (key.isValid()) { // An earlier handler of this round may have closed the channel.
       ((ChannelHandler) key.attachment()).onReady(key);
     }
   }
 
-  private synchronized void releaseResources() {
+  synchronized void releaseResources() {
+    closed = true;
     for (SelectionKey key : selector.keys()) {
       Sockets.closeQuietly(key.channel());
     }

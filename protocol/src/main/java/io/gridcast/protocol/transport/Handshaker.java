@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,10 @@ final class Handshaker {
       Runnable onFailure) {}
 
   private final EventLoop linkLoop;
-  private final EventLoop loop = EventLoop.start("gridcast-handshake");
+
+  /** With a replica's {@code -XX:ThreadPriorityPolicy=1}, HotSpot maps this priority to nice 4. */
+  private final EventLoop loop = EventLoop.start("gridcast-handshake", Thread.MIN_PRIORITY);
+
   private final ScratchBuffers scratch = new ScratchBuffers();
   private final NameResolver resolver = new NameResolver(loop);
   private final Queue<Dial> queuedDials = new ArrayDeque<>();
@@ -105,9 +109,22 @@ final class Handshaker {
   void handOver(
       SelectionKey key, TlsChannel channel, BiConsumer<TlsChannel, VerificationKey> receiver)
       throws IOException {
+    handOver(key, channel, remoteKey -> linkLoop, receiver);
+  }
+
+  /** The same, to the loop that {@code loopSelector} returns for the remote key. */
+  void handOver(
+      SelectionKey key,
+      TlsChannel channel,
+      Function<VerificationKey, EventLoop> loopSelector,
+      BiConsumer<TlsChannel, VerificationKey> receiver)
+      throws IOException {
     VerificationKey remoteKey = TlsContext.getPeerKey(channel.getEngine().getSession());
     key.cancel();
-    transferSocket(channel.getSocket(), linkLoop, () -> receiver.accept(channel, remoteKey));
+    transferSocket(
+        channel.getSocket(),
+        loopSelector.apply(remoteKey),
+        () -> receiver.accept(channel, remoteKey));
   }
 
   void reportFailure(Dial dial) {

@@ -15,9 +15,11 @@ final class InputBacklog {
   static final long CHECK_INTERVAL_BYTES = 16 << 20;
 
   private final Collection<TlsLink> links;
+  private final long maxBytes;
   private long uncheckedBytes;
 
-  InputBacklog(Collection<TlsLink> links) {
+  InputBacklog(Collection<TlsLink> links, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.links = links;
   }
 
@@ -30,8 +32,8 @@ final class InputBacklog {
     if (uncheckedBytes >= CHECK_INTERVAL_BYTES) {
       uncheckedBytes = 0;
       long bufferedBytes = links.stream().mapToLong(TlsLink::getBufferedBytes).sum();
-      if (bufferedBytes > MAX_BYTES) {
-        failLinksOfLargestKeys(bufferedBytes - MAX_BYTES);
+      if (bufferedBytes > maxBytes) {
+        failLinksOfLargestKeys(bufferedBytes - maxBytes);
       }
     }
   }

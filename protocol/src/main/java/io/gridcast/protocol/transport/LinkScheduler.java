@@ -18,13 +18,10 @@ final class LinkScheduler {
   private final ArrayDeque<TlsLink> pendingReads = new ArrayDeque<>();
   private final ArrayDeque<TlsLink> pendingFlushes = new ArrayDeque<>();
   private final CoreHandle readHandle;
-  private final Handshaker handshaker;
   private final List<Handshaker> dialers = new ArrayList<>();
 
   LinkScheduler(EventLoop loop) {
     this.loop = loop;
-    this.handshaker = new Handshaker(loop);
-    dialers.add(handshaker);
     this.readHandle = loop.createHandle();
     readHandle.start(this::continueReads);
   }
@@ -37,12 +34,17 @@ final class LinkScheduler {
     return scratch;
   }
 
-  Handshaker getHandshaker() {
-    return handshaker;
+  /** Starts the first handshake thread if necessary. Thread-safe. */
+  synchronized Handshaker getHandshaker() {
+    if (dialers.isEmpty()) {
+      dialers.add(new Handshaker(loop));
+    }
+    return dialers.get(0);
   }
 
   /** Returns the thread with the fewest dials, or a new one if all have a backlog. */
-  Handshaker selectDialer() {
+  synchronized Handshaker selectDialer() {
+    getHandshaker();
     Handshaker dialer = Collections.min(dialers, Comparator.comparingInt(Handshaker::getDialCount));
     if (dialer.getDialCount() >= DIALS_PER_THREAD && dialers.size() < MAX_DIALERS) {
       dialer = new Handshaker(loop);
@@ -67,7 +69,7 @@ final class LinkScheduler {
     }
   }
 
-  void close() {
+  synchronized void close() {
     dialers.forEach(Handshaker::close);
   }
 

@@ -108,6 +108,11 @@ final class TlsLink implements Link, ChannelHandler {
   }
 
   @Override
+  public long getArrivalNanos(long nowNanos) {
+    return getLoop().getClock().getArrivalNanos();
+  }
+
+  @Override
   public void useSparseHeartbeats() {
     heartbeatIntervalCount = SPARSE_HEARTBEAT_FACTOR;
   }
@@ -157,6 +162,21 @@ final class TlsLink implements Link, ChannelHandler {
     scheduleRead(); // Frames may have arrived with the end of the handshake.
     network.requestPoll();
     listener.onOpen(this, BootClock.getNanos());
+  }
+
+  EventLoop getLoop() {
+    return scheduler.getLoop();
+  }
+
+  /** Replaces the cancelled key, after the loop has changed its selector. */
+  void registerAgain(int interestOps) {
+    Connection old = getConnection();
+    try {
+      SelectionKey key = getLoop().register(old.channel().getSocket(), interestOps, this);
+      connection = new Connection(old.channel(), key, old.remoteKey());
+    } catch (IOException e) {
+      fail();
+    }
   }
 
   /** Closes the link and tells its listener. Never called from inside a call of the listener's. */

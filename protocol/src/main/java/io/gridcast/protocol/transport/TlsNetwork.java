@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,17 @@ public final class TlsNetwork implements Network, AutoCloseable {
   /** Checking is spread over rounds, so that a burst of heartbeats does not delay frames. */
   private static final int MAX_CHECKS_PER_ROUND = 16;
 
+  /** The network that serves an accepted link, and that link's listener. */
+  public record Receiver(TlsNetwork network, LinkListener listener) {
+    EventLoop getLoop() {
+      return network.scheduler.getLoop();
+    }
+
+    void acceptLink(TlsChannel channel, VerificationKey remoteKey) {
+      network.acceptLink(channel, remoteKey, listener);
+    }
+  }
+
   private final CoreHandle core;
   private final TlsContext tls;
 
@@ -44,7 +56,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final CoreHandle monitor;
   private final List<Acceptor> acceptors = new CopyOnWriteArrayList<>();
   private final Set<TlsLink> links = new LinkedHashSet<>();
-  private final InputBacklog inputBacklog = new InputBacklog(links);
+  private final InputBacklog inputBacklog;
+  private final int maxUnauthorizedCount;
   private final Queue<TlsLink> uncheckedLinks = new ArrayDeque<>();
 
   /** Accepted links that await authorization, oldest first, with their deadlines. */
@@ -65,6 +78,17 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   public TlsNetwork(
       CoreHandle core, TlsContext tls, List<InetSocketAddress> addresses, TransportLimits limits) {
+    this(core, tls, addresses, limits, 1);
+  }
+
+  private TlsNetwork(
+      CoreHandle core,
+      TlsContext tls,
+      List<InetSocketAddress> addresses,
+      TransportLimits limits,
+      int partCount) {
+    this.inputBacklog = new InputBacklog(links, InputBacklog.MAX_BYTES / partCount);
+    this.maxUnauthorizedCount = limits.maxUnauthenticated() / partCount;
     this.core = core;
     this.tls = tls;
     this.addresses = List.copyOf(addresses);
@@ -74,6 +98,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
     monitor.start(new LinkMonitor());
   }
 
+  /** Returns one of {@code partCount} networks that divide this one's accepted links and limits. */
+  public TlsNetwork createPart(CoreHandle partCore, int partCount) {
+    return new TlsNetwork(partCore, tls, List.of(), limits, partCount);
+  }
+
   /**
    * Accepts links for {@code listener} on every local address of the host. Resolving it may block.
    *
@@ -81,6 +110,13 @@ public final class TlsNetwork implements Network, AutoCloseable {
    */
   public InetSocketAddress listen(InetSocketAddress address, LinkListener listener)
       throws IOException {
+    Receiver receiver = new Receiver(this, listener);
+    return listenAndRoute(address, remoteKey -> receiver);
+  }
+
+  /** The same, but {@code router} chooses each link's receiver, on any thread. */
+  public InetSocketAddress listenAndRoute(
+      InetSocketAddress address, Function<VerificationKey, Receiver> router) throws IOException {
     List<ServerSocketChannel> servers = new ArrayList<>();
     try {
       int port = address.getPort();
@@ -110,18 +146,13 @@ public final class TlsNetwork implements Network, AutoCloseable {
       // Otherwise all hosts on loopback dial from one address.
       sourceAddress = boundAddress.getAddress();
     }
-    servers.forEach(server -> startAcceptor(server, listener));
+    servers.forEach(server -> startAcceptor(server, router));
     return boundAddress;
   }
 
-  private void startAcceptor(ServerSocketChannel server, LinkListener listener) {
-    Acceptor acceptor =
-        new Acceptor(
-            scheduler.getHandshaker(),
-            server,
-            tls,
-            limits,
-            (channel, key) -> acceptLink(channel, key, listener));
+  private void startAcceptor(
+      ServerSocketChannel server, Function<VerificationKey, Receiver> router) {
+    Acceptor acceptor = new Acceptor(scheduler.getHandshaker(), server, tls, limits, router);
     acceptors.add(acceptor);
     acceptor.start();
   }
@@ -171,7 +202,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   @Override
   public void flush() {
-    scheduler.flush();
+    scheduler.getLoop().flushLinks();
   }
 
   /** Returns the bytes of TLS records that links have written, handshakes excluded. */
@@ -222,7 +253,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return;
     }
     // The handshake rate is limited, so under a lasting flood the oldest has had seconds.
-    if (helloDeadlines.size() >= limits.maxUnauthenticated()) {
+    if (helloDeadlines.size() >= maxUnauthorizedCount) {
       helloDeadlines.keySet().iterator().next().fail();
     }
     TlsLink link = new TlsLink(this, scheduler, listener);

@@ -2,7 +2,6 @@ package io.gridcast.replica.process;
 
 import com.sun.management.ThreadMXBean;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -13,15 +12,15 @@ import java.util.concurrent.TimeUnit;
 final class ProcessCounters {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final TlsNetwork network;
+  private final IoThreads ioThreads;
   private final DataFileWatcher fileWatcher;
   private final WormholePort wormhole;
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final long[] reportedValues = new long[ReplicaCounter.values().length];
   private long nextReportNanos = Long.MIN_VALUE;
 
-  ProcessCounters(TlsNetwork network, DataFileWatcher fileWatcher, WormholePort wormhole) {
-    this.network = network;
+  ProcessCounters(IoThreads ioThreads, DataFileWatcher fileWatcher, WormholePort wormhole) {
+    this.ioThreads = ioThreads;
     this.fileWatcher = fileWatcher;
     this.wormhole = wormhole;
   }
@@ -31,7 +30,7 @@ final class ProcessCounters {
     reportValue(ReplicaCounter.DATA_FILE_STATE, fileWatcher.getState().ordinal());
     if (nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + INTERVAL_NANOS;
-      reportValue(ReplicaCounter.SENT_BYTES, network.getSentBytes());
+      reportValue(ReplicaCounter.SENT_BYTES, ioThreads.getSentBytes());
       reportValue(ReplicaCounter.ALLOCATED_BYTES, threads.getCurrentThreadAllocatedBytes());
     }
   }

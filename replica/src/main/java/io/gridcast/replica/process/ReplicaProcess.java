@@ -5,7 +5,6 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.protocol.multiplex.LinkDemultiplexer;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
@@ -15,6 +14,7 @@ import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.batchlog.WriteQueue;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.io.IoBridge;
 import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.replica.rounds.RoundDriver;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a replica on real sockets, files and threads. The thread that creates it does
- * the ordering. State transfer has its own threads.
+ * the ordering. Accepted links and state transfer have their own threads.
  */
 public final class ReplicaProcess {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -105,10 +105,12 @@ public final class ReplicaProcess {
     StateRuntime state = startStateRuntime(assembly, addresses, disk, predecessorDisk);
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
+    IoBridge bridge = new IoBridge(BootClock::getNanos);
+    IoThreads ioThreads = new IoThreads(orderingHandle, network, bridge);
     ReplicaPorts ports =
         new ReplicaPorts(
             identity.getKey(),
-            network,
+            bridge.wrapNetwork(network),
             wormhole,
             new SegmentedBatchLog(disk, predecessorDisk, writeQueue),
             state.getStore(),
@@ -125,14 +127,13 @@ public final class ReplicaProcess {
         TracingHandler.createHandler(
             assembly, config.createSettings(launch.slot()), ports, applications);
     handler = core;
-    LinkDemultiplexer demultiplexer = new LinkDemultiplexer(core, network, orderingHandle::wake);
     for (InetSocketAddress address : config.listListenAddresses(launch.slot(), launch.endpoint())) {
-      network.listen(address, demultiplexer);
+      ioThreads.listenAt(address);
     }
-    ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
+    ProcessCounters counters = new ProcessCounters(ioThreads, fileWatcher, wormhole);
     orderingHandle.start(
         nowNanos -> {
-          long deadlineNanos = core.poll(nowNanos);
+          long deadlineNanos = bridge.pollHandler(core);
           long pauseEndNanos =
               roundSchedule.finishRound(
                   !writeQueue.isEmpty() || wormhole.getQueuedCallCount() > 0, nowNanos);
@@ -140,7 +141,8 @@ public final class ReplicaProcess {
           orderingLoop.pauseUntil(workers.isExecuting() ? nowNanos : pauseEndNanos);
           runPeriodicTasks(counters, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
-          demultiplexer.serveLinks(nowNanos);
+          bridge.publishCommands();
+          ioThreads.balanceThreads(nowNanos);
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
     // The wormhole kills a replica whose socket closes, so the failure is printed first.

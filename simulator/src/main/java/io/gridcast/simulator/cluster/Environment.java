@@ -42,6 +42,7 @@ public final class Environment implements AutoCloseable {
   private boolean hasVerifiedVersions;
   private boolean hasExtendedVersions;
   private boolean hasPreemptiveTransfers;
+  private boolean hasIoThreads;
   private @Nullable SharedPlacement sharedPlacement;
   private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
@@ -149,6 +150,15 @@ public final class Environment implements AutoCloseable {
   /** Lets each transfer thread run as soon as it is woken, within the ordering thread's poll. */
   public void usePreemptiveTransfers() {
     hasPreemptiveTransfers = true;
+  }
+
+  /** Gives about half of the later incarnations the I/O threads of a busy replica. */
+  public void useIoThreads() {
+    hasIoThreads = true;
+  }
+
+  boolean hasIoThreads() {
+    return hasIoThreads;
   }
 
   boolean hasPreemptiveTransfers() {

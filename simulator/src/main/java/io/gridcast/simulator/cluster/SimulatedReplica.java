@@ -45,6 +45,7 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One incarnation: the production cores on an ordering, a transfer and a worker thread. */
+/** One incarnation: the production cores on ordering, I/O, transfer and worker threads. */
 public final class SimulatedReplica {
   static final int SEGMENT_BYTES = 8192;
   private static final long MIN_START_NANOS = 20 * Nanos.MILLISECOND;
@@ -73,6 +74,7 @@ public final class SimulatedReplica {
   private final SimulatedProcess orderingThread;
   private final SimulatedProcess transferThread;
   private final SimulatedProcess workerThread;
+  private final SimulatedIoThreads ioThreads;
   private final Map<Integer, ObservedStateMachine> stateMachines = new TreeMap<>();
   private final Map<Integer, SimulatedProcess> applicationWorkers = new TreeMap<>();
   private final List<SimulatedProcess> sharedWorkerProcesses = new ArrayList<>();
@@ -107,6 +109,9 @@ public final class SimulatedReplica {
     orderingThread = createThread(name);
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");
+    ioThreads =
+        new SimulatedIoThreads(
+            orderingThread, signer.getKey(), environment.hasIoThreads(), this::createThread);
   }
 
   private void addStateMachine(SimulatedGroup group) {
@@ -368,7 +373,8 @@ public final class SimulatedReplica {
     ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
-            environment.getLinks().createNetwork(orderingThread, getKey(), shard::getAddress),
+            ioThreads.createCores(
+                environment.getLinks().createNetwork(orderingThread, getKey(), shard::getAddress)),
             call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
             shard.getCompactions().observeBatchLog(batchLog),
             Objects.requireNonNull(stateService).getStore(),
@@ -380,17 +386,13 @@ public final class SimulatedReplica {
             createHostPort());
     handler =
         wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
-    environment
-        .getLinks()
-        .listenAt(
-            shard.getAddress(addressIndex),
-            new LinkNetwork.Endpoint(orderingThread, getKey(), handler));
+    environment.getLinks().listenAndRoute(shard.getAddress(addressIndex), ioThreads::getEndpoint);
     environment
         .getLinks()
         .listenAt(
             shard.getTransferAddress(addressIndex),
             new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
-    orderingThread.setPoller(handler::poll);
+    orderingThread.setPoller(nowNanos -> ioThreads.pollHandler(Objects.requireNonNull(handler)));
     transferThread.setPoller(transfer::poll);
   }
 
@@ -527,9 +529,12 @@ public final class SimulatedReplica {
   }
 
   private List<SimulatedProcess> getThreads() {
-    return Stream.concat(
-            Stream.of(orderingThread, transferThread, workerThread),
-            Stream.concat(applicationWorkers.values().stream(), sharedWorkerProcesses.stream()))
+    return Stream.of(
+            List.of(orderingThread, transferThread, workerThread),
+            ioThreads.getThreads(),
+            applicationWorkers.values(),
+            sharedWorkerProcesses)
+        .flatMap(Collection::stream)
         .toList();
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The ordinary network: ordered, authenticated links that may be delayed, stalled or reset. */
@@ -20,7 +21,7 @@ public final class LinkNetwork {
   private final Scheduler scheduler;
   private final NetworkConditions conditions;
   private final int socketBufferBytes;
-  private final Map<Address, Endpoint> listeners = new HashMap<>();
+  private final Map<Address, Function<VerificationKey, Endpoint>> listeners = new HashMap<>();
   private final Set<SimulatedLink> openLinks = new LinkedHashSet<>();
   private final Map<Machine, AccessLink> accessLinks = new HashMap<>();
   private Observer observer = (link, frame) -> {};
@@ -28,8 +29,18 @@ public final class LinkNetwork {
   /** A listening socket. */
   public record Address(Machine machine, int port) {}
 
-  /** The owner of one end of a link, and the key that it proves. */
-  public record Endpoint(SimulatedProcess process, VerificationKey key, LinkListener listener) {}
+  /**
+   * The owner of one end of a link, its thread that serves the link, and the key that it proves.
+   */
+  public record Endpoint(
+      SimulatedProcess process,
+      SimulatedProcess thread,
+      VerificationKey key,
+      LinkListener listener) {
+    public Endpoint(SimulatedProcess process, VerificationKey key, LinkListener listener) {
+      this(process, process, key, listener);
+    }
+  }
 
   /** Sees every frame when it is queued. */
   public interface Observer {
@@ -58,7 +69,12 @@ public final class LinkNetwork {
 
   /** Accepts links at {@code address} for as long as the process lives, or until it is replaced. */
   public void listenAt(Address address, Endpoint endpoint) {
-    listeners.put(address, endpoint);
+    listenAndRoute(address, remoteKey -> endpoint);
+  }
+
+  /** The same, with an endpoint that depends on the dialer's key. */
+  public void listenAndRoute(Address address, Function<VerificationKey, Endpoint> router) {
+    listeners.put(address, router);
   }
 
   /** Returns the network as {@code process} sees it. It closes its links when the process exits. */
@@ -135,7 +151,8 @@ public final class LinkNetwork {
 
   private void deliverSyn(SimulatedLink link, Address address) {
     Machine source = link.getProcess().getMachine();
-    Endpoint acceptor = listeners.get(address);
+    Endpoint acceptor =
+        listeners.containsKey(address) ? listeners.get(address).apply(link.getLocalKey()) : null;
     if (link.isClosed()) {
       return;
     }

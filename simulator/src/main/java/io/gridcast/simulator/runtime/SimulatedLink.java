@@ -192,14 +192,14 @@ public final class SimulatedLink implements Link {
 
   private void transmitFrame(byte[] frame) {
     network.getObserver().onSend(this, frame);
-    getProcess().chargeCpu(CpuCost.FRAME_SENT, frame.length);
+    owner.thread().chargeCpu(CpuCost.FRAME_SENT, frame.length);
     enqueueSegment(frame);
   }
 
   private void enqueueSegment(byte[] frame) {
     AccessLink.Arrival arrival =
         passAccessLink(
-            frame == OPEN ? HANDSHAKE_BYTES : frame.length, getProcess().getSimulatedNanos());
+            frame == OPEN ? HANDSHAKE_BYTES : frame.length, owner.thread().getSimulatedNanos());
     long delayNanos =
         network
             .getConditions()
@@ -252,13 +252,13 @@ public final class SimulatedLink implements Link {
   private void queueRead() {
     if (isReading && !isReadQueued && !received.isEmpty()) {
       isReadQueued = true;
-      getProcess().submitEvent(this::readFrames);
+      owner.thread().submitEvent(this::readFrames);
     }
   }
 
   private void readFrames() {
     for (int count = 0; count < FRAMES_PER_ROUND && isReading && !received.isEmpty(); count++) {
-      dispatchFrame(received.remove(), getProcess().getMonotonicNanos());
+      dispatchFrame(received.remove(), owner.thread().getMonotonicNanos());
     }
     isReadQueued = false;
     queueRead();
@@ -278,10 +278,10 @@ public final class SimulatedLink implements Link {
       owner.listener().onClose(this, nowNanos);
     } else {
       if (getPeer().getQueuedBytes() > 0) {
-        getRemoteProcess().requestPoll(); // Its socket has become writable.
+        getPeer().owner.thread().requestPoll(); // Its socket has become writable.
       }
       getPeer().unreadBytes -= frame.length;
-      getProcess().chargeCpu(CpuCost.FRAME_RECEIVED, frame.length);
+      owner.thread().chargeCpu(CpuCost.FRAME_RECEIVED, frame.length);
       owner.listener().onFrame(this, frame, nowNanos);
     }
   }
