@@ -71,6 +71,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Running replicas on the LSM store](lsm-switch.md)
 - [Tuning the store in a cell](store-tuning.md)
 - [One flush for all replicas of a host](shared-flush.md)
+- [A host refuses to start unless its syncs are durable](durable-syncs.md)
 - [Torn blocks, failed syncs, deleted files and full disks](disk-faults.md)
 - [Leads on disks and outages](disk-and-outage-leads.md)
 

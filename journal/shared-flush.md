@@ -95,4 +95,4 @@ ext4 sends no flush for a file whose last change is 2^31 journal commits old, so
 again at its start and every hour.
 
 If one fails, the host prints `each replica syncs for itself` with the reason. So does, silently, a replica whose directory
-is on another device. That is equally safe, and costs more CPU.
+is on another device. That costs more CPU, and is safe if [syncs are durable](durable-syncs.md) at all.

@@ -269,7 +269,7 @@ class GrowthIT {
 
   private void runInit() throws Exception {
     IsolationSpec isolation =
-        new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096);
+        new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096, true);
     Inventory inventory =
         new Inventory(
             GROUP_COUNT,

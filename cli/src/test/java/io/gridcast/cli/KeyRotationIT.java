@@ -289,7 +289,8 @@ class KeyRotationIT {
     return Files.writeString(
         scratch.resolve("inventory.toml"),
         InventoryFile.format(inventory.withClients(substationCount, 0, 1))
-            .replace(IsolationSpec.DEFAULT.controlNamespace(), namespace));
+            .replace(IsolationSpec.DEFAULT.controlNamespace(), namespace)
+            .replace("[isolation]", "[isolation]\nassume_durable_syncs = true"));
   }
 
   /** Starts an empty cell. */

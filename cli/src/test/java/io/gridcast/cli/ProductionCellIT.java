@@ -65,7 +65,7 @@ class ProductionCellIT {
             1,
             1,
             new RecoverySpec(0, 0, 32, 600, 10_000, 4, reimageCommand, List.of()),
-            new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096),
+            new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096, true),
             local.hosts());
     Path file =
         Files.writeString(scratch.resolve("inventory.toml"), InventoryFile.format(inventory));
@@ -89,6 +89,26 @@ class ProductionCellIT {
     Outcome outcome = gridcast.runCommand("start", "--dir", getMachine(0));
     assertThat(outcome.exitCode()).isEqualTo(2);
     assertThat(outcome.errors()).hasLineCount(1).contains("refusing to start without", namespace);
+  }
+
+  @Test
+  void refusesToStartOnDiskWhoseSyncsAreNotDurable() throws Exception {
+    createControlNamespace();
+    Path inventory = getMachine(0).resolve("inventory.toml");
+    Files.writeString(
+        inventory, Files.readString(inventory).replace("syncs = true", "syncs = false"));
+    Path memoryDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "gridcast");
+    try {
+      Path state = Files.createDirectories(getMachine(0).resolve("state"));
+      Files.createSymbolicLink(state.resolve("wormhole"), memoryDirectory);
+      Outcome outcome = gridcast.runCommand("start", "--dir", getMachine(0));
+      assertThat(outcome.exitCode()).isEqualTo(2);
+      assertThat(outcome.errors()).contains("type=tmpfs", "assume_durable_syncs");
+    } finally {
+      FileTrees.deleteTree(memoryDirectory);
+    }
+    assertThat(gridcast.runCommand("status", "--dir", getMachine(1)).output())
+        .contains("assume_durable_syncs");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.gridcast.cli.DeploymentOption;
 import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
 import io.gridcast.host.LaunchOptions;
+import io.gridcast.host.SyncDurability;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.upgrade.Upgrade;
@@ -32,6 +33,7 @@ public final class StartCommand extends OperatorCommand {
     try (Isolation isolation = Isolation.createRequired(bundle.inventory().isolation());
         Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {
       Foreground.closeOnExit(host);
+      SyncDurability.checkHost(bundle);
       Foreground.exitOnJdkRemoval(this::printNote);
       if (!Host.hasCellLog(bundle)) {
         printNote(

@@ -78,6 +78,12 @@ public record DeploymentStatus(
     return hosts.stream().anyMatch(host -> host.hasGroupData(shard, group));
   }
 
+  /** Returns whether the inventory of a host waives the check of its disks' syncs. */
+  public boolean assumesDurableSyncs() {
+    return hosts.stream()
+        .anyMatch(host -> host.bundle().inventory().isolation().assumesDurableSyncs());
+  }
+
   public Health getHealth() {
     return groups.stream().map(GroupReport::getHealth).reduce(getHostHealth(), Health::getWorse);
   }

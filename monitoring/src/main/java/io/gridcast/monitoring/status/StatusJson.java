@@ -29,6 +29,7 @@ public final class StatusJson {
     root.put("rebuild_deadline_s", cell == null ? null : cell.rebuildDeadlineMillis() / 1e3);
     boolean bounded = cell != null && cell.exposureBoundMillis() != 0;
     root.put("exposure_bound_s", cell != null && bounded ? cell.exposureBoundMillis() / 1e3 : null);
+    root.put("assume_durable_syncs", status.assumesDurableSyncs());
     ArrayNode alarms = root.putArray("alarms");
     for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {
       if (alarm.groups().isEmpty()) {

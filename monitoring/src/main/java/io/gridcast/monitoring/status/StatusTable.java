@@ -38,6 +38,10 @@ public final class StatusTable {
         .cells()
         .forEach(
             (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
+    if (status.assumesDurableSyncs()) {
+      lines.add(
+          "The inventory has assume_durable_syncs, so no host checks that its disks are flushed.");
+    }
     List<DeploymentStatus.CellAlarm> alarms = status.getAlarms();
     for (DeploymentStatus.CellAlarm alarm : alarms.stream().limit(MAX_ALARM_LINES).toList()) {
       AlarmAdvice advice = AlarmAdvice.getAdvice(alarm.alarm().type());

@@ -81,6 +81,9 @@ public final class InventoryFile {
                 inventory.isolation().controlNamespace(),
                 inventory.isolation().firstUserId(),
                 inventory.isolation().replicaMemoryMib()));
+    if (inventory.isolation().assumesDurableSyncs()) {
+      text.append("assume_durable_syncs = true\n");
+    }
     for (HostSpec host : inventory.hosts()) {
       text.append(
           """
@@ -217,7 +220,8 @@ public final class InventoryFile {
     return new IsolationSpec(
         parseName(section, "control_namespace", defaults.controlNamespace()),
         section.getInt("first_user_id", 1000, 2_000_000_000, defaults.firstUserId()),
-        section.getInt("replica_memory_mib", 1024, 1 << 20, defaults.replicaMemoryMib()));
+        section.getInt("replica_memory_mib", 1024, 1 << 20, defaults.replicaMemoryMib()),
+        section.getBoolean("assume_durable_syncs", false));
   }
 
   private static void validateCells(Inventory inventory, TomlSection root) {

@@ -6,8 +6,14 @@ package io.gridcast.provisioning.config;
  * @param controlNamespace the name, under /run/netns, of the control channel's network namespace
  * @param firstUserId the start of the unused user IDs from which each replica gets its own
  * @param replicaMemoryMib the limit on a replica process's private writable memory
+ * @param assumesDurableSyncs the operator's statement that a host need not check its disks' syncs
  */
-public record IsolationSpec(String controlNamespace, int firstUserId, int replicaMemoryMib) {
+public record IsolationSpec(
+    String controlNamespace, int firstUserId, int replicaMemoryMib, boolean assumesDurableSyncs) {
   public static final IsolationSpec DEFAULT =
       new IsolationSpec("gridcast-control", 1_900_000_000, 4096);
+
+  public IsolationSpec(String controlNamespace, int firstUserId, int replicaMemoryMib) {
+    this(controlNamespace, firstUserId, replicaMemoryMib, false);
+  }
 }

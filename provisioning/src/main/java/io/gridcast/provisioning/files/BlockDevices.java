@@ -10,14 +10,17 @@ public final class BlockDevices {
 
   /** Returns MAJOR:MINOR of the disk that holds {@code directory}. Partitions have no limits. */
   public static String findDevice(Path directory) throws IOException {
-    long number = (Long) Files.getAttribute(directory, "unix:dev");
-    long major = (number >> 8) & 0xfff;
-    long minor = (number & 0xff) | ((number >> 12) & 0xfff00);
-    Path device = Path.of("/sys/dev/block", major + ":" + minor);
+    Path device = Path.of("/sys/dev/block", getDeviceNumber(directory));
     if (!Files.exists(device)) {
       throw new IOException("directory=" + directory + " is not on a block device");
     }
     boolean isPartition = Files.exists(device.resolve("partition"));
     return Files.readString(device.resolve(isPartition ? "../dev" : "dev")).strip();
+  }
+
+  /** Returns MAJOR:MINOR of the file system that holds {@code directory}. */
+  public static String getDeviceNumber(Path directory) throws IOException {
+    long number = (Long) Files.getAttribute(directory, "unix:dev");
+    return ((number >> 8) & 0xfff) + ":" + ((number & 0xff) | ((number >> 12) & 0xfff00));
   }
 }
