@@ -132,6 +132,11 @@ public final class GroupClient implements AutoCloseable {
     return driver.mayHaveExpired(issuedMicros, expiryMicros);
   }
 
+  /** Returns a lower bound of the agreed time, while this client is ready. It sends nothing. */
+  public Optional<TimeBound> findTimeBound() {
+    return driver.findTimeBound();
+  }
+
   /** Returns the start of the group's epoch as of this client's last lease, or 0 before one. */
   public long getEpochMicros() {
     return driver.getEpochMicros();

@@ -38,6 +38,27 @@ class CommandReceiptTest extends LoopbackFixture {
   }
 
   @Test
+  void readyClientSetsDeadlineWithoutReadingTheTime() {
+    grid.getGroupClient().whenReady().join();
+    long startMicros = readAgreedMicros();
+
+    grid.sendCommand(createCommand(1)).join();
+
+    assertThat(callGroup(() -> group.appliedOperations.stream().map(Operation::kind).toList()))
+        .containsExactly(Operation.Kind.QUERY, Operation.Kind.UPDATE);
+    long callMicros = stored.command().deadlineMicros() - Command.DEFAULT_LIFETIME_MILLIS * 1000L;
+    assertThat(callMicros).isBetween(startMicros - 1000, readAgreedMicros());
+  }
+
+  @Test
+  void timeBoundBindsToItsEpochAndHistory() {
+    SendOptions options = new TimeBound(9000, 7000, 2).bindOptions(SendOptions.DEFAULT);
+
+    assertThat(options.basisMicros()).isEqualTo(7000);
+    assertThat(options.historyNumber()).isEqualTo(2);
+  }
+
+  @Test
   void omitsOtherCommandThatReplayGaveTheSameNumberAndExpiry() {
     Command.Receipt receipt = grid.submitUpdate(createCommand(1)).join().value();
     assertThat(readPoint(receipt)).contains(PointId.ofNumber(1));
@@ -63,6 +84,10 @@ class CommandReceiptTest extends LoopbackFixture {
     assertThatThrownBy(() -> readPoint(new Command.Receipt(1, EXPIRY_MICROS)))
         .hasRootCauseInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("checksum");
+  }
+
+  private long readAgreedMicros() {
+    return grid.getGroupClient().query(new byte[0]).join().timestampMicros();
   }
 
   private Optional<PointId> readPoint(Command.Receipt receipt) {

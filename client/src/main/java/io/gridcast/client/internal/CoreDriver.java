@@ -6,6 +6,7 @@ import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.ClientSettings;
 import io.gridcast.client.ClientStatus;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.TimeBound;
 import io.gridcast.client.internal.lease.CellClock;
 import io.gridcast.client.internal.link.CellPlacement;
 import io.gridcast.client.internal.link.CellTransport;
@@ -26,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -60,6 +62,9 @@ public final class CoreDriver {
 
   /** The upper bound on the cell's time less the local clock; unbounded before the first lease. */
   private volatile long cellOffsetMicros = Long.MAX_VALUE / 2;
+
+  /** The lower bound at the local time 0, or null while the client is not ready. */
+  private volatile @Nullable TimeBound baseTimeBound;
 
   private volatile long epochMicros;
   private volatile boolean isClosing;
@@ -154,6 +159,18 @@ public final class CoreDriver {
     boolean hasMissedPause = issuedMicros > latestMicros + CellClock.MAX_STEP_MICROS;
     return Expiry.hasPassed(
         issuedMicros, expiryMicros, hasMissedPause ? Long.MAX_VALUE : latestMicros, epochMicros);
+  }
+
+  /** Thread-safe. */
+  public Optional<TimeBound> findTimeBound() {
+    long advanceMicros = CellClock.getMinAdvanceMicros(BootClock.getNanos());
+    return Optional.ofNullable(baseTimeBound)
+        .map(
+            base ->
+                new TimeBound(
+                    base.earliestMicros() + advanceMicros,
+                    base.epochMicros(),
+                    base.historyNumber()));
   }
 
   /** Passes the core's bounds on the cell's time to other threads. Loop thread only. */
@@ -279,11 +296,22 @@ public final class CoreDriver {
     if (status.leased()) {
       publishClock(nowNanos);
     }
+    baseTimeBound =
+        status.isReady() && core.hasClockBounds() ? computeBaseTimeBound(nowNanos) : null;
     if (!wasReady && status.isReady()) {
       wasReady = true;
       runCallback(() -> readiness.complete(null));
     }
     return deadlineNanos;
+  }
+
+  private TimeBound computeBaseTimeBound(long nowNanos) {
+    long earliestMicros = core.getLease().getClock().getEarliestMicros(nowNanos);
+    long roundingMicros = 2;
+    return new TimeBound(
+        earliestMicros - CellClock.getMinAdvanceMicros(nowNanos) - roundingMicros,
+        core.getEpochMicros(),
+        core.getHistoryCount());
   }
 
   private boolean runTasks() {

@@ -4,7 +4,6 @@ import io.gridcast.base.BootClock;
 import io.gridcast.base.Encodable;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.HistoryChangedException;
-import io.gridcast.client.MessagePosition;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
@@ -39,6 +38,9 @@ import java.util.function.Function;
  * never blocks. Futures fail with the exceptions of {@link GroupClient}.
  */
 public final class GridClient {
+  /** An agreed time that is no later than a call, and the options that bind to its epoch. */
+  private record CallTime(long micros, SendOptions options) {}
+
   private final GroupClient group;
   private final SendOptions options;
   private final DeliveredCommands deliveredCommands;
@@ -160,8 +162,8 @@ public final class GridClient {
 
   /**
    * Sends a command that expires no later than its lifetime after this call, however long its
-   * commit takes. It reads the agreed time first, so it costs two round trips, and messages that
-   * are submitted before its future completes may overtake it, except this object's later calls of
+   * commit takes. A client that is not ready reads the agreed time first. Messages that are
+   * submitted before the future completes may then overtake it, except this object's later calls of
    * this method.
    */
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
@@ -175,15 +177,21 @@ public final class GridClient {
 
   private <R> CompletableFuture<R> sendWithDeadline(
       Command command, Function<Command, GridUpdate<R>> wrapper) {
-    long callNanos = BootClock.getNanos();
     Command copy = command.withAttachment(command.attachment().clone());
-    CompletableFuture<Committed<Optional<CommandState>>> timeRead =
-        new GridClient(group, options.withUrgent(true))
-            .submitQuery(new GridQuery.ReadCommand(copy.substation(), 0));
+    CompletableFuture<CallTime> callTime =
+        group
+            .findTimeBound()
+            .map(bound -> new CallTime(bound.earliestMicros(), bound.bindOptions(options)))
+            .map(CompletableFuture::completedFuture)
+            .orElseGet(() -> readCallTime(copy.substation()));
     // Futures complete in any order, and `on` must not overtake an earlier `off`.
     return commandSubmissions
         .enqueueSubmission(
-            timeRead, read -> submitWithDeadline(copy, wrapper, read.position(), callNanos))
+            callTime,
+            time ->
+                new GridClient(group, time.options())
+                    .submitUpdate(
+                        wrapper.apply(copy.withDeadline(copy.computeExpiry(time.micros())))))
         .thenApply(Committed::value);
   }
 
@@ -246,15 +254,17 @@ public final class GridClient {
     return group.consumeOutbox(StreamStart.OLDEST, listener);
   }
 
-  private <R> CompletableFuture<Committed<R>> submitWithDeadline(
-      Command command,
-      Function<Command, GridUpdate<R>> wrapper,
-      MessagePosition timeRead,
-      long callNanos) {
-    // The read was timestamped before now, so this is no later than the time of the call.
-    long callMicros = timeRead.timestampMicros() - (BootClock.getNanos() - callNanos) / 1000;
-    return new GridClient(group, options.withBasis(timeRead))
-        .submitUpdate(wrapper.apply(command.withDeadline(command.computeExpiry(callMicros))));
+  private CompletableFuture<CallTime> readCallTime(int substation) {
+    long callNanos = BootClock.getNanos();
+    return new GridClient(group, options.withUrgent(true))
+        .submitQuery(new GridQuery.ReadCommand(substation, 0))
+        .thenApply(
+            read -> {
+              long elapsedMicros = (BootClock.getNanos() - callNanos) / 1000;
+              return new CallTime(
+                  read.position().timestampMicros() - elapsedMicros,
+                  options.withBasis(read.position()));
+            });
   }
 
   private <R> CompletableFuture<Committed<R>> sendUpdate(

@@ -120,8 +120,12 @@ public final class CellClock {
 
   /** Returns a time that the cell has certainly reached at the local instant {@code atNanos}. */
   public long getEarliestMicros(long atNanos) {
-    long elapsedNanos = atNanos - sampledAtNanos;
-    return earliestMicros + elapsedNanos / 1000 - elapsedNanos / NANOS_PER_DRIFT_MICRO;
+    return earliestMicros + getMinAdvanceMicros(atNanos - sampledAtNanos);
+  }
+
+  /** Returns the least that the agreed time advances in {@code elapsedNanos} of local time. */
+  public static long getMinAdvanceMicros(long elapsedNanos) {
+    return elapsedNanos / 1000 - elapsedNanos / NANOS_PER_DRIFT_MICRO;
   }
 
   /** Returns a time that the cell has certainly not passed at the local instant {@code atNanos}. */
