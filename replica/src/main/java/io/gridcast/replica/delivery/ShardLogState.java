@@ -7,7 +7,6 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.RecordHeader;
-import io.gridcast.replica.execution.snapshot.Truncations;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
@@ -24,13 +23,6 @@ public final class ShardLogState {
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;
 
-  /** What a checkpoint says of the placement. */
-  private enum PlacementState {
-    NONE,
-    COMMITTED,
-    NONE_AFTER_TRUNCATION
-  }
-
   private final AgreedLimits limits = new AgreedLimits(GroupLimits.DEFAULT);
   private final HistoryHash history = new HistoryHash();
   private final ReplayDetector replayDetector = new ReplayDetector();
@@ -44,7 +36,6 @@ public final class ShardLogState {
   private long replayBytes;
   private boolean isCheckpointDue;
   private @Nullable Placement placement;
-  private boolean isTruncatedBeforeFounding;
   private View view = View.INITIAL;
 
   public ShardLogState(int shard, long checkpointIntervalMicros) {
@@ -61,7 +52,7 @@ public final class ShardLogState {
    */
   public static byte[] encodeInitial(GroupLimits limits) {
     return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL)
-        .putEnum(PlacementState.NONE)
+        .putBoolean(false)
         .toBytes();
   }
 
@@ -78,9 +69,7 @@ public final class ShardLogState {
       history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
       view = View.readFrom(decoder);
-      PlacementState state = decoder.getEnum(PlacementState.values());
-      placement = state == PlacementState.COMMITTED ? Placement.readFrom(decoder) : null;
-      isTruncatedBeforeFounding = state == PlacementState.NONE_AFTER_TRUNCATION;
+      placement = decoder.getBoolean() ? Placement.readFrom(decoder) : null;
     }
     replayDetector.resumeFrom(index, decoder);
   }
@@ -130,20 +119,6 @@ public final class ShardLogState {
     return true;
   }
 
-  /** Takes the next entry of a shard that awaits its founders, before {@link #addEntry}. */
-  void detectTruncation(LogEntry entry) {
-    isTruncatedBeforeFounding |=
-        entry instanceof LogEntry.ViewCommitted change
-            && epochMicros != 0
-            && epochMicros != change.epochMicros()
-            && Truncations.isTruncation(change);
-  }
-
-  /** Returns whether the first placement record may replace one that a truncation has discarded. */
-  boolean isTruncatedBeforeFounding() {
-    return isTruncatedBeforeFounding;
-  }
-
   long getCheckpointIndex() {
     return checkpointIndex;
   }
@@ -177,11 +152,9 @@ public final class ShardLogState {
     checkpointIndex = lastIndex;
     checkpointMicros = lastMicros;
     Encoder encoder = encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view);
+    encoder.putBoolean(placement != null);
     if (placement != null) {
-      encoder.putEnum(PlacementState.COMMITTED).put(placement);
-    } else {
-      encoder.putEnum(
-          isTruncatedBeforeFounding ? PlacementState.NONE_AFTER_TRUNCATION : PlacementState.NONE);
+      encoder.put(placement);
     }
     return encoder.put(replayDetector).toBytes();
   }
