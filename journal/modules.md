@@ -28,7 +28,8 @@ members that name those are left out. Between 0.2.0 and 0.3.0 it found two remov
 | `api` | the interface to replicas, in the module `wormhole-api` |
 | `log` | the cell log: elections, replication, snapshots, cold start. `Consensus` holds the term, the role and the commit index, and does no I/O |
 | `core` | shard state, tallies, the rebuild schedule, the local replicas; no I/O |
-| `process` | sockets, files, signing and process supervision |
+| `link` | the frames of the host link, and its rules for an untrusted agent; no I/O |
+| `process` | sockets, files and signing |
 | `admin`, `config` | status, audit events, and the reading of configuration and keys |
 
 Code that a running wormhole never needs is in `wormhole-admin`. That includes the formatting of a data directory, for a new
@@ -58,7 +59,7 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 | `http` | the [HTTP interface](../docs/reference/http.md), on Jetty | `json` |
 | `provisioning` | inventories, bundles, images and the list of clients | `wormhole-admin`, `replica`, `grid` |
 | `monitoring` | status, metrics and the dashboard | `provisioning` |
-| `host` | starts, isolates and limits a host's processes | `monitoring` |
+| `host` | starts, isolates and limits a host's processes; `host.agent` supervises the replicas | `monitoring` |
 | `upgrade` | the offline [conversion](../docs/tasks/upgrade.md) of an earlier release's data | `host` |
 | `cli` | the `gridcast` command | `gateway`, `http`, `upgrade` |
 | `hostile` | hostile replicas and clients | `host` |

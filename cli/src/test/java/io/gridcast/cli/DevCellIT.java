@@ -140,7 +140,7 @@ class DevCellIT {
     Path runDirectory = directory.resolve("hosts/host-2/state/run");
     long replicaPid = listReplicaPids().get(2);
     FileTrees.deleteTree(runDirectory);
-    for (String name : List.of("admin/socket", "config/shard-0.properties")) {
+    for (String name : List.of("wormhole/admin/socket", "config/shard-0.properties")) {
       Installation.waitUntil("path=" + name, () -> Files.exists(runDirectory.resolve(name)));
     }
     assertThat(getStatusJson().at("/wormholes/2").has("commit_index")).isTrue();

@@ -22,9 +22,11 @@ import io.gridcast.replica.process.GroupCountersFile;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.RosterFile;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.tools.AuditParser;
@@ -174,11 +176,9 @@ final class FileTargets {
             path,
             path,
             path,
+            new SocketPaths(path),
             path,
-            path,
-            path,
-            Samples.DIGEST,
-            List.of("java", "{image}"));
+            Image.NONE);
     return createPropertiesTarget(
         "wormhole-config",
         target -> ConfigWriter.writeConfig(config, target),

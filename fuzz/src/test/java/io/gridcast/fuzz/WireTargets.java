@@ -16,6 +16,8 @@ import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.link.AgentFrame;
+import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.tools.AdminDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +34,8 @@ final class WireTargets {
     return List.of(
         FuzzTarget.createCodec("wormhole-call", WormholeCall.class, WormholeCall::readFrom),
         FuzzTarget.createCodec("wormhole-notice", WormholeNotice.class, WormholeNotice::readFrom),
+        FuzzTarget.createCodec("agent-frame", AgentFrame.class, AgentFrame::readFrom),
+        FuzzTarget.createCodec("agent-request", AgentRequest.class, AgentRequest::readFrom),
         FuzzTarget.createCodec("client-frame", ClientFrame.class, ClientFrame::readFrom),
         FuzzTarget.createCodec("replica-frame", ReplicaFrame.class, ReplicaFrame::readFrom),
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),

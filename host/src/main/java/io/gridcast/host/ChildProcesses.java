@@ -43,8 +43,15 @@ public final class ChildProcesses {
   }
 
   /** Returns the prefix that kills a command with its parent, even if it is paused. */
-  static List<String> getParentDeathPrefix() {
-    return isInstalled("setpriv") ? List.of("setpriv", "--pdeathsig", "KILL") : List.of();
+  static List<String> createChildPrefix() {
+    List<String> prefix = new ArrayList<>();
+    if (isInstalled("setpriv")) {
+      prefix.addAll(List.of("setpriv", "--pdeathsig", "KILL"));
+    }
+    if (isInstalled("setsid")) {
+      prefix.add("setsid"); // Ctrl-C then reaches only this JVM, which stops its children itself.
+    }
+    return prefix;
   }
 
   /**
@@ -79,10 +86,7 @@ public final class ChildProcesses {
   }
 
   static Process startProcess(ProcessBuilder builder) throws IOException {
-    List<String> command = new ArrayList<>(getParentDeathPrefix());
-    if (isInstalled("setsid")) {
-      command.add("setsid"); // Ctrl-C then reaches only this JVM, which stops its children itself.
-    }
+    List<String> command = createChildPrefix();
     command.addAll(builder.command());
     try {
       return CompletableFuture.supplyAsync(() -> startUnchecked(builder.command(command)), SPAWNER)

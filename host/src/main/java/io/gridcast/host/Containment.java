@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class Containment implements AutoCloseable {
   /** The sandbox's argument for a control group that does not exist. */
   static final String NO_GROUP_FILE = "/dev/null";
 
-  /** The wormhole replaces it with {@link ReplicaEndpoint#toString}. */
+  /** The agent replaces it with {@link ReplicaEndpoint#toString}. */
   static final String ENDPOINT_PLACEHOLDER = "{shard}_{endpoint}";
 
   private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
@@ -71,12 +70,12 @@ final class Containment implements AutoCloseable {
         getEntryFile(ioController == null ? null : ioController.groups()));
   }
 
-  /** Starts measuring the replicas of {@code wormhole}. Call it before the wormhole starts. */
+  /** Starts measuring the sandboxes below {@code wrappers}. Call it before the agent starts. */
   void startPolling(
       PeriodicTasks tasks,
       HostAlarms alarms,
       AdminClient adminClient,
-      Supplier<Optional<ProcessHandle>> wormhole)
+      Supplier<List<ProcessHandle>> wrappers)
       throws IOException {
     SandboxProcesses.KillListener onKill =
         (shard, message) -> {
@@ -98,7 +97,7 @@ final class Containment implements AutoCloseable {
     tasks.repeatTask(
         MONITOR_INTERVAL,
         () -> {
-          sandboxes = wormhole.get().map(SandboxProcesses::listSandboxes).orElse(List.of());
+          sandboxes = SandboxProcesses.listSandboxes(wrappers.get());
           monitor.raiseLimits(limits);
           monitor.enforceLimits(sandboxes);
         });

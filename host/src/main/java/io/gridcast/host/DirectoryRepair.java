@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.monitoring.status.DiskAlarms;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -23,11 +24,11 @@ final class DirectoryRepair {
 
   /** Polls the wormhole until {@code isClosed}. */
   static void repairDirectories(
-      AdminClient adminClient, BooleanSupplier isClosed, Consumer<String> log) {
+      HostBundle bundle, AdminClient adminClient, BooleanSupplier isClosed, Consumer<String> log) {
     Set<Long> lostPids = Set.of();
     while (!isClosed.getAsBoolean()) {
       try {
-        lostPids = orderRebuilds(adminClient, lostPids, log);
+        lostPids = orderRebuilds(bundle, adminClient, lostPids, log);
       } catch (IOException | RefusedException ignored) {
         // The wormhole is down or has no coordinator, and the next poll tries again.
       }
@@ -37,18 +38,19 @@ final class DirectoryRepair {
 
   /** Acts at the second detection, so that the alarm is visible for an interval. */
   private static Set<Long> orderRebuilds(
-      AdminClient adminClient, Set<Long> previousPids, Consumer<String> log) throws IOException {
+      HostBundle bundle, AdminClient adminClient, Set<Long> previousPids, Consumer<String> log)
+      throws IOException {
     WormholeStatus status = adminClient.getStatus();
     Set<Long> lostPids = new HashSet<>();
     for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
-      if (!DiskAlarms.hasLostDirectory(replica)) {
+      if (!DiskAlarms.hasLostDirectory(bundle, replica)) {
         continue;
       }
       lostPids.add(replica.pid());
       if (previousPids.contains(replica.pid()) && !isOrdered(status, replica.shard())) {
         log.accept(
             "directory="
-                + replica.dataDirectory()
+                + bundle.getReplicaDirectory(replica.shard(), replica.endpoint())
                 + " was deleted or replaced; ordering a rebuild");
         adminClient.replaceDirectory(replica.shard(), replica.endpoint());
       }

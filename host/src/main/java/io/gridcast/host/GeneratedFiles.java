@@ -32,7 +32,10 @@ final class GeneratedFiles {
     addEntry(bundle.getStateDirectory());
     addEntry(bundle.getLogDirectory());
     for (Path directory :
-        List.of(bundle.getRunDirectory(), HostConfigurator.getReplicaConfigDirectory(bundle))) {
+        List.of(
+            bundle.getRunDirectory(),
+            bundle.getWormholeRunDirectory(),
+            HostConfigurator.getReplicaConfigDirectory(bundle))) {
       addEntry(directory);
       for (Path file : FileTrees.listDirectory(directory)) {
         if (Files.isRegularFile(file) && !file.equals(bundle.getPidFile())) {

@@ -2,6 +2,9 @@ package io.gridcast.host;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Digest;
+import io.gridcast.host.agent.Agent;
+import io.gridcast.host.agent.AgentConfig;
+import io.gridcast.host.agent.ProcessTree;
 import io.gridcast.host.capacity.CapacityMonitor;
 import io.gridcast.monitoring.status.HostAlarms;
 import io.gridcast.provisioning.bundle.HostBundle;
@@ -29,9 +32,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one host's wormhole, which runs the replicas. No process outlives {@link #close} or this
- * JVM. Stopping is always by SIGKILL, since recovery from a crash is the only recovery.
- * Thread-safe.
+ * Runs one host's wormhole, and the agent that runs its replicas. No process outlives {@link
+ * #close} or this JVM. Stopping is always by SIGKILL, since recovery from a crash is the only
+ * recovery. Thread-safe.
  */
 public final class Host implements AutoCloseable {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
@@ -45,6 +48,7 @@ public final class Host implements AutoCloseable {
   private final Isolation isolation;
   private final DirectoryLock lock;
   private final WormholeConfig config;
+  private final AgentConfig agentConfig;
   private final GeneratedFiles generatedFiles;
   private final AdminClient adminClient;
   private final RosterCollector rosterCollector;
@@ -55,6 +59,9 @@ public final class Host implements AutoCloseable {
 
   /** Null while the host is stopped. */
   private @Nullable Process wormhole;
+
+  /** Null while the host is stopped. It outlasts a wormhole that exits. */
+  private volatile @Nullable Agent agent;
 
   /** Whether the last wormhole that was started answered or exited within the timeout. */
   private CompletableFuture<Boolean> startup = CompletableFuture.completedFuture(true);
@@ -80,7 +87,8 @@ public final class Host implements AutoCloseable {
     rosterCollector.collectUpdates();
     ImageCaches.prepareImages(bundle, options.log());
     this.containment = isolation.createContainment(bundle, options.log());
-    this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, containment);
+    this.agentConfig = HostConfigurator.configureAgent(bundle, options, isolation, containment);
+    this.config = HostConfigurator.writeWormholeConfig(bundle);
     RosterPublisher rosterPublisher = new RosterPublisher(placement::getBundle);
     rosterPublisher.publishRosters();
     this.generatedFiles = new GeneratedFiles(bundle);
@@ -98,7 +106,7 @@ public final class Host implements AutoCloseable {
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
     tasks.repeatTask(CapacityMonitor.POLL_INTERVAL, () -> capacityMonitor.updateRate(adminClient));
     if (containment != null) {
-      containment.startPolling(tasks, alarms, adminClient, this::findWormholeProcess);
+      containment.startPolling(tasks, alarms, adminClient, this::listReplicaWrappers);
     }
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
     tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
@@ -115,7 +123,9 @@ public final class Host implements AutoCloseable {
     try {
       Host host = new Host(HostPlacement.selectPlacement(bundle), options, isolation, lock);
       startDaemonThread(
-          () -> DirectoryRepair.repairDirectories(host.adminClient, host::isClosed, options.log()));
+          () ->
+              DirectoryRepair.repairDirectories(
+                  bundle, host.adminClient, host::isClosed, options.log()));
       startDaemonThread(() -> ImageCaches.repairCaches(bundle, host::isClosed, options.log()));
       startDaemonThread(() -> host.generatedFiles.restoreFiles(host::isClosed, options.log()));
       return host;
@@ -155,9 +165,8 @@ public final class Host implements AutoCloseable {
       HostPlacement.selectPlacement(bundle);
       // Before the cell log exists, so that no interruption leaves it with another image.
       HostBundle configured = bundle.writeImage(image);
-      DataDirectories.initializeDataDirectory(
-          HostConfigurator.writeConfiguration(
-              configured, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
+      configured.checkHooks();
+      DataDirectories.initializeDataDirectory(HostConfigurator.writeWormholeConfig(configured));
       syncBundle(bundle);
     }
   }
@@ -190,6 +199,11 @@ public final class Host implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
     wormhole = process;
+    if (agent == null) {
+      agent =
+          Agent.start(
+              agentConfig, line -> options.log().accept(bundle.host().name() + ": " + line));
+    }
     startup = CompletableFuture.supplyAsync(() -> finishStartup(process), Host::startDaemonThread);
     if (options.restartWormhole()) {
       scheduleRestart(process);
@@ -226,11 +240,21 @@ public final class Host implements AutoCloseable {
 
   /** Stops the hosts together, so that none sees the others fail. */
   public static void stopHosts(List<Host> hosts) {
-    ChildProcesses.killTrees(
-        hosts.stream().flatMap(host -> host.detachWormhole().stream()).toList());
+    List<ProcessHandle> processes = new ArrayList<>();
+    List<Agent> agents = new ArrayList<>();
+    hosts.forEach(host -> host.detachProcesses(processes, agents));
+    ChildProcesses.killTrees(processes);
+    agents.forEach(Agent::close);
   }
 
-  /** Returns the running wormhole. Its descendants are the replicas and their wrappers. */
+  /** Returns each replica's outermost wrapper, followed by its descendants. */
+  public List<ProcessHandle> listReplicaProcesses() {
+    return listReplicaWrappers().stream()
+        .flatMap(wrapper -> ProcessTree.listTree(wrapper).stream())
+        .toList();
+  }
+
+  /** Returns the running wormhole, which has no child. */
   public synchronized Optional<ProcessHandle> findWormholeProcess() {
     return Optional.ofNullable(wormhole).filter(Process::isAlive).map(Process::toHandle);
   }
@@ -301,10 +325,17 @@ public final class Host implements AutoCloseable {
     FileTrees.syncPath(directory.resolve(".."));
   }
 
-  private synchronized Optional<ProcessHandle> detachWormhole() {
-    Optional<ProcessHandle> process = findWormholeProcess();
+  private List<ProcessHandle> listReplicaWrappers() {
+    Agent current = agent;
+    return current == null ? List.of() : current.listProcesses();
+  }
+
+  private synchronized void detachProcesses(List<ProcessHandle> processes, List<Agent> agents) {
+    findWormholeProcess().ifPresent(process -> processes.add(0, process));
+    processes.addAll(listReplicaWrappers());
+    Optional.ofNullable(agent).ifPresent(agents::add);
     wormhole = null;
-    return process;
+    agent = null;
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.gridcast.host;
 
+import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.provisioning.files.SocketDirectories;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.HostFiles;
 import io.gridcast.replica.process.JvmProfile;
@@ -29,28 +29,24 @@ final class HostConfigurator {
   private static final String REIMAGE_SCRIPT =
       "[[ ${GRIDCAST_WIPED:-} != 1 ]] || \"${@:2:$1}\" || exit; exec \"${@:$1+2}\"";
 
-  // The wormhole keeps one command line, so what grows with the shards is in these files.
+  // The agent keeps one command line, so what grows with the shards is in these files.
   static final String LIMITS_FILE_NAME = "sandbox.limits";
   private static final String SIZING_FILE_NAME = "jvm.options";
 
   private HostConfigurator() {}
 
   static Path getConfigFile(HostBundle bundle) {
-    return bundle.getRunDirectory().resolve("wormhole.properties");
+    return bundle.getWormholeRunDirectory().resolve("wormhole.properties");
   }
 
   static Path getReplicaConfigDirectory(HostBundle bundle) {
     return bundle.getRunDirectory().resolve("config");
   }
 
-  static WormholeConfig writeConfiguration(
-      HostBundle bundle,
-      LaunchOptions options,
-      Isolation isolation,
-      @Nullable Containment containment)
-      throws IOException {
+  static WormholeConfig writeWormholeConfig(HostBundle bundle) throws IOException {
     Inventory inventory = bundle.inventory();
-    Path replicaConfigs = writeReplicaConfigs(bundle);
+    FileTrees.createPrivateDirectory(bundle.getRunDirectory());
+    FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
     WormholeConfig config =
         new WormholeConfig(
             inventory.getCoreSettings(bundle.host()),
@@ -58,14 +54,31 @@ final class HostConfigurator {
             ControlAddresses.resolveAddresses(inventory.getCellHosts(bundle.host().cell())),
             ActiveKeys.getFile(bundle),
             bundle.getWormholeDataDirectory(),
-            bundle.getReplicasDirectory(),
-            SocketDirectories.getShortPath(bundle.getRunDirectory()),
+            bundle.getWatermarkDirectory(),
+            bundle.getSocketPaths(),
             Files.createDirectories(bundle.getLogDirectory()),
-            bundle.getImageStore().directory(),
-            bundle.image(),
-            createReplicaCommand(bundle, options, isolation, containment, replicaConfigs));
+            bundle.getImageStore().readImage(bundle.image()));
     ConfigWriter.writeConfig(config, getConfigFile(bundle));
     return config;
+  }
+
+  /** Writes the replicas' configuration, and installs their sandbox. */
+  static AgentConfig configureAgent(
+      HostBundle bundle,
+      LaunchOptions options,
+      Isolation isolation,
+      @Nullable Containment containment)
+      throws IOException {
+    Path replicaConfigs = writeReplicaConfigs(bundle);
+    return new AgentConfig(
+        bundle.getCellId(),
+        bundle.getSlot(),
+        bundle.getShardIds(),
+        bundle.getSocketPaths(),
+        bundle.getReplicasDirectory(),
+        Files.createDirectories(bundle.getLogDirectory()),
+        bundle.getImageStore().directory(),
+        createReplicaCommand(bundle, options, isolation, containment, replicaConfigs));
   }
 
   /** Writes all that follows the placement. A replica may be reading each file. */
@@ -106,9 +119,9 @@ final class HostConfigurator {
       throws IOException {
     RecoverySpec recovery = bundle.inventory().recovery();
     bundle.checkHooks();
-    List<String> command = new ArrayList<>(isolation.getChildPrefix());
+    List<String> command = ChildProcesses.createChildPrefix();
     if (!recovery.reimageCommand().isEmpty()) {
-      // A hook that outlived its wormhole would destroy the guest of the slot's next member.
+      // A hook that outlived its agent would destroy the guest of the slot's next member.
       List<String> hook = new ArrayList<>(ChildProcesses.getParentDeathSessionPrefix());
       hook.addAll(recovery.reimageCommand());
       String wordCount = Integer.toString(hook.size());

@@ -133,19 +133,6 @@ public final class Isolation implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns the prefix that sheds what a child inherits from the wormhole. */
-  List<String> getChildPrefix() {
-    List<String> prefix = new ArrayList<>();
-    if (realTime) {
-      prefix.addAll(List.of("chrt", "--other", "0"));
-    }
-    prefix.addAll(ChildProcesses.getParentDeathPrefix());
-    if (controlNamespace != null) {
-      prefix.addAll(List.of("nsenter", "--net=" + OWN_NAMESPACE));
-    }
-    return prefix;
-  }
-
   /** Installs the sandbox in the host's run directory, and returns the prefix that enters it. */
   List<String> installSandbox(
       HostBundle bundle, List<String> readOnlyPaths, @Nullable Containment containment)

@@ -33,7 +33,7 @@ final class JavaCommands {
     return command;
   }
 
-  /** Returns a command with the wormhole's placeholder for the image. */
+  /** Returns a command with the agent's placeholder for the image. */
   static List<String> createReplicaCommand(
       LaunchOptions options, List<String> sizingFlags, Path configDirectory) {
     List<String> command = createCommand(options);

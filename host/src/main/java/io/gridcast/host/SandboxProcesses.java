@@ -1,7 +1,6 @@
 package io.gridcast.host;
 
 import io.gridcast.wormhole.config.ReplicaEndpoint;
-import io.gridcast.wormhole.process.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,7 @@ import java.util.Map;
 /**
  * Measures all processes of one replica's sandbox, through the procfs of its PID namespace.
  *
- * @param wrapper the wormhole's child, with which the sandbox dies
+ * @param wrapper the agent's child, with which the sandbox dies
  * @param processes their directories in that procfs
  */
 record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Path> processes) {
@@ -25,10 +24,10 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
   /** An unlinked file that a process keeps open or mapped. */
   record UnlinkedFile(Path link, Object device, BasicFileAttributes attributes) {}
 
-  /** Lists the sandboxes of {@code wormhole}. See sandbox.sh for the path of their procfs. */
-  static List<SandboxProcesses> listSandboxes(ProcessHandle wormhole) {
+  /** Lists the sandboxes below {@code wrappers}. See sandbox.sh for the path of their procfs. */
+  static List<SandboxProcesses> listSandboxes(List<ProcessHandle> wrappers) {
     List<SandboxProcesses> sandboxes = new ArrayList<>();
-    for (ProcessHandle child : ProcessTree.listChildren(wormhole)) {
+    for (ProcessHandle child : wrappers) {
       String directory = "/proc/" + child.pid();
       List<String> arguments =
           List.of(KernelFiles.readText(Path.of(directory, "cmdline")).split("\0", -1));

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
-import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,10 +56,7 @@ class CooperatingReplicasTest {
   @Test
   void accompliceReachesNoFileOrSocketThatTheOwnerMadePublic() throws Exception {
     Path ownerDirectory = getReplica(OWNER).dataDirectory();
-    Path socket =
-        getHost()
-            .getWormholeConfig()
-            .getReplicaSocket(new ReplicaEndpoint(OWNER, getReplica(OWNER).committed().endpoint()));
+    Path socket = IsolationTest.getReplicaSocket(getReplica(OWNER).pid());
     assertAllSucceed(
         OWNER,
         "run cd %s && touch offer /tmp/offer && chmod 777 . offer /tmp/offer %s"
@@ -128,7 +124,7 @@ class CooperatingReplicasTest {
             status.isReady()
                 && status.groups().get(OWNER).replicas().get(0).isRebuiltSince(rebuildCount),
         TIMEOUT);
-    Path trash = getHost().getWormholeConfig().replicasDirectory().resolve("trash");
+    Path trash = getHost().getBundle().getReplicasDirectory().resolve("trash");
     assertThat(
             ChildProcesses.waitUntil(
                 () -> Files.notExists(ownerDirectory) && trash.toFile().list().length == 0,

@@ -123,7 +123,7 @@ class HostConfiguratorTest {
         Deployment.createDevelopment(
                 directory, Inventory.createLocal(1, 9000).withRecovery(recovery), null)
             .getHostBundle("host-0");
-    return HostConfigurator.writeConfiguration(
+    return HostConfigurator.configureAgent(
             bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null)
         .replicaCommand();
   }

@@ -7,7 +7,7 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.process.StartupCache;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.tools.ImageDigest;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

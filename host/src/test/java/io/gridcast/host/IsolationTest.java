@@ -11,7 +11,6 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -261,9 +260,10 @@ class IsolationTest {
         TIMEOUT);
   }
 
-  private static List<String> listForbiddenOperations(LocalCell cell) {
+  private static List<String> listForbiddenOperations(LocalCell cell) throws IOException {
     WormholeConfig own = getProbedHost(cell).getWormholeConfig();
-    WormholeConfig other = cell.getHosts().get(1).getWormholeConfig();
+    Path image =
+        getProbedHost(cell).getBundle().getImageStore().getImageDirectory(own.image().digest());
     long wormholePid = getWormhole(cell).pid();
     return List.of(
         "read " + own.keyFile(),
@@ -271,12 +271,18 @@ class IsolationTest {
         "read /proc/" + wormholePid + "/environ",
         "list " + own.dataDirectory(),
         "list " + own.logDirectory(),
-        "list " + other.getReplicaDirectory(new ReplicaEndpoint(0, 0)),
-        "create " + own.getImageDirectory(own.imageDigest()).resolve("a.jar"),
-        "create " + own.getImageDirectory(own.imageDigest()) + ImageCaches.CACHE_SUFFIX + "/a.so",
-        "connect " + own.getAdminSocket(),
-        "run test -S '" + other.getReplicaSocket(new ReplicaEndpoint(0, 0)) + "'",
+        "list " + cell.getHosts().get(1).getBundle().getReplicaDirectory(0, 0),
+        "create " + image.resolve("a.jar"),
+        "create " + image + ImageCaches.CACHE_SUFFIX + "/a.so",
+        "connect " + own.sockets().getAdminSocket(),
+        "run test -S '" + own.sockets().getAgentSocket() + "'",
+        "run test -S '" + getReplicaSocket(getReplicaPid(cell, 1)) + "'",
         "run kill -0 " + wormholePid);
+  }
+
+  static Path getReplicaSocket(long pid) throws IOException {
+    List<String> arguments = List.of(Files.readString(getProcFile(pid, "cmdline")).split("\0", -1));
+    return Path.of(arguments.get(arguments.lastIndexOf("--socket") + 1));
   }
 
   private static String createControlFrameProbe(LocalCell cell) {
@@ -288,8 +294,7 @@ class IsolationTest {
     assertThat(runProbes(cell, List.of("run setsid --fork sleep 300"))).hasSize(1);
     Supplier<Optional<ProcessHandle>> finder =
         () ->
-            getWormhole(cell)
-                .descendants()
+            getProbedHost(cell).listReplicaProcesses().stream()
                 .filter(process -> process.info().command().orElse("").endsWith("/sleep"))
                 .findFirst();
     ChildProcesses.waitUntil(() -> finder.get().isPresent(), TIMEOUT);

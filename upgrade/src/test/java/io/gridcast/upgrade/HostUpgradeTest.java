@@ -11,7 +11,7 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.instrument.Jars;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.tools.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

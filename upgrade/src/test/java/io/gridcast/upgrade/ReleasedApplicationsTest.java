@@ -12,7 +12,7 @@ import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.View;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.tools.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -16,7 +16,7 @@ import io.gridcast.provisioning.bundle.RosterStore;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.instrument.Jars;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.tools.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -3,9 +3,15 @@ package io.gridcast.wormhole;
 import io.gridcast.base.Digest;
 import java.util.function.Consumer;
 
-/** The replicas' processes, images and directories. No method may call back into the core. */
+/**
+ * The replicas' processes, images and directories, as the untrusted agent reports them. No method
+ * may call back into the core.
+ */
 public interface AgentPorts {
   long MIN_FREE_BYTES = 16 << 20;
+
+  /** Returns whether the agent has reported every shard. Until then nothing is asked of it. */
+  boolean isConnected();
 
   /** Returns the image that a new cell pins. */
   Image getConfiguredImage();

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 
 /**
  * The order to start one incarnation. A shard has one directory and at most one process on each
@@ -17,4 +18,8 @@ public record ReplicaLaunch(
     int endpoint,
     boolean wipesDirectory,
     boolean readsKeptDirectory,
-    Digest image) {}
+    Digest image) {
+  public ReplicaEndpoint getEndpoint() {
+    return new ReplicaEndpoint(shard, endpoint);
+  }
+}

@@ -165,7 +165,7 @@ public final class CommandScenario {
   }
 
   private void replayGroup(NewImage image) throws IOException, InterruptedException {
-    getAdminClient().pinImage(image.digest(), true);
+    getAdminClient().pinImage(hosts.get(0).getImageStore().readVerifiedImage(image.digest()), true);
     cell.waitForStatus(
         status ->
             status.hosts().stream()

@@ -25,8 +25,11 @@ final class HostFaults {
     sendSignal(
         signal,
         hosts.stream()
-            .map(host -> host.findWormholeProcess().orElseThrow())
-            .flatMap(wormhole -> Stream.concat(Stream.of(wormhole), wormhole.descendants())));
+            .flatMap(
+                host ->
+                    Stream.concat(
+                        Stream.of(host.findWormholeProcess().orElseThrow()),
+                        host.listReplicaProcesses().stream())));
   }
 
   private static void sendSignal(String signal, Stream<ProcessHandle> processes)
@@ -40,9 +43,7 @@ final class HostFaults {
 
   static void signalReplicas(String signal, List<Host> hosts)
       throws IOException, InterruptedException {
-    sendSignal(
-        signal,
-        hosts.stream().flatMap(host -> host.findWormholeProcess().orElseThrow().descendants()));
+    sendSignal(signal, hosts.stream().flatMap(host -> host.listReplicaProcesses().stream()));
   }
 
   static void killProcess(long pid) {

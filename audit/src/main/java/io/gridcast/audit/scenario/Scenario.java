@@ -232,7 +232,8 @@ public final class Scenario {
     NewImage image =
         NewImage.prepareImage(
             host.getBundle(), cell.getDeployment().getDirectory().resolve("new-application.jar"));
-    host.getAdminClient().pinImage(image.digest(), false);
+    host.getAdminClient()
+        .pinImage(host.getBundle().getImageStore().readVerifiedImage(image.digest()), false);
     holdFaults(1);
     for (int slot = 0; slot < cell.getHosts().size(); slot++) {
       rebuildSlot(slot);

@@ -40,15 +40,14 @@ final class HostControl {
     }
   }
 
-  /** Returns the wormhole followed by its descendants, or nothing if it is down. */
+  /** Returns the wormhole followed by the replicas and their wrappers, or nothing if it is down. */
   List<ProcessHandle> listProcesses() {
     List<ProcessHandle> processes = new ArrayList<>();
     host.findWormholeProcess()
         .ifPresent(
             wormhole -> {
               processes.add(wormhole);
-              ProcessFiles.listDescendants(wormhole)
-                  .forEach(pid -> ProcessHandle.of(pid).ifPresent(processes::add));
+              processes.addAll(host.listReplicaProcesses());
             });
     return processes;
   }

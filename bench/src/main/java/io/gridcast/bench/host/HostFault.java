@@ -116,7 +116,8 @@ final class HostFault extends ScheduledFault {
 
   /** The attack controller partitions the replicas at the same time. */
   private void partitionHost() throws IOException, InterruptedException {
-    ControlPartition partition = new ControlPartition(context.getBundle().getRunDirectory());
+    ControlPartition partition =
+        new ControlPartition(context.getBundle().getWormholeRunDirectory());
     List<IncarnationId> victims = context.listReplicas();
     long startMicros = context.clock().getMicros();
     long droppedBefore = partition.readDroppedCount();

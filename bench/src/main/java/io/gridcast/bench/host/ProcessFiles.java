@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -15,9 +14,6 @@ import java.util.Optional;
 final class ProcessFiles {
   /** Linux reports CPU time in units of 1 / USER_HZ, which is 100 on every supported platform. */
   private static final long MILLIS_PER_TICK = 10;
-
-  private static final boolean HAS_CHILDREN_FILES =
-      Files.exists(Path.of("/proc/thread-self/children"));
 
   /** Fields of /proc/PID/stat; {@code startTicks} tells apart two processes with one pid. */
   record Stat(long pid, char state, long cpuMillis, long threadCount, long startTicks) {}
@@ -74,29 +70,6 @@ final class ProcessFiles {
 
   static int countDescriptors(long pid) {
     return listNames(pid, "fd").size();
-  }
-
-  /** Returns the wormhole's replicas and their wrappers, without scanning all of /proc. */
-  static List<Long> listDescendants(ProcessHandle wormhole) {
-    if (!HAS_CHILDREN_FILES) {
-      return wormhole.descendants().map(ProcessHandle::pid).toList();
-    }
-    List<Long> pids = new ArrayList<>();
-    for (String thread : listNames(wormhole.pid(), "task")) {
-      addChildren(wormhole.pid(), thread, pids);
-    }
-    for (int index = 0; index < pids.size(); index++) {
-      addChildren(pids.get(index), pids.get(index).toString(), pids); // Wrappers have one thread.
-    }
-    return pids;
-  }
-
-  private static void addChildren(long pid, String thread, List<Long> pids) {
-    for (String child : readFile(pid, "task/" + thread + "/children").split(" ", -1)) {
-      if (!child.isBlank()) {
-        pids.add(Long.parseLong(child.strip()));
-      }
-    }
   }
 
   private static boolean hasState(ProcessHandle process, char state) {

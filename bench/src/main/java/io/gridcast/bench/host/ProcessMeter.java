@@ -34,8 +34,8 @@ final class ProcessMeter {
         .ifPresent(
             wormhole -> {
               wormholeCpuMillis += sampleProcess(wormhole.pid(), current);
-              for (long pid : ProcessFiles.listDescendants(wormhole)) {
-                replicaCpuMillis += sampleProcess(pid, current);
+              for (ProcessHandle process : host.listReplicaProcesses()) {
+                replicaCpuMillis += sampleProcess(process.pid(), current);
               }
             });
     // The kernel's list of children can omit a live process while a sibling exits.

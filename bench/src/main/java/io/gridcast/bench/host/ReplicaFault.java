@@ -40,7 +40,8 @@ final class ReplicaFault extends ScheduledFault {
         .filter(
             replica ->
                 isCandidate() && context.workload().listShards(fault).contains(replica.shard()))
-        .map(replica -> Path.of(replica.dataDirectory()))
+        .map(
+            replica -> context.getBundle().getReplicaDirectory(replica.shard(), replica.endpoint()))
         .toList();
   }
 
@@ -102,7 +103,8 @@ final class ReplicaFault extends ScheduledFault {
         IncarnationId id =
             new IncarnationId(replica.shard(), context.getSlot(), replica.incarnation());
         ProcessHandle.of(replica.pid()).ifPresent(process -> targets.put(id, process));
-        directories.put(id, Path.of(replica.dataDirectory()));
+        directories.put(
+            id, context.getBundle().getReplicaDirectory(replica.shard(), replica.endpoint()));
       }
     }
   }

@@ -50,7 +50,8 @@ final class DevRollout {
       image = cell.getDeployment().buildImage(null, requiredVersions);
     }
     ImageCaches.prepareImage(host, image);
-    ImagePins.pinImage(OperatorCommand.selectWormhole(status, 0), image, false);
+    ImagePins.pinImage(
+        OperatorCommand.selectWormhole(status, 0), host.getImageStore(), image, false);
     log.accept("restarting from the new image=" + image);
     Host.stopHosts(cell.getHosts());
     for (Host stoppedHost : cell.getHosts()) {

@@ -117,7 +117,8 @@ public final class ImageCommand {
       List<HostBundle> hosts = deployment.openHostBundles();
       for (int cell : hosts.stream().map(host -> host.host().cell()).distinct().toList()) {
         DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);
-        ImagePins.pinImage(selectWormhole(status, cell), image, ignoresFailures);
+        ImagePins.pinImage(
+            selectWormhole(status, cell), hosts.get(0).getImageStore(), image, ignoresFailures);
         printLine("cell=" + cell + " rebuilds from image=" + image);
       }
       return 0;

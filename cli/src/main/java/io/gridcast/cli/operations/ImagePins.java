@@ -1,6 +1,7 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -14,9 +15,10 @@ final class ImagePins {
 
   private ImagePins() {}
 
-  static void pinImage(AdminClient wormhole, Digest image, boolean ignoresFailures)
+  static void pinImage(
+      AdminClient wormhole, ImageStore store, Digest image, boolean ignoresFailures)
       throws IOException, InterruptedException {
-    long pinCount = wormhole.pinImage(image, ignoresFailures);
+    long pinCount = wormhole.pinImage(store.readVerifiedImage(image), ignoresFailures);
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     RolloutStatus rollout;
     do {

@@ -48,7 +48,7 @@ public final class DiskAlarms {
     }
     for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
       Alarm alarm = Alarm.createForFiles(State.LOST, replica.shard(), status.host());
-      if (hasLostDirectory(replica) && !alarms.contains(alarm)) {
+      if (hasLostDirectory(bundle, replica) && !alarms.contains(alarm)) {
         alarms.add(alarm);
       }
     }
@@ -97,11 +97,12 @@ public final class DiskAlarms {
    * Returns whether the directory that is mounted in the replica's sandbox is no longer the one at
    * its path. The replica can then not restore its files.
    */
-  public static boolean hasLostDirectory(WormholeStatus.ReplicaProcess replica) {
+  public static boolean hasLostDirectory(HostBundle bundle, WormholeStatus.ReplicaProcess replica) {
+    Path directory = bundle.getReplicaDirectory(replica.shard(), replica.endpoint());
     // In this order, since a rebuild moves the directory only after the process has exited.
-    Optional<Object> hostKey = findFileKey(Path.of(replica.dataDirectory()));
+    Optional<Object> hostKey = findFileKey(directory);
     Optional<Object> sandboxKey =
-        findFileKey(Path.of("/proc/" + replica.pid() + "/root", replica.dataDirectory()));
+        findFileKey(Path.of("/proc/" + replica.pid() + "/root", directory.toString()));
     return sandboxKey.isPresent() && !sandboxKey.equals(hostKey);
   }
 

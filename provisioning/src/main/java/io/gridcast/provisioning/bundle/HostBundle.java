@@ -17,6 +17,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
@@ -327,6 +328,11 @@ public record HostBundle(
     return getStateDirectory().resolve("replicas");
   }
 
+  /** Returns the wormhole's directory on the replicas' disk. */
+  public Path getWatermarkDirectory() {
+    return getReplicasDirectory().resolve("wormhole");
+  }
+
   public Path getReplicaDirectory(int shard, int endpoint) {
     return getReplicaDirectory(new ReplicaEndpoint(shard, endpoint));
   }
@@ -356,9 +362,18 @@ public record HostBundle(
     return getRunDirectory().resolve("wormhole.pid");
   }
 
-  public AdminClient createAdminClient(Duration timeout) throws IOException {
+  /** Returns the part of the run directory that the wormhole can write. */
+  public Path getWormholeRunDirectory() {
+    return getRunDirectory().resolve("wormhole");
+  }
+
+  public SocketPaths getSocketPaths() throws IOException {
     Path runDirectory = SocketDirectories.getShortPath(getRunDirectory());
-    return new AdminClient(runDirectory.resolve("admin").resolve("socket"), timeout);
+    return new SocketPaths(runDirectory.resolve(getWormholeRunDirectory().getFileName()));
+  }
+
+  public AdminClient createAdminClient(Duration timeout) throws IOException {
+    return new AdminClient(getSocketPaths().getAdminSocket(), timeout);
   }
 
   /** Makes {@code initialImage} the image of an empty cell, and returns the changed bundle. */

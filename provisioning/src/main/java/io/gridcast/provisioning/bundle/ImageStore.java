@@ -10,8 +10,9 @@ import io.gridcast.worker.CodeVersion;
 import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.ApplicationJars;
 import io.gridcast.worker.instrument.Jars;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.ImageManifest;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.tools.ImageDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,6 +168,17 @@ public record ImageStore(Path directory) {
       throw new ConfigurationException(
           "image=" + getImageDirectory(image) + " was altered: its digest is " + actualDigest);
     }
+  }
+
+  /** Returns {@code image} with its manifest, as a wormhole is given it. It does not verify it. */
+  public Image readImage(Digest image) throws IOException {
+    return new Image(image, ImageManifest.read(getImageDirectory(image)));
+  }
+
+  /** The same for a pin: no wormhole can check that the manifest is that of the digest. */
+  public Image readVerifiedImage(Digest image) throws IOException {
+    verifyImage(image);
+    return readImage(image);
   }
 
   private Path getUpgradeFile(Digest image) {

@@ -10,7 +10,7 @@ import java.util.Map;
 /** Gives a directory a name that is short enough for the Unix sockets in it. */
 public final class SocketDirectories {
   /** A socket's path is limited to about 100 bytes, of which its relative path takes some. */
-  private static final int MAX_DIRECTORY_BYTES = 80;
+  private static final int MAX_DIRECTORY_BYTES = 64;
 
   private static final Map<Path, Path> LINKS = new HashMap<>();
 

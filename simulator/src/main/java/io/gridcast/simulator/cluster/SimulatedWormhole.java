@@ -1,43 +1,51 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.base.Digest;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.CpuCost;
-import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
-import io.gridcast.wormhole.AgentPorts;
-import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.wormhole.link.AgentRequest;
+import io.gridcast.wormhole.link.HostLink;
+import io.gridcast.wormhole.link.LinkTransport;
 import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.EnumMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One boot of a wormhole: the production core on simulated ports. */
-public final class SimulatedWormhole implements WormholePorts, AgentPorts {
+public final class SimulatedWormhole implements WormholePorts, LinkTransport {
   private final Environment environment;
   private final Cell cell;
   private final SimulatedHost host;
   private final SimulatedProcess process;
   private final SeededRandom random;
-  private final Map<Integer, WormholeSocket> sockets = new TreeMap<>();
+  private final Map<ReplicaEndpoint, WormholeSocket> sockets = new HashMap<>();
+
+  /** The token of each socket that no replica has connected to yet. */
+  private final Map<ReplicaEndpoint, Long> listenerTokens = new HashMap<>();
+
   private final Map<LogStatus.Event, Long> sampledCounts = new EnumMap<>(LogStatus.Event.class);
+  private final HostLink link;
   private final WormholeCore core;
+  private @Nullable SimulatedAgent agent;
+  private long tokenCount;
   private boolean hasRoleChanged;
 
   SimulatedWormhole(
@@ -51,21 +59,31 @@ public final class SimulatedWormhole implements WormholePorts, AgentPorts {
     this.host = host;
     random = environment.getRandom().split();
     this.process = process;
+    CoreSettings settings = environment.getSettings().toCoreSettings(host.getIndex());
+    link =
+        new HostLink(
+            settings, Cell.ID, cell.getImages().getConfiguredImage(), this::getNanos, this);
     core =
         new WormholeCore(
-            environment.getSettings().toCoreSettings(host.getIndex()),
+            settings,
             Cell.ID,
             this,
-            this,
+            link,
             new WormholeStorage(
                 directory,
                 (task, syncCount) ->
                     process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task),
                 host::setStoredPosition));
+    link.setCore(core);
     core.getLog().restoreWatermark(StoredPosition.NONE, host.getStoredPosition());
     process.setPoller(nowNanos -> pollCore());
 
-    process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
+    process.addExitAction(
+        () -> {
+          sockets.values().forEach(WormholeSocket::disconnect);
+          stopAgent();
+        });
+    connectAgent();
     environment.getControlChannel().bindReceiver(process, core.getLog()::onFrame);
     environment.getTrace().recordEvent(process, "started");
   }
@@ -148,13 +166,13 @@ public final class SimulatedWormhole implements WormholePorts, AgentPorts {
 
   @Override
   public boolean trySendNotice(int shard, int endpoint, WormholeNotice notice) {
-    WormholeSocket socket = sockets.get(getSocketId(shard, endpoint));
+    WormholeSocket socket = sockets.get(new ReplicaEndpoint(shard, endpoint));
     return socket != null && socket.trySendNotice(notice);
   }
 
   @Override
   public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
-    WormholeSocket socket = sockets.get(getSocketId(unsigned.shard(), endpoint));
+    WormholeSocket socket = sockets.get(new ReplicaEndpoint(unsigned.shard(), endpoint));
     if (socket != null && socket.getReplica().getIncarnation() == incarnation) {
       socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
     }
@@ -175,77 +193,8 @@ public final class SimulatedWormhole implements WormholePorts, AgentPorts {
   }
 
   @Override
-  public Image getConfiguredImage() {
-    return cell.getImages().getConfiguredImage();
-  }
-
-  @Override
-  public void checkImage(Digest image, Consumer<String> onChecked) {
-    process.sendEvent(process, 20 * Nanos.MILLISECOND, () -> onChecked.accept(""));
-  }
-
-  @Override
-  public void startReplica(ReplicaLaunch launch) {
-    if (host.hasForeignDisk()) {
-      throw Invariant.DURABILITY.createViolation("%s joined the cell on a foreign disk", process);
-    }
-    SimulatedShard shard = cell.getShard(launch.shard());
-    if (launch.wipesDirectory()) {
-      eraseDirectory(launch.shard(), launch.endpoint());
-    }
-    SimulatedReplica replica =
-        new SimulatedReplica(
-            environment, shard, host, launch, cell.getImages().getImage(launch.image()));
-    WormholeSocket socket = new WormholeSocket(environment, shard, this, replica);
-    if (sockets.put(getSocketId(launch.shard(), launch.endpoint()), socket) != null) {
-      throw Invariant.OLD_KEY_REJECTED.createViolation(
-          "%s was started while its endpoint was in use", replica);
-    }
-    environment.getTrace().recordEvent(replica, "starting, " + launch);
-    shard.addReplica(replica);
-    replica.scheduleStart(socket, cell.getImages().isFaulty(launch.image()));
-  }
-
-  @Override
   public void logMessage(String message) {
     hasRoleChanged = true;
-  }
-
-  @Override
-  public long getFreeBytes() {
-    return isDiskFull() ? 0 : Long.MAX_VALUE;
-  }
-
-  @Override
-  public boolean isDiskFull() {
-    return host.getDevice().isFull();
-  }
-
-  @Override
-  public void killReplica(int shard, int endpoint) {
-    killReplica(getSocketId(shard, endpoint));
-  }
-
-  private void killReplica(int socketId) {
-    WormholeSocket socket = sockets.remove(socketId);
-    if (socket != null) {
-      socket.disconnect();
-      socket.getReplica().kill();
-    }
-  }
-
-  @Override
-  public void eraseDirectory(int shard, int endpoint) {
-    if (sockets.containsKey(getSocketId(shard, endpoint))) {
-      throw Invariant.DURABILITY.createViolation(
-          "%s erased the directory of a running replica", process);
-    }
-    host.getReplicaDirectories(shard).get(endpoint).wipeFiles();
-  }
-
-  @Override
-  public boolean hasDirectory(int shard, int endpoint) {
-    return host.getReplicaDirectories(shard).get(endpoint).exists();
   }
 
   @Override
@@ -253,10 +202,64 @@ public final class SimulatedWormhole implements WormholePorts, AgentPorts {
     cell.getShard(event.shard()).recordAudit(event);
   }
 
-  /** Forgets a replica that has exited by itself, and tells the core. */
+  @Override
+  public void sendStart(ReplicaLaunch launch) {
+    listenerTokens.put(launch.getEndpoint(), ++tokenCount);
+    sendRequest(new AgentRequest.Start(launch, tokenCount));
+  }
+
+  @Override
+  public void sendRequest(AgentRequest request) {
+    SimulatedAgent receiver = Objects.requireNonNull(agent, "a request without a connection");
+    byte[] frame = request.encodeFrame();
+    process.sendEvent(
+        receiver.getProcess(), SimulatedAgent.DELAY_NANOS, () -> receiver.receiveFrame(frame));
+  }
+
+  @Override
+  public void closeReplicaSocket(ReplicaEndpoint endpoint) {
+    listenerTokens.remove(endpoint);
+    Optional.ofNullable(sockets.remove(endpoint)).ifPresent(WormholeSocket::disconnect);
+  }
+
+  @Override
+  public void closeConnection(String reason) {
+    throw new IllegalStateException("the host link ended: " + reason);
+  }
+
+  void receiveFrame(SimulatedAgent sender, byte[] frame) {
+    if (sender.equals(agent)) {
+      link.onFrame(frame);
+    }
+  }
+
+  /** Connects {@code socket}, unless the listener with that token has been closed. */
+  void acceptSocket(long token, WormholeSocket socket) {
+    ReplicaEndpoint endpoint = socket.getReplica().getLaunch().getEndpoint();
+    if (listenerTokens.remove(endpoint, token)) {
+      sockets.put(endpoint, socket);
+    } else {
+      socket.disconnect();
+    }
+  }
+
+  /** Tells the link of a replica that has exited by itself. */
   void handleExit(int shard, WormholeSocket socket) {
     if (sockets.values().remove(socket)) {
-      core.onReplicaExited(shard, socket.getReplica().getIncarnation());
+      link.onReplicaSocketClosed(shard, socket.getReplica().getIncarnation());
+    }
+  }
+
+  private void connectAgent() {
+    if (link.tryAcceptConnection()) {
+      agent = new SimulatedAgent(environment, cell, host, this);
+    }
+  }
+
+  private void stopAgent() {
+    if (agent != null) {
+      agent.getProcess().kill();
+      agent = null;
     }
   }
 
@@ -269,10 +272,7 @@ public final class SimulatedWormhole implements WormholePorts, AgentPorts {
         cell.recordCoordinatorClock(getWallMicros() + log.clockOffsetMicros());
       }
     }
-    return core.poll();
-  }
-
-  private static int getSocketId(int shard, int endpoint) {
-    return Member.ENDPOINT_COUNT * shard + endpoint;
+    long linkDeadlineNanos = link.poll();
+    return Math.min(linkDeadlineNanos, core.poll());
   }
 }

@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.tools;
 
-import io.gridcast.base.Digest;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.RefusedException;
@@ -26,7 +26,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public WormholeStatus getStatus() throws IOException {
     WormholeStatus status =
         sendRequest(
-            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Digest.ZERO, 0),
+            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE, 0),
             WormholeStatus.class);
     return Alarms.addAlarms(status, Alarms.listAlarms(status.cell()));
   }
@@ -42,7 +42,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public long orderRebuild(int shard, int slot, boolean queueIfUnsafe) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Digest.ZERO, 0),
+            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Image.NONE, 0),
         Long.class);
   }
 
@@ -53,7 +53,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public void replaceDirectory(int shard, int endpoint) throws IOException {
     sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.REPLACE_DIRECTORY, shard, endpoint, false, Digest.ZERO, 0),
+            AdminRequest.Operation.REPLACE_DIRECTORY, shard, endpoint, false, Image.NONE, 0),
         Long.class);
   }
 
@@ -64,7 +64,7 @@ public record AdminClient(Path socket, Duration timeout) {
    * @param ignoresFailures whether the rollout continues after a slot has failed on the image
    * @return the cell's {@code pinCount} once the proposal is committed
    */
-  public long pinImage(Digest image, boolean ignoresFailures) throws IOException {
+  public long pinImage(Image image, boolean ignoresFailures) throws IOException {
     return sendRequest(
         new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, ignoresFailures, image, 0),
         Long.class);
@@ -76,14 +76,14 @@ public record AdminClient(Path socket, Duration timeout) {
    */
   public void orderReplay(int shard) throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Digest.ZERO, 0),
+        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Image.NONE, 0),
         Long.class);
   }
 
   /** Starts the cell from the reachable hosts' best log. Committed entries may be lost. */
   public void forceColdStart() throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Digest.ZERO, 0),
+        new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Image.NONE, 0),
         Long.class);
   }
 
@@ -94,7 +94,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public ShardRecovery recoverShard(int shard, boolean acceptsDataLoss) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Digest.ZERO, 0),
+            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Image.NONE, 0),
         ShardRecovery.class);
   }
 
@@ -102,7 +102,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public void setTransferRate(long bytesPerSecond) throws IOException {
     sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.SET_TRANSFER_RATE, 0, 0, false, Digest.ZERO, bytesPerSecond),
+            AdminRequest.Operation.SET_TRANSFER_RATE, 0, 0, false, Image.NONE, bytesPerSecond),
         Long.class);
   }
 
@@ -114,7 +114,7 @@ public record AdminClient(Path socket, Duration timeout) {
    */
   public int reloadKeys() throws IOException {
     return sendRequest(
-            new AdminRequest(AdminRequest.Operation.RELOAD_KEYS, 0, 0, false, Digest.ZERO, 0),
+            new AdminRequest(AdminRequest.Operation.RELOAD_KEYS, 0, 0, false, Image.NONE, 0),
             Long.class)
         .intValue();
   }

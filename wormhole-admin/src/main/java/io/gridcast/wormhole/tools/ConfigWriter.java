@@ -2,6 +2,7 @@ package io.gridcast.wormhole.tools;
 
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
@@ -46,17 +47,18 @@ public final class ConfigWriter {
     values.put("segment_bytes", core.segmentBytes());
     values.put("key_file", config.keyFile());
     values.put("data_directory", config.dataDirectory());
-    values.put("replicas_directory", config.replicasDirectory());
-    values.put("run_directory", config.runDirectory());
+    values.put("watermark_directory", config.watermarkDirectory());
+    values.put("run_directory", config.sockets().runDirectory());
     values.put("log_directory", config.logDirectory());
-    values.put("images_directory", config.imagesDirectory());
-    values.put("image_digest", config.imageDigest());
+    ImageManifest manifest = config.image().manifest();
+    values.put("image_digest", config.image().digest());
+    values.put("image_state_version", manifest.stateVersion());
     for (int host = 0; host < config.controlAddresses().size(); host++) {
       InetSocketAddress address = config.controlAddresses().get(host);
       values.put("control_address." + host, address.getHostString() + ":" + address.getPort());
     }
-    for (int index = 0; index < config.replicaCommand().size(); index++) {
-      values.put("replica_command." + index, config.replicaCommand().get(index));
+    for (int index = 0; index < manifest.applications().size(); index++) {
+      values.put("image_application." + index, manifest.applications().get(index));
     }
     writePrivateFile(path, formatProperties(values));
   }

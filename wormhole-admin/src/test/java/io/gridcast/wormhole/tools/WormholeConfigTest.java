@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.VerificationKey;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
@@ -45,12 +47,12 @@ class WormholeConfigTest {
                 .toList(),
             directory.resolve("keys"),
             directory.resolve("data"),
-            directory.resolve("replicas"),
-            directory.resolve("run"),
+            directory.resolve("a b#\\c"),
+            new SocketPaths(directory.resolve("run")),
             directory.resolve("log"),
-            directory.resolve("images"),
-            new Digest(1, 2, 3, 4),
-            List.of("java", "-Dname=a b#\\c", "{image}"));
+            new Image(
+                new Digest(1, 2, 3, 4),
+                new ImageManifest(5, List.of(new Digest(1, 0, 0, 0), Digest.ZERO))));
     ConfigWriter.writeConfig(config, file);
   }
 

@@ -4,6 +4,8 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.ImageManifest;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -23,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * other in declaration order.
  */
 public final class AdminCodec {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** Looking components up takes far longer than calling them. */
   public static final ClassValue<RecordComponent[]> COMPONENTS =
@@ -46,12 +48,21 @@ public final class AdminCodec {
   public static AdminRequest readRequest(DataInputStream input) throws IOException {
     try {
       Decoder in =
-          new Decoder(input.readNBytes(Decoder.checkRange("length", input.readInt(), 128)));
+          new Decoder(input.readNBytes(Decoder.checkRange("length", input.readInt(), 1024)));
       in.expectVersion("admin protocol", VERSION);
       AdminRequest.Operation operation = in.getEnum(AdminRequest.Operation.values());
       int shard = (int) in.getLong();
+      int slot = (int) in.getLong();
+      boolean force = in.getBoolean();
+      Digest digest = Digest.readFrom(in);
+      ImageManifest manifest =
+          new ImageManifest(
+              (int) in.getLong(), in.getList(ImageManifest.MAX_APPLICATIONS, Digest::readFrom));
+      if (manifest.applications().isEmpty()) {
+        throw new MalformedDataException("the manifest has no application");
+      }
       return new AdminRequest(
-          operation, shard, (int) in.getLong(), in.getBoolean(), Digest.readFrom(in), in.getLong());
+          operation, shard, slot, force, new Image(digest, manifest), in.getLong());
     } catch (MalformedDataException e) {
       throw new IOException("malformed admin request: " + e.getMessage(), e);
     }

@@ -15,16 +15,12 @@ public record WormholeStatus(
   /**
    * This host's replica of one shard, or its successor, which follows it in the list.
    *
-   * @param pid the replica itself, below any wrapper; the wrapper until it has connected; or 0
+   * @param pid as the agent reports it: the replica itself, below any wrapper; the wrapper until it
+   *     has connected; or 0
    * @param backpressureCount how often its socket was not read because it exceeded its call rate
    */
   public record ReplicaProcess(
-      int shard,
-      int endpoint,
-      long incarnation,
-      long pid,
-      String dataDirectory,
-      long backpressureCount) {}
+      int shard, int endpoint, long incarnation, long pid, long backpressureCount) {}
 
   /**
    * The control channel. Bytes are UDP payload, authentication included.

@@ -2,7 +2,9 @@ package io.gridcast.wormhole.config;
 
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,13 +22,9 @@ import java.util.function.Function;
  * @param controlAddresses the UDP address of each host on the control network
  * @param keyFile the file of {@link WormholeKeys}
  * @param dataDirectory the cell log; no replica may reach it
- * @param replicasDirectory the parent of the replicas' data directories
- * @param runDirectory the parent of the Unix sockets, whose paths are limited to 106 bytes
- * @param logDirectory the audit log and the replicas' captured output
- * @param imagesDirectory holds each image in a subdirectory named by its {@link ImageDigest}
- * @param imageDigest the image that is used until another is pinned in the cell log
- * @param replicaCommand the program and its first arguments. In each, {@code {shard}}, {@code
- *     {slot}}, {@code {image}}, {@code {directory}} and {@code {socket}} are replaced.
+ * @param watermarkDirectory on the replicas' disk, where a restore of the cell log leaves it
+ * @param logDirectory the audit log
+ * @param image the image that is used until another is pinned in the cell log
  */
 public record WormholeConfig(
     CoreSettings core,
@@ -34,54 +32,32 @@ public record WormholeConfig(
     List<InetSocketAddress> controlAddresses,
     Path keyFile,
     Path dataDirectory,
-    Path replicasDirectory,
-    Path runDirectory,
+    Path watermarkDirectory,
+    SocketPaths sockets,
     Path logDirectory,
-    Path imagesDirectory,
-    Digest imageDigest,
-    List<String> replicaCommand) {
+    Image image) {
   /** Of this file and the key file. */
   public static final String VERSION = "1";
 
   public WormholeConfig {
     controlAddresses = List.copyOf(controlAddresses);
-    replicaCommand = List.copyOf(replicaCommand);
     if (controlAddresses.size() != Thresholds.SLOT_COUNT
         || Set.copyOf(controlAddresses).size() != Thresholds.SLOT_COUNT) {
       throw new IllegalArgumentException(
           "control_address=%s must list %s distinct addresses"
               .formatted(controlAddresses, Thresholds.SLOT_COUNT));
     }
-    if (replicaCommand.isEmpty()) {
-      throw new IllegalArgumentException("replica_command.0 is missing");
+    int applicationCount = image.manifest().applications().size();
+    if (applicationCount == 0 || applicationCount > ImageManifest.MAX_APPLICATIONS) {
+      throw new IllegalArgumentException(
+          "image_application has count=%s, expected 1..%s"
+              .formatted(applicationCount, ImageManifest.MAX_APPLICATIONS));
     }
-  }
-
-  public Path getAdminSocket() {
-    return runDirectory.resolve("admin").resolve("socket");
-  }
-
-  /** Returns the socket of an endpoint, which is alone in its directory. */
-  public Path getReplicaSocket(ReplicaEndpoint endpoint) {
-    return runDirectory.resolve(endpoint.toString()).resolve("socket");
-  }
-
-  public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
-    return replicasDirectory.resolve(endpoint.getDirectoryName());
-  }
-
-  /** Returns the captured output of the shard's replicas. Older output has the suffix ".1". */
-  public Path getReplicaOutputFile(int shard) {
-    return logDirectory.resolve("shard-" + shard + ".log");
   }
 
   /** Returns the file of {@code AuditEvent} lines. Older lines are in a file with suffix ".1". */
   public Path getAuditFile() {
     return logDirectory.resolve("audit.log");
-  }
-
-  public Path getImageDirectory(Digest image) {
-    return imagesDirectory.resolve(image.toString());
   }
 
   /** Reads a file, or throws {@link IllegalArgumentException} with the key and value at fault. */
@@ -97,12 +73,14 @@ public record WormholeConfig(
               file.getList("control_address", WormholeConfig::parseAddress),
               file.getValue("key_file", resolver),
               file.getValue("data_directory", resolver),
-              file.getValue("replicas_directory", resolver),
-              file.getValue("run_directory", resolver),
+              file.getValue("watermark_directory", resolver),
+              new SocketPaths(file.getValue("run_directory", resolver)),
               file.getValue("log_directory", resolver),
-              file.getValue("images_directory", resolver),
-              file.getValue("image_digest", Digest::parseHex),
-              file.getList("replica_command", Function.identity()));
+              new Image(
+                  file.getValue("image_digest", Digest::parseHex),
+                  new ImageManifest(
+                      file.getValue("image_state_version", Integer::parseInt),
+                      file.getList("image_application", Digest::parseHex))));
       file.rejectUnreadKeys();
       return config;
     } catch (IllegalArgumentException e) {

@@ -113,7 +113,9 @@ public final class AdminCommands {
 
   /** Returns when to call again. */
   long sendIfDue(long nowNanos) {
-    checkProposedImage();
+    if (context.agent().isConnected()) {
+      checkProposedImage();
+    }
     if (transferRate != null && !isCommitted(transferRate)) {
       pending.add(transferRate);
     }

@@ -134,7 +134,7 @@ public final class WormholeCore {
 
     long deadlineNanos =
         adminCommands.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
-    long replicaDeadlineNanos = pollReplicas(nowNanos);
+    long replicaDeadlineNanos = agent.isConnected() ? pollReplicas(nowNanos) : Long.MAX_VALUE;
     deadlineNanos = Math.min(deadlineNanos, barriers.sendIfDue(nowNanos));
     sharedFlush.startIfRequested();
     if (nowNanos >= progressCheckAtNanos) { // The log's timers drive it.
@@ -146,7 +146,7 @@ public final class WormholeCore {
       coordinator.poll(nowNanos);
     }
     deadlineNanos = Math.min(log.poll(), Math.min(deadlineNanos, replicaDeadlineNanos));
-    return replicasToPoll.isEmpty()
+    return replicasToPoll.isEmpty() || !agent.isConnected()
         ? deadlineNanos
         : nowNanos; // The log's poll may change the role.
   }

@@ -38,8 +38,8 @@ final class AdminServer implements Runnable {
   }
 
   private ServerSocketChannel bindListener() throws IOException {
-    ReplicaDirectories.createPrivateDirectory(Objects.requireNonNull(socket.getParent()));
-    ServerSocketChannel channel = ReplicaSupervisor.bindSocket(socket, "rw-------");
+    FileStorage.createPrivateDirectory(Objects.requireNonNull(socket.getParent()));
+    ServerSocketChannel channel = SocketFiles.bindSocket(socket, "rw-------");
     channel.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
     return channel;
   }

@@ -8,18 +8,18 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** A log file that is renamed with the suffix ".1" when it is full, replacing the one before. */
-record BoundedFile(Path path, long maxBytes) {
+public record BoundedFile(Path path, long maxBytes) {
   /** A failure is reported and survived: ordering and rebuilds matter more than their log. */
-  void appendBytes(byte[] bytes) {
+  public void appendBytes(byte[] bytes) {
     try {
       rotateIfFull();
       Files.write(path, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     } catch (IOException e) {
-      System.err.println("wormhole: cannot append to file=" + path + ": " + e);
+      System.err.println("cannot append to file=" + path + ": " + e);
     }
   }
 
-  void appendLine(String line) {
+  public void appendLine(String line) {
     appendBytes((line + "\n").getBytes(StandardCharsets.UTF_8));
   }
 

@@ -38,8 +38,6 @@ final class EventLoop implements Executor {
   /** Bounds how long a sudden stall delays a heartbeat, so that it causes no election. */
   private static final long STANDBY_NANOS = 20 * MILLISECOND_NANOS;
 
-  private static final long PERIODIC_NANOS = 2 * STANDBY_NANOS;
-
   /**
    * Beyond this rate the replicas' calls wait up to a millisecond, and share a wake-up and a frame.
    */
@@ -65,8 +63,6 @@ final class EventLoop implements Executor {
   private final Condition standby = lock.newCondition();
   private final Queue<Sync> syncs = new ArrayDeque<>();
   private LongSupplier poller = () -> Long.MAX_VALUE;
-  private Runnable periodicTask = () -> {};
-  private long periodicAtNanos = BootClock.getNanos();
   private boolean selecting;
   private boolean syncing;
   private boolean servedPacedChannel;
@@ -134,12 +130,9 @@ final class EventLoop implements Executor {
    * Runs for ever.
    *
    * @param poller called after each batch of events, and at the time that it returns
-   * @param periodicTask called about every 40 ms, outside the lock, by the thread that is not
-   *     selecting
    */
-  void run(LongSupplier poller, Runnable periodicTask) {
+  void run(LongSupplier poller) {
     this.poller = poller;
-    this.periodicTask = periodicTask;
     runPoller();
     createThread("loop", this::runEvents).start();
     lock.unlock();
@@ -155,16 +148,11 @@ final class EventLoop implements Executor {
     try {
       while (true) {
         long nowNanos = BootClock.getNanos();
-        if (selecting && nowNanos >= periodicAtNanos) {
-          periodicAtNanos = nowNanos + PERIODIC_NANOS;
-          lock.unlock();
-          periodicTask.run();
-          lock.lock();
-        } else if (!syncs.isEmpty() && !syncing) {
+        if (!syncs.isEmpty() && !syncing) {
           runSync(syncs.remove());
         } else if (selecting || (syncing && nowNanos < takeoverAtNanos)) {
           standby.awaitNanos(
-              Math.min(STANDBY_NANOS, (selecting ? periodicAtNanos : takeoverAtNanos) - nowNanos));
+              selecting ? STANDBY_NANOS : Math.min(STANDBY_NANOS, takeoverAtNanos - nowNanos));
         } else {
           selectEvents();
         }

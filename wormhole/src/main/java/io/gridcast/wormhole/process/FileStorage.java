@@ -16,6 +16,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +50,7 @@ final class FileStorage implements Storage, AutoCloseable {
       BiConsumer<Runnable, Runnable> logWriter,
       BiConsumer<Runnable, Runnable> snapshotWriter)
       throws IOException {
-    this.directory = ReplicaDirectories.createPrivateDirectory(directory);
+    this.directory = createPrivateDirectory(directory);
     this.logWriter = logWriter;
     this.snapshotWriter = snapshotWriter;
     DataFile.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
@@ -171,6 +172,11 @@ final class FileStorage implements Storage, AutoCloseable {
       DataFile.syncDirectory(directory);
     }
     return file;
+  }
+
+  static Path createPrivateDirectory(Path directory) throws IOException {
+    return Files.setPosixFilePermissions(
+        Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
   }
 
   static void writeDurably(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {

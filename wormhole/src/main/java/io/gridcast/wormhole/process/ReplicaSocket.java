@@ -38,6 +38,7 @@ final class ReplicaSocket {
   long resumeAtNanos = Long.MAX_VALUE;
 
   private final WormholeCore core;
+  private final Runnable onClosed;
   private final Consumer<ReplicaSocket> onBackpressure;
   private final TokenBucket callBudget =
       new TokenBucket(CALLS_PER_SECOND, CALL_BURST, BootClock.getNanos());
@@ -56,14 +57,29 @@ final class ReplicaSocket {
       ReplicaEndpoint endpoint,
       long incarnation,
       WormholeCore core,
+      Runnable onClosed,
       Consumer<ReplicaSocket> onBackpressure) {
     this.endpoint = endpoint;
     this.incarnation = incarnation;
     this.core = core;
+    this.onClosed = onClosed;
     this.onBackpressure = onBackpressure;
   }
 
-  void acceptOneConnection(
+  /** Call it outside the event loop, since it generates the incarnation's key. */
+  void acceptOneConnection(EventLoop loop, ServerSocketChannel listener, Runnable onFirstRead) {
+    IncarnationKey incarnationKey = IncarnationKey.generateKey();
+    loop.execute(
+        () -> {
+          try {
+            registerListener(loop, listener, incarnationKey, onFirstRead);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private void registerListener(
       EventLoop loop,
       ServerSocketChannel listener,
       IncarnationKey incarnationKey,
@@ -146,7 +162,7 @@ final class ReplicaSocket {
       core.onReplicaWritable(endpoint.shard());
     }
     if (readyKey.isReadable() && !readCalls((SocketChannel) readyKey.channel())) {
-      core.onReplicaExited(endpoint.shard(), incarnation);
+      onClosed.run();
       close();
     }
   }

@@ -23,8 +23,10 @@ final class ReplicaSockets {
   private final Queue<ReplicaSocket> pausedSockets =
       new PriorityQueue<>(Comparator.comparingLong(socket -> socket.resumeAtNanos));
 
-  ReplicaSocket createSocket(ReplicaEndpoint endpoint, long incarnation, WormholeCore core) {
-    ReplicaSocket socket = new ReplicaSocket(endpoint, incarnation, core, this::onBackpressure);
+  ReplicaSocket createSocket(
+      ReplicaEndpoint endpoint, long incarnation, WormholeCore core, Runnable onClosed) {
+    ReplicaSocket socket =
+        new ReplicaSocket(endpoint, incarnation, core, onClosed, this::onBackpressure);
     sockets.put(endpoint, socket);
     return socket;
   }

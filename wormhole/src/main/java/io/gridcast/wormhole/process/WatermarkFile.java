@@ -36,7 +36,7 @@ final class WatermarkFile {
   private StoredPosition written = StoredPosition.NONE;
 
   WatermarkFile(WormholeConfig config) {
-    file = config.replicasDirectory().resolve("watermark");
+    file = config.watermarkDirectory().resolve("watermark");
   }
 
   /** Passes both positions to {@code log}. An unreadable file may hide any stored position. */

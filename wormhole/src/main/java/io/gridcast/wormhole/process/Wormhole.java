@@ -1,21 +1,23 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.core.AdminCommands;
 import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.wormhole.link.HostLink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
-/** The wormhole process: the core, joined to its sockets, files and replicas. */
+/** The wormhole process: the core, joined to its sockets and files. */
 public final class Wormhole {
   /** Writes the snapshots and the audit log, for which no commit waits. */
   public static final String DISK_THREAD_NAME = "disk";
@@ -33,11 +35,12 @@ public final class Wormhole {
   private final EventLoop loop;
 
   private final ControlChannel channel;
-  private final ReplicaSupervisor supervisor;
+  private final FlushFile flushFile;
   private final SyncMarker syncMarker;
   private final ReplicaSockets sockets = new ReplicaSockets();
   private final SystemPorts ports;
-  private final SupervisorPorts agent;
+  private final AgentSocket agentSocket;
+  private final HostLink link;
   private final FileStorage storage;
   private final WormholeCore core;
   private long transferBytesPerSecond;
@@ -48,18 +51,19 @@ public final class Wormhole {
     loop = new EventLoop();
     // The bind comes first: a second process with this configuration fails before it touches files.
     channel = new ControlChannel(config, keys.controlKeys(), filter);
-    ReplicaDirectories.createPrivateDirectory(config.runDirectory());
+    FileStorage.createPrivateDirectory(config.sockets().runDirectory());
+    FileStorage.createPrivateDirectory(config.watermarkDirectory());
     Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
     diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.
-    supervisor = new ReplicaSupervisor(config, loop);
+    flushFile = new FlushFile(config.watermarkDirectory().resolve("flush"), Duration.ofHours(1));
     syncMarker = SyncMarker.openFirstExisting(listMarkerFiles(keys));
     ports =
         new SystemPorts(
             loop,
             channel,
             sockets,
-            supervisor.directories.flushFile,
+            flushFile,
             new AuditLog(config.getAuditFile(), diskWorker),
             keys,
             syncMarker);
@@ -73,11 +77,19 @@ public final class Wormhole {
                       task.run();
                       loop.execute(onDone);
                     }));
-    agent = new SupervisorPorts(config, loop, supervisor, sockets);
-    core = new WormholeCore(config.core(), config.cellId(), ports, agent, storage);
-    agent.setCore(core);
+    agentSocket = new AgentSocket(config.sockets(), loop, sockets);
+    link =
+        new HostLink(config.core(), config.cellId(), config.image(), ports::getNanos, agentSocket);
+    core = new WormholeCore(config.core(), config.cellId(), ports, link, storage);
+    link.setCore(core);
     if (!core.getStatus().log().halted()) {
-      ReplicaDirectories.claimForCell(config).ifPresent(core.getLog()::refuseDisk);
+      CellId owner = CellMarker.claimDirectory(config.watermarkDirectory(), config.cellId());
+      if (!owner.equals(config.cellId())) {
+        core.getLog()
+            .refuseDisk(
+                "directory=%s is marked for another cell's replicas, not those of cellId=%s"
+                    .formatted(config.watermarkDirectory(), config.cellId()));
+      }
     }
     if (!core.getStatus().log().halted()) {
       WatermarkFile watermarkFile = new WatermarkFile(config);
@@ -89,20 +101,21 @@ public final class Wormhole {
 
   /** Runs until the process ends. */
   void run() throws IOException {
-    Runtime.getRuntime().addShutdownHook(new Thread(supervisor::killAllReplicas));
-    EventLoop.createThread("admin", new AdminServer(config.getAdminSocket(), this::handleRequest))
+    EventLoop.createThread(
+            "admin", new AdminServer(config.sockets().getAdminSocket(), this::handleRequest))
         .start();
     EventLoop.createThread("data-files", storage.watcher).start();
     EventLoop.createThread("read-errors", storage.readErrorMonitor).start();
-    EventLoop.createThread("flush-file", supervisor.directories.flushFile).start();
+    EventLoop.createThread("flush-file", flushFile).start();
     channel.startReceiving(loop, core);
+    agentSocket.startAccepting(link, core);
     loop.run(
         () -> {
-          long deadlineNanos = core.poll();
+          long linkDeadlineNanos = link.poll();
+          long deadlineNanos = Math.min(linkDeadlineNanos, core.poll());
           sockets.flushNotices();
           return Math.min(deadlineNanos, sockets.resumeSockets());
-        },
-        supervisor.exitWatcher::reportExits);
+        });
   }
 
   /** Runs on the admin thread, which does the slow parts itself. */
@@ -114,11 +127,7 @@ public final class Wormhole {
       case GET_STATUS -> callOnLoop(this::getStatus);
       case ORDER_REBUILD ->
           callOnLoop(() -> adminCommands.orderRebuild(shard, request.slot(), force));
-      case PIN_IMAGE -> {
-        ReplicaSupervisor.verifyImage(config, request.image());
-        Image image = agent.readImage(request.image());
-        yield callOnLoop(() -> adminCommands.pinImage(image, force));
-      }
+      case PIN_IMAGE -> callOnLoop(() -> adminCommands.pinImage(request.image(), force));
       case ORDER_REPLAY -> runOnLoop(() -> adminCommands.orderReplay(shard));
       case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
       case REPLACE_DIRECTORY ->
@@ -186,8 +195,7 @@ public final class Wormhole {
         endpoint.shard(),
         endpoint.index(),
         local.incarnation(),
-        supervisor.getReplicaPid(endpoint, local.incarnation()),
-        config.getReplicaDirectory(endpoint).toString(),
+        link.getReplicaPid(endpoint.shard(), local.incarnation()),
         sockets.getBackpressureCount(endpoint.shard()));
   }
 

@@ -189,6 +189,11 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
   }
 
   @Override
+  public boolean isConnected() {
+    return true;
+  }
+
+  @Override
   public Image getConfiguredImage() {
     return configuredImage;
   }

@@ -37,7 +37,7 @@ class EventLoopTest {
                 },
                 () -> events.add("first done"));
             loop.submitSync(() -> {}, () -> events.add("second done"));
-            loop.run(() -> Long.MAX_VALUE, () -> {});
+            loop.run(() -> Long.MAX_VALUE);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

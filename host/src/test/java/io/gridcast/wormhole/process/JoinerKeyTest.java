@@ -55,10 +55,9 @@ class JoinerKeyTest {
 
   private static void assertKeyIsRefused(int host, VerificationKey key) throws Exception {
     long incarnation = getShard(host).local().incarnation();
-    var replica = cell.getClient(host).getStatus().replicas().get(0);
     Files.writeString(
-        Path.of(replica.dataDirectory(), JoiningReplicaMain.KEY_FILE), key.toString());
-    cell.processes[host].children().forEach(ProcessHandle::destroyForcibly);
+        cell.getReplicaDirectory(host).resolve(JoiningReplicaMain.KEY_FILE), key.toString());
+    cell.agents[host].listProcesses().forEach(ProcessHandle::destroyForcibly);
 
     waitForMember(host, incarnation + 1);
     assertThat(getKey(host)).isNotEqualTo(key);

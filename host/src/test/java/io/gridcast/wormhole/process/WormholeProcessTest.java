@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.host.agent.AgentConfig;
+import io.gridcast.host.agent.ProcessTree;
+import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -55,11 +58,12 @@ class WormholeProcessTest {
   void servesOneConnectionAndCapturesOutput() throws Exception {
     waitUntil(() -> getCounter(0, JoiningReplicaMain.CERTIFICATE_RECEIVED) == 1);
     assertThat(getCounter(0, JoiningReplicaMain.SECOND_CONNECTION_REFUSED)).isEqualTo(1);
-    assertThat(cell.configs.get(0).getReplicaOutputFile(5)).content().contains("started 5");
+    assertThat(cell.agentConfigs.get(0).getReplicaOutputFile(5)).content().contains("started 5");
     assertThat(
             PosixFilePermissions.toString(
-                Files.getPosixFilePermissions(cell.configs.get(0).getAdminSocket())))
+                Files.getPosixFilePermissions(cell.configs.get(0).sockets().getAdminSocket())))
         .isEqualTo("rw-------");
+    assertThat(cell.processes[0].children()).isEmpty();
     assertThatThrownBy(() -> cell.getClient(0).orderRebuild(4, 0, false))
         .hasMessage("shard=4 is not in this cell");
   }
@@ -76,7 +80,7 @@ class WormholeProcessTest {
   @Test
   void rebuildKillsTreeAndErasesOldDirectoryWithoutFollowingLinks(@TempDir Path outside)
       throws Exception {
-    WormholeConfig config = cell.configs.get(2);
+    AgentConfig config = cell.agentConfigs.get(2);
     Path oldDirectory = writeFile(2, "marker").getParent();
     Path linkTarget = Files.writeString(outside.resolve("kept"), "kept");
     Files.createSymbolicLink(oldDirectory.resolve("link"), outside);
@@ -107,11 +111,11 @@ class WormholeProcessTest {
 
   @Test
   void refusesAlteredImageUntilItIsRepaired() throws Exception {
-    WormholeConfig config = cell.configs.get(3);
-    Path code = config.getImageDirectory(config.imageDigest()).resolve("code");
+    Digest image = cell.configs.get(3).image().digest();
+    Path code = cell.agentConfigs.get(3).getImageDirectory(image).resolve("code");
     Files.writeString(code, "altered");
-    assertThatThrownBy(() -> cell.getClient(3).pinImage(config.imageDigest(), false))
-        .hasMessageContaining("was altered");
+    ImageStore store = new ImageStore(cell.agentConfigs.get(3).imagesDirectory());
+    assertThatThrownBy(() -> store.readVerifiedImage(image)).hasMessageContaining("was altered");
     getReplicaProcess(3).destroyForcibly();
     waitUntil(
         () ->
@@ -124,14 +128,15 @@ class WormholeProcessTest {
 
   @Test
   void refusesPinOfImageThatOneHostLacksOrHasNotPrepared() throws Exception {
-    Digest image = Digest.ZERO;
-    for (WormholeConfig config : cell.configs.subList(0, 6)) {
+    Image image = Image.NONE;
+    for (AgentConfig config : cell.agentConfigs.subList(0, 6)) {
       image = writeSecondImage(config);
-      Path cache = Files.createDirectory(Path.of(config.getImageDirectory(image) + ".cache"));
+      Path cache =
+          Files.createDirectory(Path.of(config.getImageDirectory(image.digest()) + ".cache"));
       Files.createFile(cache.resolve("stamp"));
     }
     waitForRefusal(image, "host=6: cannot read image=");
-    writeSecondImage(cell.configs.get(6));
+    writeSecondImage(cell.agentConfigs.get(6));
     waitForRefusal(image, "host=6: the image has not started there");
   }
 
@@ -185,16 +190,15 @@ class WormholeProcessTest {
 
   private static ProcessHandle getReplicaProcess(int host) throws IOException {
     long pid = cell.getClient(host).getStatus().replicas().get(0).pid();
-    return cell.processes[host]
-        .descendants()
+    return cell.agents[host].listProcesses().stream()
+        .flatMap(root -> ProcessTree.listTree(root).stream())
         .filter(process -> process.pid() == pid)
         .findFirst()
         .orElseThrow();
   }
 
   private static Path writeFile(int host, String name) throws IOException {
-    return Files.writeString(
-        Path.of(cell.getClient(host).getStatus().replicas().get(0).dataDirectory(), name), name);
+    return Files.writeString(cell.getReplicaDirectory(host).resolve(name), name);
   }
 
   private static List<AuditEvent> readAudit(int host) throws IOException {
@@ -209,11 +213,11 @@ class WormholeProcessTest {
     }
   }
 
-  private static Digest writeSecondImage(WormholeConfig config) throws IOException {
+  private static Image writeSecondImage(AgentConfig config) throws IOException {
     return ProcessCell.writeImage(config.imagesDirectory(), "version 2");
   }
 
-  private static void waitForRefusal(Digest image, String prefix) throws Exception {
+  private static void waitForRefusal(Image image, String prefix) throws Exception {
     cell.getClient(0).pinImage(image, false);
     waitUntil(() -> cell.getClient(0).getStatus().cell().rollout().refusal().startsWith(prefix));
   }

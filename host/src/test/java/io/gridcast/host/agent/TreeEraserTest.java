@@ -1,4 +1,4 @@
-package io.gridcast.wormhole.process;
+package io.gridcast.host.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,7 +73,10 @@ final class CommitBenchmark {
     List<String> command = new ArrayList<>(ProcessCell.getJavaCommand(WormholeMain.class));
     command.addAll(command.indexOf("-cp"), List.of(args).subList(4, args.length));
     try (ProcessCell cell =
-        new ProcessCell(Path.of(args[0]), shardIds, List.of("/bin/sh", "-c", "exec sleep 600"))) {
+        new ProcessCell(
+            Path.of(args[0]),
+            shardIds,
+            List.of("/bin/sh", "-c", "echo {socket} >{directory}/socket-path; exec sleep 600"))) {
       for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
         cell.startHost(host, command);
       }
@@ -101,12 +105,10 @@ final class CommitBenchmark {
           (after[3] - before[3]) / count);
       Process coordinator =
           cell.processes[cell.getClient(0).getStatus().cell().log().coordinatorHost()];
-      List<ProcessHandle> orphans = coordinator.descendants().toList();
       benchmark.runLoad(0, 1);
       coordinator.toHandle().destroyForcibly();
       System.out.printf(
           " failover=%dms%n", Collections.max(benchmark.runLoad(Math.max(rate, 500), 1)) / 1000);
-      orphans.forEach(ProcessHandle::destroyForcibly);
     }
   }
 
@@ -128,13 +130,18 @@ final class CommitBenchmark {
     shards.add(shard);
 
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
-      Path path = cell.configs.get(host).getReplicaSocket(new ReplicaEndpoint(shardId, 0));
+      Path path =
+          cell.agentConfigs
+              .get(host)
+              .getReplicaDirectory(new ReplicaEndpoint(shardId, 0))
+              .resolve("socket-path");
       Connection connection = new Connection();
       connection.shard = shard;
       shard.connections.add(connection);
       ProcessCell.waitUntil(
           () -> {
-            connection.socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+            connection.socket =
+                SocketChannel.open(UnixDomainSocketAddress.of(Files.readString(path).strip()));
             return true;
           });
       VerificationKey key = IncarnationKey.receiveKey(connection.socket).publicKey();

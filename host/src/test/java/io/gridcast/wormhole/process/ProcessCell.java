@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Digest;
+import io.gridcast.host.agent.Agent;
+import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.AdminClient;
 import io.gridcast.wormhole.tools.ConfigWriter;
+import io.gridcast.wormhole.tools.ImageDigest;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -26,20 +32,23 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Seven wormhole processes on loopback. */
-final class ProcessCell implements AutoCloseable {
-  final List<WormholeConfig> configs = new ArrayList<>();
+/** Seven wormhole processes on loopback, whose agents run in this JVM. */
+public final class ProcessCell implements AutoCloseable {
+  public final List<WormholeConfig> configs = new ArrayList<>();
+  public final List<AgentConfig> agentConfigs = new ArrayList<>();
+  final Agent[] agents = new Agent[Thresholds.SLOT_COUNT];
   final Process[] processes = new Process[Thresholds.SLOT_COUNT];
 
   private final Path root;
 
-  ProcessCell(Path root, List<Integer> shards, List<String> replicaCommand) throws IOException {
+  public ProcessCell(Path root, List<Integer> shards, List<String> replicaCommand)
+      throws IOException {
     this.root = root;
     List<InetSocketAddress> addresses = findFreeAddresses();
 
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       Path base = root.resolve("h" + host);
-      Digest digest = writeImage(base.resolve("images"), "version 1");
+      Image image = writeImage(base.resolve("images"), "version 1");
       WormholeConfig config =
           new WormholeConfig(
               CoreSettings.createDefault(host, shards, Duration.ZERO),
@@ -47,12 +56,20 @@ final class ProcessCell implements AutoCloseable {
               addresses,
               base.resolve("keys"),
               base.resolve("data"),
+              base.resolve("replicas/wormhole"),
+              new SocketPaths(base.resolve("run")),
+              Files.createDirectories(base.resolve("log")),
+              image);
+      agentConfigs.add(
+          new AgentConfig(
+              config.cellId(),
+              host,
+              shards,
+              config.sockets(),
               base.resolve("replicas"),
-              base.resolve("run"),
-              base.resolve("log"),
+              config.logDirectory(),
               base.resolve("images"),
-              digest,
-              replicaCommand);
+              replicaCommand));
       ConfigWriter.writeConfig(config, getConfigFile(host));
       DataDirectories.initializeDataDirectory(config);
       configs.add(config);
@@ -60,13 +77,14 @@ final class ProcessCell implements AutoCloseable {
     ConfigWriter.generateKeyFiles(configs.stream().map(WormholeConfig::keyFile).toList());
   }
 
-  static Digest writeImage(Path imagesDirectory, String code) throws IOException {
+  public static Image writeImage(Path imagesDirectory, String code) throws IOException {
     Path image = Files.createDirectories(imagesDirectory.resolve("new"));
     Files.writeString(image.resolve("code"), code);
-    new ImageManifest(1, List.of(new Digest(1, 0, 0, 0))).write(image);
+    ImageManifest manifest = new ImageManifest(1, List.of(new Digest(1, 0, 0, 0)));
+    manifest.write(image);
     Digest digest = ImageDigest.compute(image);
     Files.move(image, image.resolveSibling(digest.toString()));
-    return digest;
+    return new Image(digest, manifest);
   }
 
   static List<String> getJavaCommand(Class<?> mainClass) {
@@ -82,7 +100,7 @@ final class ProcessCell implements AutoCloseable {
   }
 
   /** Polls {@code condition}. An unreachable wormhole counts as false. */
-  static void waitUntil(Callable<Boolean> condition) throws Exception {
+  public static void waitUntil(Callable<Boolean> condition) throws Exception {
     long deadlineNanos = BootClock.getNanos() + TimeUnit.MINUTES.toNanos(2);
     while (!evaluateCondition(condition)) {
       assertThat(deadlineNanos - BootClock.getNanos())
@@ -105,18 +123,31 @@ final class ProcessCell implements AutoCloseable {
             .redirectOutput(
                 ProcessBuilder.Redirect.appendTo(root.resolve("output-" + host).toFile()))
             .start();
+    if (agents[host] == null) {
+      agents[host] = Agent.start(agentConfigs.get(host), System.err::println);
+    }
   }
 
   void killHost(int host) {
     if (processes[host] != null) {
-      List<ProcessHandle> descendants = processes[host].descendants().toList();
       processes[host].destroyForcibly().onExit().join();
-      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+    if (agents[host] != null) {
+      agents[host].close();
+      agents[host] = null;
     }
   }
 
+  /** Returns the directory of the host's first replica. */
+  Path getReplicaDirectory(int host) throws IOException {
+    WormholeStatus.ReplicaProcess replica = getClient(host).getStatus().replicas().get(0);
+    return agentConfigs
+        .get(host)
+        .getReplicaDirectory(new ReplicaEndpoint(replica.shard(), replica.endpoint()));
+  }
+
   AdminClient getClient(int host) {
-    return new AdminClient(configs.get(host).getAdminSocket(), Duration.ofSeconds(10));
+    return new AdminClient(configs.get(host).sockets().getAdminSocket(), Duration.ofSeconds(10));
   }
 
   @Override

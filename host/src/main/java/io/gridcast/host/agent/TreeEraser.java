@@ -1,7 +1,8 @@
-package io.gridcast.wormhole.process;
+package io.gridcast.host.agent;
 
 import io.gridcast.base.BootClock;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
@@ -75,7 +76,9 @@ final class TreeEraser {
       Files.delete(root);
       return true;
     } catch (IOException | DirectoryIteratorException e) {
-      System.err.println("wormhole: cannot erase directory=" + root + ": " + e);
+      if (!Thread.currentThread().isInterrupted()) { // The next connection erases the rest.
+        System.err.println("agent: cannot erase directory=" + root + ": " + e);
+      }
       return false;
     }
   }
@@ -149,7 +152,9 @@ final class TreeEraser {
 
   /** A long pause is computed again as it goes, since a joiner fills gigabytes meanwhile. */
   private void pauseAfterStep(long stepNanos) throws IOException {
-    if (remainingStepCount == 0) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException();
+    } else if (remainingStepCount == 0) {
       return;
     }
     remainingStepCount--;

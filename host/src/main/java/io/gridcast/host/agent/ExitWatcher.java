@@ -1,4 +1,4 @@
-package io.gridcast.wormhole.process;
+package io.gridcast.host.agent;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,13 +31,20 @@ final class ExitWatcher {
     try {
       watches.add(new Watch(FileChannel.open(Path.of("/proc/" + pid + "/status")), onExit));
     } catch (IOException e) {
-      System.err.println("wormhole: cannot watch pid=" + pid + ": " + e);
+      System.err.println("agent: cannot watch pid=" + pid + ": " + e);
     }
   }
 
   /** Runs the callback of each process that has begun to exit, once. */
   synchronized void reportExits() {
     watches.removeIf(this::reportIfExiting);
+  }
+
+  synchronized void close() throws IOException {
+    for (Watch watch : watches) {
+      watch.status().close();
+    }
+    watches.clear();
   }
 
   private boolean reportIfExiting(Watch watch) {

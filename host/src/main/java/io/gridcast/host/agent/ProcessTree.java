@@ -1,7 +1,8 @@
-package io.gridcast.wormhole.process;
+package io.gridcast.host.agent;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.base.TokenBucket;
+import io.gridcast.wormhole.process.BoundedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -26,16 +27,13 @@ public final class ProcessTree {
   /** Ends the walk of a tree that keeps growing. A sandbox dies with its first two processes. */
   private static final int MAX_LISTED_COUNT = 1024;
 
-  final long incarnation;
-
+  private final long incarnation;
   private final Process root;
   private final List<ProcessHandle> killed = new CopyOnWriteArrayList<>();
-  private volatile long pid;
 
   ProcessTree(long incarnation, Process root) {
     this.incarnation = incarnation;
     this.root = root;
-    pid = root.pid();
   }
 
   /** Copies the output at a limited rate, and returns when the process has closed it. */
@@ -50,22 +48,23 @@ public final class ProcessTree {
         LockSupport.parkNanos(budget.getWaitNanos(0, BootClock.getNanos()));
       }
     } catch (IOException e) {
-      file.appendLine("wormhole: the output of incarnation=" + incarnation + " ended: " + e);
+      file.appendLine("agent: the output of incarnation=" + incarnation + " ended: " + e);
     }
   }
 
-  /** Returns the replica's pid once it is found, and until then the root's. */
-  long getPid() {
-    return pid;
+  ProcessHandle getRoot() {
+    return root.toHandle();
   }
 
   /** Finds the connected replica: the deepest process that has {@code socket} as an argument. */
-  void findReplica(Path socket) {
+  long findReplicaPid(Path socket) {
+    long pid = root.pid();
     for (ProcessHandle process : listTree()) {
       if (readProcFile(process, "cmdline").contains("\0" + socket + "\0")) {
         pid = process.pid();
       }
     }
+    return pid;
   }
 
   synchronized void killTree() {
@@ -89,7 +88,11 @@ public final class ProcessTree {
   }
 
   private List<ProcessHandle> listTree() {
-    return listTree(root.toHandle(), ProcessTree::listChildren);
+    return listTree(root.toHandle());
+  }
+
+  public static List<ProcessHandle> listTree(ProcessHandle root) {
+    return listTree(root, ProcessTree::listChildren);
   }
 
   /** Returns {@code root} and its descendants, breadth first. */

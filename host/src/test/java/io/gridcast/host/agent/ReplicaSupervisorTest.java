@@ -1,23 +1,28 @@
-package io.gridcast.wormhole.process;
+package io.gridcast.host.agent;
 
 import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
-import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.link.ImageError;
+import io.gridcast.wormhole.process.ProcessCell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaSupervisorTest {
   private static final ReplicaEndpoint ENDPOINT = new ReplicaEndpoint(0, 0);
 
-  private WormholeConfig config;
+  private final Map<ReplicaLaunch, Long> pids = new ConcurrentHashMap<>();
+  private AgentConfig config;
+  private Digest image;
   private ReplicaSupervisor supervisor;
 
   @Test
@@ -25,39 +30,53 @@ class ReplicaSupervisorTest {
     assumeTrue(runScript("unshare --pid --fork true") == 0, "this machine lacks PID namespaces");
     List<String> command = List.of("sh", "-c", "exec unshare --pid --fork sleep 300", "replica");
     try (ProcessCell cell = new ProcessCell(root, List.of(0, 1), command)) {
-      config = cell.configs.get(0);
+      config = cell.agentConfigs.get(0);
+      image = cell.configs.get(0).image().digest();
     }
-    ReplicaDirectories.createPrivateDirectory(config.logDirectory());
-    supervisor = new ReplicaSupervisor(config, startLoop());
+    supervisor = new ReplicaSupervisor(config, Runnable::run);
     startReplica(ENDPOINT, 1);
-    waitUntil(() -> supervisor.getReplicaPid(ENDPOINT, 1) != 0);
-    Process blocker =
-        blockExit(ProcessHandle.of(supervisor.getReplicaPid(ENDPOINT, 1)).orElseThrow());
+    waitUntil(() -> getReplicaPid(ENDPOINT, 1) != 0);
+    Process blocker = blockExit(ProcessHandle.of(getReplicaPid(ENDPOINT, 1)).orElseThrow());
     try {
       supervisor.killReplica(ENDPOINT);
       startReplica(ENDPOINT, 2);
       startReplica(ENDPOINT.getOther(), 1);
       startReplica(new ReplicaEndpoint(1, 0), 1);
 
-      waitUntil(() -> supervisor.getReplicaPid(ENDPOINT.getOther(), 1) != 0);
-      waitUntil(() -> supervisor.getReplicaPid(new ReplicaEndpoint(1, 0), 1) != 0);
+      waitUntil(() -> getReplicaPid(ENDPOINT.getOther(), 1) != 0);
+      waitUntil(() -> getReplicaPid(new ReplicaEndpoint(1, 0), 1) != 0);
       assertThat(config.getReplicaOutputFile(0)).content().doesNotContain("is still running");
-      assertThat(supervisor.getReplicaPid(ENDPOINT, 2)).isZero();
+      assertThat(getReplicaPid(ENDPOINT, 2)).isZero();
       runScript("kill -CONT " + blocker.pid());
-      waitUntil(() -> supervisor.getReplicaPid(ENDPOINT, 2) != 0);
+      waitUntil(() -> getReplicaPid(ENDPOINT, 2) != 0);
     } finally {
       blocker.destroyForcibly();
-      supervisor.killAllReplicas();
+      supervisor.close();
     }
   }
 
   private void startReplica(ReplicaEndpoint endpoint, long incarnation) {
+    ReplicaLaunch launch = createLaunch(endpoint, incarnation);
     supervisor.startReplica(
-        new ReplicaLaunch(
-            endpoint.shard(), incarnation, endpoint.index(), false, false, config.imageDigest()),
-        new ReplicaSocket(endpoint, incarnation, null, socket -> {}),
-        () -> {},
-        reason -> {});
+        launch,
+        incarnation,
+        new Supervisor.Listener() {
+          @Override
+          public void onRunning(long pid) {
+            pids.put(launch, pid);
+          }
+
+          @Override
+          public void onExited(ImageError error) {}
+        });
+  }
+
+  private long getReplicaPid(ReplicaEndpoint endpoint, long incarnation) {
+    return pids.getOrDefault(createLaunch(endpoint, incarnation), 0L);
+  }
+
+  private ReplicaLaunch createLaunch(ReplicaEndpoint endpoint, long incarnation) {
+    return new ReplicaLaunch(endpoint.shard(), incarnation, endpoint.index(), false, false, image);
   }
 
   /**
@@ -75,20 +94,5 @@ class ReplicaSupervisorTest {
 
   private static int runScript(String script) throws IOException, InterruptedException {
     return new ProcessBuilder("sh", "-c", script).start().waitFor();
-  }
-
-  private static EventLoop startLoop() {
-    CompletableFuture<EventLoop> loop = new CompletableFuture<>();
-    Runnable task =
-        () -> {
-          try {
-            loop.complete(new EventLoop());
-            loop.join().run(() -> Long.MAX_VALUE, () -> {});
-          } catch (IOException e) {
-            loop.completeExceptionally(e);
-          }
-        };
-    EventLoop.createThread("loop", task).start();
-    return loop.join();
   }
 }

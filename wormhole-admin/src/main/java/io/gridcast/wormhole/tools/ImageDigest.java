@@ -1,4 +1,4 @@
-package io.gridcast.wormhole.config;
+package io.gridcast.wormhole.tools;
 
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
@@ -9,19 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** The digest that pins a replica image. */
 public final class ImageDigest {
-  /**
-   * A wormhole hashes at real-time priority. Without pauses it can starve the kernel thread that
-   * completes disk requests, and so stall every sync on its host.
-   */
-  private static final int STEP_BYTES = 128 << 10;
-
-  private static final long STEP_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+  private static final int BUFFER_BYTES = 128 << 10;
 
   private ImageDigest() {}
 
@@ -47,11 +39,10 @@ public final class ImageDigest {
 
   private static byte[] hashFile(Path path) throws IOException {
     MessageDigest hasher = Digest.createHasher();
-    byte[] buffer = new byte[STEP_BYTES];
+    byte[] buffer = new byte[BUFFER_BYTES];
     try (InputStream input = Files.newInputStream(path)) {
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
         hasher.update(buffer, 0, count);
-        LockSupport.parkNanos(STEP_PAUSE_NANOS);
       }
     }
     return hasher.digest();

@@ -1,0 +1,79 @@
+package io.gridcast.wormhole.link;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.Member;
+
+/**
+ * What a host's agent tells its wormhole. The agent is not trusted, so a frame has a fixed size,
+ * and no slot, host, time or text.
+ */
+public sealed interface AgentFrame extends Encodable {
+  int VERSION = 1;
+  int FRAME_BYTES = 64;
+
+  /** The first frame. {@code cellId} is that of the marker on the replicas' disk. */
+  record Hello(int version, CellId cellId) implements AgentFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(0).putInt(version).put(cellId);
+    }
+  }
+
+  /**
+   * Repeated for each shard.
+   *
+   * @param directoryMask has the bit of each endpoint that has a directory
+   * @param freeBytes the space on the replicas' file system that they can use
+   */
+  record Report(int shard, int directoryMask, long freeBytes) implements AgentFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(1).putInt(shard).putByte(directoryMask).putLong(freeBytes);
+    }
+  }
+
+  /** Names an incarnation's process, which only the status shows. */
+  record Running(int shard, long incarnation, long pid) implements AgentFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(2).putInt(shard).putLong(incarnation).putLong(pid);
+    }
+  }
+
+  /** The process has ended, or was not started. A current {@link Report} precedes it. */
+  record Exited(int shard, long incarnation, ImageError error) implements AgentFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(3).putInt(shard).putLong(incarnation).putEnum(error);
+    }
+  }
+
+  /** Answers {@link AgentRequest.CheckImage}. */
+  record ImageChecked(long checkNumber, ImageError error) implements AgentFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(4).putLong(checkNumber).putEnum(error);
+    }
+  }
+
+  static AgentFrame readFrom(Decoder in) {
+    return switch (Decoder.checkRange("frameType", in.getByte(), 4)) {
+      case 0 -> new Hello(in.getInt(), CellId.readFrom(in));
+      case 1 ->
+          new Report(
+              in.getInt(),
+              Decoder.checkRange("directoryMask", in.getByte(), (1 << Member.ENDPOINT_COUNT) - 1),
+              in.getCounter());
+      case 2 -> new Running(in.getInt(), in.getCounter(), in.getCounter());
+      case 3 -> new Exited(in.getInt(), in.getCounter(), in.getEnum(ImageError.values()));
+      default -> new ImageChecked(in.getCounter(), in.getEnum(ImageError.values()));
+    };
+  }
+
+  default byte[] encodeFrame() {
+    return new Encoder(FRAME_BYTES).put(this).toPaddedBytes();
+  }
+}

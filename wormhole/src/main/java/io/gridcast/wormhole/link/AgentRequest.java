@@ -1,0 +1,84 @@
+package io.gridcast.wormhole.link;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.ReplicaLaunch;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
+
+/**
+ * What a wormhole asks of its host's agent, in frames of {@link AgentFrame#FRAME_BYTES}. The
+ * requests of one endpoint take effect in order.
+ */
+public sealed interface AgentRequest extends Encodable {
+  /** {@code token} names the socket, which accepts one connection. */
+  record Start(ReplicaLaunch launch, long token) implements AgentRequest {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(0).putInt(launch.shard()).putLong(launch.incarnation());
+      encoder.putByte(launch.endpoint()).putBoolean(launch.wipesDirectory());
+      encoder.putBoolean(launch.readsKeptDirectory()).put(launch.image()).putLong(token);
+    }
+  }
+
+  /** The replica has written to its socket, so its process exists below the wrappers. */
+  record Watch(ReplicaEndpoint endpoint) implements AgentRequest {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(1).putInt(endpoint.shard()).putByte(endpoint.index());
+    }
+  }
+
+  /** Kills the process tree, if there is one, and is answered by {@link AgentFrame.Exited}. */
+  record Kill(ReplicaEndpoint endpoint) implements AgentRequest {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(2).putInt(endpoint.shard()).putByte(endpoint.index());
+    }
+  }
+
+  /** Erases the directory, if there is one. */
+  record Erase(ReplicaEndpoint endpoint) implements AgentRequest {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(3).putInt(endpoint.shard()).putByte(endpoint.index());
+    }
+  }
+
+  /** Asks whether the host can start {@code image}. */
+  record CheckImage(long checkNumber, Digest image) implements AgentRequest {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(4).putLong(checkNumber).put(image);
+    }
+  }
+
+  static AgentRequest readFrom(Decoder in) {
+    return switch (Decoder.checkRange("requestType", in.getByte(), 4)) {
+      case 0 ->
+          new Start(
+              new ReplicaLaunch(
+                  in.getInt(),
+                  in.getCounter(),
+                  readEndpointIndex(in),
+                  in.getBoolean(),
+                  in.getBoolean(),
+                  Digest.readFrom(in)),
+              in.getLong());
+      case 1 -> new Watch(new ReplicaEndpoint(in.getInt(), readEndpointIndex(in)));
+      case 2 -> new Kill(new ReplicaEndpoint(in.getInt(), readEndpointIndex(in)));
+      case 3 -> new Erase(new ReplicaEndpoint(in.getInt(), readEndpointIndex(in)));
+      default -> new CheckImage(in.getCounter(), Digest.readFrom(in));
+    };
+  }
+
+  default byte[] encodeFrame() {
+    return new Encoder(AgentFrame.FRAME_BYTES).put(this).toPaddedBytes();
+  }
+
+  private static int readEndpointIndex(Decoder in) {
+    return Decoder.checkRange("endpoint", in.getByte(), Member.ENDPOINT_COUNT - 1);
+  }
+}
