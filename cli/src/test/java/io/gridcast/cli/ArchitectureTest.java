@@ -4,12 +4,17 @@ import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
@@ -23,12 +28,16 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.gridcast");
 
+  /** Every line of the wormhole is trusted. Move code out of it before raising this. */
+  private static final long MAX_WORMHOLE_LINE_COUNT = 13_800;
+
   private static final String PROTOCOL_MODULES = "api base wormhole.api protocol";
   private static final String PROVISIONING_MODULES =
       PROTOCOL_MODULES + " wormhole storage worker replica client grid provisioning";
 
   private static final String[] CORE_PACKAGES = {
     "io.gridcast.wormhole.core",
+    "io.gridcast.wormhole.link",
     "io.gridcast.wormhole.log",
     "io.gridcast.protocol",
     "io.gridcast.provisioning.move",
@@ -59,6 +68,31 @@ class ArchitectureTest {
           .resideInAnyPackage(module, "java..", "javax..", "jdk..", "org.jspecify..", "")
           .check(PRODUCT);
     }
+  }
+
+  @Test
+  void wormholeStartsAndKillsNoProcess() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.gridcast.wormhole..", "io.gridcast.base..")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(ProcessBuilder.class, Process.class)
+        .orShould()
+        .accessTargetWhere(target(nameMatching("exec|destroy|destroyForcibly")))
+        .because("the untrusted agent supervises the replicas")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void wormholeStaysWithinItsLineLimit() throws IOException {
+    long lineCount = 0;
+    try (Stream<Path> files = Files.walk(Path.of("../wormhole/src/main/java"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        lineCount += Files.readAllLines(file).size();
+      }
+    }
+    assertThat(lineCount).as("trusted lines").isBetween(1L, MAX_WORMHOLE_LINE_COUNT);
   }
 
   @Test

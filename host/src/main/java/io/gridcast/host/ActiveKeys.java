@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeKeys;
@@ -9,6 +10,7 @@ import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,8 @@ import java.util.stream.IntStream;
  */
 final class ActiveKeys {
   static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private static final String DIRECTORY_NAME = "active-keys";
 
   private final HostBundle bundle;
   private final Consumer<String> log;
@@ -45,6 +49,11 @@ final class ActiveKeys {
    * Between the two copies of a rotation, those are still the active ones.
    */
   static WormholeKeys selectStartKeys(HostBundle bundle) throws IOException {
+    Path releasedFile = bundle.directory().resolve(getFile(bundle).getFileName());
+    if (Files.exists(releasedFile) && Files.notExists(getFile(bundle))) { // Up to release 0.4.0.
+      createDirectory(bundle);
+      Files.move(releasedFile, getFile(bundle), StandardCopyOption.ATOMIC_MOVE);
+    }
     WormholeKeys keys = WormholeKeys.read(bundle.getKeyFile());
     if (!bundle.getCurrentWormholeKeys().contains(keys.getKey()) && Files.exists(getFile(bundle))) {
       WormholeKeys active = WormholeKeys.read(getFile(bundle));
@@ -54,9 +63,23 @@ final class ActiveKeys {
     return keys;
   }
 
-  /** Its name has the cell's id, so that a new deployment inherits no key. */
+  /**
+   * Its name has the cell's id, so that a new deployment inherits no key. The wormhole sees its
+   * directory.
+   */
   static Path getFile(HostBundle bundle) {
-    return bundle.directory().resolve("active-" + bundle.getCellId() + ".key");
+    return bundle
+        .directory()
+        .resolve(DIRECTORY_NAME)
+        .resolve("active-" + bundle.getCellId() + ".key");
+  }
+
+  private static void createDirectory(HostBundle bundle) throws IOException {
+    Path directory = bundle.directory().resolve(DIRECTORY_NAME);
+    if (!Files.isDirectory(directory)) {
+      InheritedOwnership.createDirectories(directory);
+      FileTrees.syncPath(bundle.directory());
+    }
   }
 
   void updateKeys(AdminClient wormhole) throws IOException {
@@ -158,6 +181,7 @@ final class ActiveKeys {
       throws IOException {
     WormholeKeys keys =
         new WormholeKeys(controlKeys, version, signer.privateKey(), signer.publicKey());
+    createDirectory(bundle);
     InheritedOwnership.writeFile(getFile(bundle), ConfigWriter.formatKeys(keys));
     active = keys;
     isLoaded = false;

@@ -49,6 +49,7 @@ public final class Host implements AutoCloseable {
   private final DirectoryLock lock;
   private final WormholeConfig config;
   private final AgentConfig agentConfig;
+  private final @Nullable WormholeSandbox wormholeSandbox;
   private final GeneratedFiles generatedFiles;
   private final AdminClient adminClient;
   private final RosterCollector rosterCollector;
@@ -89,6 +90,7 @@ public final class Host implements AutoCloseable {
     this.containment = isolation.createContainment(bundle, options.log());
     this.agentConfig = HostConfigurator.configureAgent(bundle, options, isolation, containment);
     this.config = HostConfigurator.writeWormholeConfig(bundle);
+    this.wormholeSandbox = isolation.isSandboxed() ? new WormholeSandbox(bundle, config) : null;
     RosterPublisher rosterPublisher = new RosterPublisher(placement::getBundle);
     rosterPublisher.publishRosters();
     this.generatedFiles = new GeneratedFiles(bundle);
@@ -108,6 +110,7 @@ public final class Host implements AutoCloseable {
     if (containment != null) {
       containment.startPolling(tasks, alarms, adminClient, this::listReplicaWrappers);
     }
+    tasks.repeatTask(WormholeSandbox.POLL_INTERVAL, this::restoreWormholeDirectories);
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
     tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
     tasks.repeatTask(RosterCollector.POLL_INTERVAL, rosterCollector::pollFiles);
@@ -190,8 +193,15 @@ public final class Host implements AutoCloseable {
       Files.move(logFile, Path.of(logFile + ".1"), StandardCopyOption.REPLACE_EXISTING);
     }
     List<String> command = new ArrayList<>(isolation.getWormholePrefix());
-    command.addAll(
-        JavaCommands.createWormholeCommand(options, HostConfigurator.getConfigFile(bundle)));
+    Path configFile = HostConfigurator.getConfigFile(bundle);
+    if (wormholeSandbox == null) {
+      command.addAll(
+          JavaCommands.createWormholeCommand(
+              options, JavaCommands.listWormholeClassPath(options), configFile));
+    } else {
+      wormholeSandbox.prepareFiles();
+      command.addAll(wormholeSandbox.createCommand(options, configFile));
+    }
     Process process =
         ChildProcesses.startProcess(
             new ProcessBuilder(command)
@@ -303,6 +313,13 @@ public final class Host implements AutoCloseable {
       appliedVersion = version;
     }
     placement.pollFiles();
+  }
+
+  private void restoreWormholeDirectories() throws IOException {
+    Optional<ProcessHandle> process = findWormholeProcess();
+    if (wormholeSandbox != null && process.isPresent()) {
+      wormholeSandbox.restoreDirectories(process.get());
+    }
   }
 
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the operating system enforces between a wormhole and its replicas: the replica sandbox, the
+ * What the operating system enforces between a wormhole and its replicas: their sandboxes, the
  * wormhole's real-time priority, and a network namespace for the control channel.
  */
 public final class Isolation implements AutoCloseable {
@@ -175,15 +175,19 @@ public final class Isolation implements AutoCloseable {
 
   static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
     for (String name : List.of("sandbox.sh", "restrict.pl", "seal.pl", "remount.sh")) {
-      try (InputStream input = Isolation.class.getResourceAsStream(name)) {
-        Files.write(directory.resolve(name), Objects.requireNonNull(input).readAllBytes());
-      }
+      installScript(directory, name);
     }
     Path script = directory.resolve("sandbox.sh");
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
     Files.createDirectories(root);
     command.addAll(List.of("bash", script.toString(), root.toString()));
     return command;
+  }
+
+  static void installScript(Path directory, String name) throws IOException {
+    try (InputStream input = Isolation.class.getResourceAsStream(name)) {
+      Files.write(directory.resolve(name), Objects.requireNonNull(input).readAllBytes());
+    }
   }
 
   private void probeProcessGuards() throws IOException {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
+import java.util.stream.Stream;
 
 /** The JVM command lines of a wormhole and a replica, on the JDK that runs this process. */
 final class JavaCommands {
@@ -18,16 +19,20 @@ final class JavaCommands {
 
   private JavaCommands() {}
 
-  static List<String> createWormholeCommand(LaunchOptions options, Path configFile) {
-    String classPath =
-        Jars.locateClass(WormholeConfig.class.getName())
-            + File.pathSeparator
-            + Jars.locateClass(WormholeCall.class.getName())
-            + File.pathSeparator
-            + Jars.locateClass(Digest.class.getName());
+  static List<String> listWormholeClassPath(LaunchOptions options) {
+    return Stream.concat(
+            Stream.of(WormholeConfig.class, WormholeCall.class, Digest.class)
+                .map(type -> Jars.locateClass(type.getName())),
+            options.extraClassPath().stream())
+        .map(Path::toString)
+        .toList();
+  }
+
+  static List<String> createWormholeCommand(
+      LaunchOptions options, List<String> classPath, Path configFile) {
     List<String> command = createCommand(options);
     command.addAll(JvmProfile.getWormholeFlags());
-    command.addAll(List.of("-cp", appendExtraClassPath(classPath, options)));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath)));
     command.addAll(
         List.of(options.wormholeMainClass(), "--exit-on-stdin-eof", configFile.toString()));
     return command;

@@ -108,6 +108,20 @@ class ActiveKeysTest {
         .hasMessageContaining("another version of");
   }
 
+  @Test
+  void keepsTheActiveKeysOfRelease040() throws IOException {
+    byte[] newKey = rotateControlKey();
+    startHost();
+    Path file = ActiveKeys.getFile(bundle);
+    Files.move(file, bundle.directory().resolve(file.getFileName()));
+    Files.delete(file.getParent());
+    Files.writeString(bundle.getKeyFile(), initialKeyFile);
+
+    new ActiveKeys(bundle, ActiveKeys.selectStartKeys(bundle), logLines::add);
+
+    assertThat(readActiveKeys().controlKeys()).containsExactly(newKey);
+  }
+
   private byte[] rotateControlKey() throws IOException {
     HostKeyRotation.rotateControlKey(deployment, 0);
     return WormholeKeys.read(bundle.getKeyFile()).controlKeys().get(0);

@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +137,76 @@ class IsolationTest {
       }
     }
     assertThat(ordinaryThreadNames).containsExactly("disk");
+  }
+
+  @Test
+  void wormholeHasItsOwnUserAndSeesNoFileOfAReplica() throws Exception {
+    LocalCell cell = getIsolatedCell();
+    long pid = getWormhole(cell).pid();
+    Set<Object> otherUserIds = new HashSet<>(Set.of(0));
+    for (Host host : cell.getHosts()) {
+      long replicaPid = getReplicaPid(cell, host.getBundle().getSlot());
+      otherUserIds.add(Files.getAttribute(getProcFile(replicaPid, "task"), "unix:uid"));
+    }
+    HostBundle bundle = getProbedHost(cell).getBundle();
+    String root = getProcFile(pid, "root").toString();
+
+    assertThat(Files.getAttribute(getProcFile(pid, "task"), "unix:uid")).isNotIn(otherUserIds);
+    assertThat(Files.readString(getProcFile(pid, "status")))
+        .contains("NoNewPrivs:\t1")
+        .containsPattern("CapBnd:\t000000000[01]000000"); // At most CAP_SYS_RESOURCE.
+    assertThat(getWormhole(cell).children()).isEmpty();
+    assertThat(Path.of(root + bundle.getWormholeDataDirectory(), "segment-0")).exists();
+    assertThat(
+            List.of(
+                getProbedDirectory(cell), bundle.getImageStore().directory(), bundle.getKeyFile()))
+        .allMatch(Files::exists)
+        .noneMatch(path -> Files.exists(Path.of(root + path)));
+  }
+
+  @Test
+  void wormholeRestoresItsDeletedDirectory() throws Exception {
+    LocalCell cell = getIsolatedCell();
+    ProcessHandle wormhole = getWormhole(cell);
+    Path dataDirectory = getProbedHost(cell).getBundle().getWormholeDataDirectory();
+
+    FileTrees.deleteTree(Files.move(dataDirectory, directory.resolve("deleted")));
+
+    assertThat(
+            ChildProcesses.waitUntil(
+                () -> dataDirectory.resolve("segment-0").toFile().length() > 0,
+                Duration.ofSeconds(20)))
+        .isTrue();
+    assertThat(getWormhole(cell)).isEqualTo(wormhole);
+  }
+
+  @Test
+  void wormholeOpensFilesThatRootOwned() throws Exception {
+    LocalCell cell = getIsolatedCell();
+    Host host = getProbedHost(cell);
+    long commitIndex = host.getAdminClient().getStatus().cell().log().commitIndex();
+    host.stop();
+    WormholeConfig config = host.getWormholeConfig();
+    Path syncMarker =
+        SyncMarker.getFile(WormholeKeys.read(config.keyFile()).controlKeys().get(0), 0);
+    List<String> command = new ArrayList<>(List.of("chown", "-R", "0:0"));
+    Stream.of(
+            config.dataDirectory(),
+            config.watermarkDirectory(),
+            config.logDirectory(),
+            config.keyFile(),
+            syncMarker)
+        .forEach(path -> command.add(path.toString()));
+    assertThat(ChildProcesses.findFailure(command)).isEmpty();
+
+    host.start();
+    host.waitUntilStarted();
+
+    assertThat(host.getAdminClient().getStatus().cell().log().diskEmpty()).isFalse();
+    cell.waitUntilReady(TIMEOUT);
+    assertThat(host.getAdminClient().getStatus().cell().log().commitIndex())
+        .isGreaterThan(commitIndex);
+    assertThat(host.getLogFile()).content().doesNotContain("AccessDenied", "Permission denied");
   }
 
   @Test
