@@ -90,6 +90,16 @@ final class Inventories {
         workload);
   }
 
+  /** Seeded states have a deployment's size, and get its deadline. 0 derives a shorter one. */
+  private static double computeDeadlineSeconds(Workload workload) {
+    double defaultSeconds = RecoverySpec.DEFAULT.rebuildDeadlineSeconds();
+    double intervalSeconds = workload.rebuildIntervalSeconds();
+    if (!workload.hasSeededState()) {
+      return 0;
+    }
+    return intervalSeconds == 0 ? defaultSeconds : Math.min(defaultSeconds, intervalSeconds);
+  }
+
   /** Returns a limit that admits the workload's records, or 0, the default limit, for few. */
   private static long computeStateMib(Workload workload) {
     long recordMib = workload.getMaxStateBytes() >> 20;
@@ -122,6 +132,7 @@ final class Inventories {
             .withRecovery(
                 base.recovery()
                     .withInterval(workload.rebuildIntervalSeconds())
+                    .withDeadline(computeDeadlineSeconds(workload))
                     .withStateMib(stateMib))
             .withShardsPerCell(workload.shardsPerCell());
     while (workload.withShards(inventory.listShards()).hasAccumulatedFaults()) {
