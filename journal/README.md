@@ -105,6 +105,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Thin links](thin-links.md)
 - [What a client remembers, and what it asks for again](client-state.md)
 - [Clients when the cell begins another history](client-history.md)
+- [A random id for each branch](branch-ids.md)
 - [A number never names another event](event-identity.md)
 - [One view of the fleet, and HTTP](fleet-view.md)
 

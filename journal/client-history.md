@@ -27,6 +27,8 @@ A bare sequence number cannot be told from one of the new history once the strea
 
 ### Forks
 
+This was the design of release 0.4.0. [Random ids](branch-ids.md) have replaced its times.
+
 A restore of all hosts looks to them like a power failure, so only a client can tell that entries are missing. Each cold
 start and each replay therefore begins a branch of the shard's log. The wormholes record its fork: the last index that
 it shares with its parent, and its start time. A replay forks at the last committed checkpoint. A certificate lists the

@@ -192,6 +192,7 @@ written from the protocol: nothing checks that the code refines them.
 | `adoption.pml` | a committed `ADOPT` has its files on a correct host, and replaces no data | 3 correct members, any restarts, 1 lost disk | 1,780,000 |
 | `open_batches.pml` | a correct proposer's batches commit with 4 of 4 votes | a window of 1, 1 loss, 1 void | 281,000 |
 | `early_requests.pml` | a client's requests apply in whatever order they commit | 2 requests, 2 checkpoints | 19,000 |
+| `branches.pml` | the branch table contains a position exactly if the log has its entry | 3 entries, 3 forks, 1 backup, any stale lease | 843,000 |
 | `tally_room.pml` | a batch commits although the tally evicts votes | 6 votes a voter | 8,600 |
 | `rebuild_durability.pml` | a current or kept directory has each committed batch | 7 slots, 1 batch; any number of swaps, power failures and moves | 278,000 |
 | `rebuild_removals.pml` | removals leave 4 members, and nothing blocks a kill at the bound | 7 slots, 2 commands in flight | 26,000 |
@@ -213,6 +214,7 @@ The log is not checked at its real size of 7 hosts; only the simulator runs that
 | `adoption.pml` | a vote precedes the sync; files are deleted when the offer ends, at a restart, or with unapplied entries; emptiness is not checked at the record |
 | `open_batches.pml` | a proposal or a vote is sent once; a repeated vote is ignored; a late or voided proposal stays open; a proposal has no index, or an unchecked name |
 | `early_requests.pml`, `tally_room.pml` | an early commit is final, or is retried at once; only its own commit closes a batch; more open votes than tally room |
+| `branches.pml` | an id is a time; a time dates an entry; a rollback leaves no fork; a member names no branch; a position lacks the committing branch, or that ignores a replay |
 | `rebuild_durability.pml` | a vote or an erasure before the log records the sync; no kept directory, or the wrong one; a successor that votes; a fault that stops counting early; a fourth fault |
 | `rebuild_removals.pml` | no minimum of members, or one checked only at the decision; a predecessor that never restarts; concurrent removals; a kill that waits |
 | `rebuild_ages.pml` | a restart or a swap resets the age; only members are killed; a turn goes to a slot with a successor |

@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a withdrawn cursor skipped alarms
 
-Found by an independent tester (a model): `experiments/finds/core/cursor-misses-rollback-with-slow-clocks`. Fixed, and **open** for the cases under "Not covered".
+Found by an independent tester (a model): `experiments/finds/core/cursor-misses-rollback-with-slow-clocks`. Fixed, at first without the cases under "Not covered".
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks 600 s behind. `watch --cursor` continued after a withdrawn event, and skipped 3 new alarms without a `gap`.
 
@@ -25,4 +25,6 @@ and `acknowledge(cursor)` without a subscription. For a dropped event, a valid c
 The agreed time also starts below the withdrawn times, of which no host has a record.
 
 **Tests.** In `ForkTest`, `refusesWithdrawnCursorAfterRestoreWithSlowClocks` and the two that end in `ThatIsAheadOfTheAgreedTime`. `resumesFromCursorThatNamesAnAncestorOfItsBranch` guards valid cursors.
-`refusesWithdrawnCursorOfDroppedEventThatTheAgreedTimeHasPassed` is expected to fail.
+`refusesWithdrawnCursorOfDroppedEventThatTheAgreedTimeHasPassed` failed until the change below.
+
+**Closed** by [random branch ids](../branch-ids.md). A cursor names the exact branch of its entry. The checks of times above remain only for cursors that a release before 0.5.0 saved, whose text cannot decide those cases.

@@ -1,6 +1,6 @@
 # A restore invalidates a cursor whose last event the backup holds
 
-Found by an independent tester (a model), with the script `ops5/restore-refuses-retained-cursor`. Fixed, and **open** for the three cases under "Not covered".
+Found by an independent tester (a model), with the script `ops5/restore-refuses-retained-cursor`. Fixed, at first without the three cases under "Not covered".
 
 **How it shows.** An event is committed before a backup, and read after the next cold start. After a restore, its cursor is refused as withdrawn.
 
@@ -26,4 +26,6 @@ Release 0.4.0 saves the same text in both, and the restored groups are equal, si
 **Why one at a gap is not.** Its entry is [a later one that the client has seen](gap-cursor-misses-restore.md), since no replica keeps the entries of dropped events. An earlier entry would accept a cursor that skips new events. The next event ends this state.
 
 **Tests.** `RetainedCursorTest`. Its cases of 255 forks, of an outbox and of `withPosition` failed with the first fix. It replaces a test on a bare `ClientCore`, whose listeners get no lineage. That cursor is like one of 0.4.0, so
-`ForkTest.restoreKeepsCursorOfRetainedEventThatNamesOnlyALaterBranch` stays, and is expected to fail.
+`ForkTest.restoreKeepsCursorOfRetainedEventThatNamesOnlyALaterBranch` failed until the change below.
+
+**Closed** by [random branch ids](../branch-ids.md). An event carries both branches, and a cursor at a gap has them too. A cursor that 0.4.0 saved is still refused, for the reason above, until a subscription has resumed it once.

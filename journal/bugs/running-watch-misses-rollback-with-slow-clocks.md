@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a running subscription skipped alarms
 
-Found by an independent tester (a model): `experiments/finds/core/running-watch-misses-rollback-with-slow-clocks`. Fixed, and **open** for the cases under "Not covered".
+Found by an independent tester (a model): `experiments/finds/core/running-watch-misses-rollback-with-slow-clocks`. Fixed, at first without the cases under "Not covered".
 The fix has run only in unit tests, and the script was not run again.
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks 600 s behind, while `watch` kept running. Its last certificate preceded the copies. It skipped 3 new alarms, without a `gap` or a change of history.
@@ -18,4 +18,6 @@ Only the subscription learns of the change. The client keeps its history number 
 **Rejected**, by reading: to treat a certificate whose time is far before the last seen entry as a change of history. A power failure under slow clocks may withdraw nothing, and must not report one.
 
 **Tests.** In `ForkTest`, `runningSubscriberIsToldOfRestoreWithSlowClocks`. `runningSubscriberContinuesAfterPowerFailureWithSlowClocks` guards against a false report.
-`runningSubscriberIsToldOfRestoreWithSlowClocksThatDropsItsLastNumber` is expected to fail.
+`runningSubscriberIsToldOfRestoreWithSlowClocksThatDropsItsLastNumber` failed until the change below.
+
+**Closed** by [random branch ids](../branch-ids.md). A client counts only members on the branch of its lease, so it knows the branch of every entry that it has seen.

@@ -1,6 +1,6 @@
 # After a truncation or a rollback, `cancel N` can stop another command
 
-An independent tester (a model) found it on a real cell, with the script `numbers-repeat-after-truncation`. Fixed for a truncation and a forced start, and **open** for restored disks.
+An independent tester (a model) found it on a real cell, with the script `numbers-repeat-after-truncation`. Fixed for a truncation and a forced start, and later for restored disks.
 
 **How it shows.** An operator has seen command 1. A truncation withdraws it, and the next command gets that number. `cancel 1` stops the new one, if that is still waiting. Claims and results carry an expiry and a checksum, and are safe.
 
@@ -17,7 +17,7 @@ That is the coordinator's choice and no rule of the state machine, so stored log
 **Tried and undone.** With [the base of tags and occurrences](numbers-repeat-after-truncation.md), a real cell repeated no number after restored disks.
 But the numbers then jump at every upgrade and power failure, whereas `Command.Receipt` says that they count the accepted commands. `UpgradeIT`, the audit and the history check all rely on that.
 
-**Open.** For restored disks no design has both properties, since [the hosts' state equals that after a power failure](restore-reports-executed-as-expired.md). The next number is then the same in both executions, and
+**Restored disks.** For restored disks no design has both properties, since [the hosts' state equals that after a power failure](restore-reports-executed-as-expired.md). The next number is then the same in both executions, and
 `cancel N` must work in one of them. Refusing a bare number after every epoch would delay an urgent cancellation after each power failure.
 Refusing it only for 600 s, the longest lifetime, has that cost when it matters most, and misses an operator who cancels later.
 The proof holds for snapshots of block devices. A copy of files can leave a trace: the wormhole sees that its clock file's mtime and ctime differ. Taking that for a loss was not built.
@@ -25,4 +25,6 @@ A `chown`, or a move of the state to another disk, leaves the same trace, and a 
 The cases that [the other numbers' fix](numbers-repeat-after-truncation.md) does not cover remain too.
 
 **Tests.** `RollbackTimeTest.restoreTimeRisesAtATruncationAndAtNoColdStart`, which failed before. The script `core/numbers-repeat-after-truncation` passes on a real cell. `MissingBatchScenarioTest.truncationBeginsAnEpoch` checks the view's time.
-`ForcedStartScenarioTest` failed before, and the script passes with `--forced`. `RestoredNumbersTest.restoredDisksRepeatNoCommandNumber` is expected to fail.
+`ForcedStartScenarioTest` failed before, and the script passes with `--forced`. `RestoredNumbersTest.restoredDisksRepeatNoCommandNumber` failed until the change below.
+
+**Closed** by [random branch ids](../branch-ids.md). Commands take the base of tags and occurrences, so their numbers jump at each epoch. A wrong cancellation is worse than a jump after a power failure, and the remainder by 1,000,000 still counts the commands.

@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a message applies although its basis is withdrawn
 
-Found by an independent tester (a model): `experiments/finds/core/withdrawn-basis-applies-with-slow-clocks`. **Open.**
+Found by an independent tester (a model): `experiments/finds/core/withdrawn-basis-applies-with-slow-clocks`.
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks 600 s behind. An update `withBasis` of another client's withdrawn result was applied at `logIndex=549`, for a basis with `logIndex=748`.
 So was one whose basis is of a withdrawn branch and epoch.
@@ -15,4 +15,6 @@ A false change of history after a plain restart is worse than this bug, so the a
 **Not tried.** An ordered read before such a message is signed would give forks and a log end that are later than any valid basis. That needs a new waiting state in the send queue.
 Once the new branch has passed the basis's index and time, only an exact branch in `MessagePosition` can decide.
 
-**Tests.** In `ForkTest`, `refusesBasisOfAnotherClientAfterRestoreWithSlowClocks` is expected to fail. `appliesBasisOfAnotherClientThatNamesAnAncestorOfItsBranch` failed with the attempt.
+**Tests.** In `ForkTest`, `refusesBasisOfAnotherClientAfterRestoreWithSlowClocks` failed until the change below. `appliesBasisOfAnotherClientThatNamesAnAncestorOfItsBranch` failed with the attempt.
+
+**Closed** by [random branch ids](../branch-ids.md). A result names its exact branch. A message whose basis is of an unlisted branch waits for an ordered read (`BasisRead`), and fails if the branch is still unlisted.

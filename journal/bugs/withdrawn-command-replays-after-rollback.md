@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a hostile member replayed an expired command
 
-**Open in part.** Found by an independent tester (a model): `experiments/finds/core/withdrawn-command-replays-after-rollback`.
+Found by an independent tester (a model): `experiments/finds/core/withdrawn-command-replays-after-rollback`.
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks behind an epoch that had begun after the copy. One hostile member proposed a console's request of that epoch again.
 Its command, with a lifetime of 30 s, was delivered as live after 51 s, and its claim was granted.
@@ -16,9 +16,11 @@ The first fix allowed that for every moved group, so any move reopened the repla
 **Cost.** Each request of such a client reads one more row. A request that was signed under an epoch which a move's source began after the adoption expires in the target.
 If a group has kept its own epoch and moves again, the requests of 0.4.0's clients that are in flight expire early: 4 at 20 messages/s, in a tester's run. They are not applied, and later ones are. The replay was worse, so the fix stays.
 
-**What remains.** A request of a withdrawn epoch applies again if its group is moved into a shard with another epoch, as after a truncation of that shard alone, between that epoch and the request's expiry.
+**What remained.** A request of a withdrawn epoch applies again if its group is moved into a shard with another epoch, as after a truncation of that shard alone, between that epoch and the request's expiry.
 Accepting only the shard's present epoch was rejected from reading: the queue does not store it, so a `replay` would expire confirmed requests of 0.4.0's clients. Two restores share an epoch once in 100,000 times.
 
 **Tests.** `ExecutorTest.expiresRequestOfAnEpochThatARollbackHasWithdrawn`, its like in `QueueExpiryTest` and `OwnershipStateTest`, and `AgreedTimeTest.twoRestoresOfOneCopyUnderSlowClocksBeginDifferentEpochs`.
 `ExecutorTest.appliesRequestOfTheShardsEpochFromBeforeTheGroupsArrival` guards the old clients.
-`expiresRequestOfAWithdrawnEpochAfterAMove` covers a plain move, and `expiresRequestOfAWithdrawnEpochAfterAMoveIntoAShardOfAnotherEpoch` is expected to fail.
+`expiresRequestOfAWithdrawnEpochAfterAMove` covers a plain move, and `expiresRequestOfAWithdrawnEpochAfterAMoveIntoAShardOfAnotherEpoch` failed until the change below.
+
+**Closed** by [random branch ids](../branch-ids.md). Clients of 0.4.0 can no longer connect, so a request must name exactly its group's epoch.

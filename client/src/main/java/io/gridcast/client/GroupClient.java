@@ -9,6 +9,7 @@ import io.gridcast.client.internal.Operations;
 import io.gridcast.client.internal.request.MessageBudget;
 import io.gridcast.client.internal.request.PendingMessage;
 import io.gridcast.client.internal.request.ResultListener;
+import io.gridcast.client.internal.stream.CursorChecks;
 import io.gridcast.client.internal.stream.EventDispatcher;
 import io.gridcast.client.internal.stream.OutboxBinding;
 import io.gridcast.client.internal.stream.OutboxObservers;
@@ -291,8 +292,8 @@ public final class GroupClient implements AutoCloseable {
    */
   public CompletableFuture<Result> acknowledge(StreamCursor cursor) {
     String mismatch =
-        cursor.findStreamMismatch(
-            StreamCursor.create(access, cursor.historyId(), StreamId.OUTBOX, 1));
+        CursorChecks.findStreamMismatch(
+            cursor, StreamCursor.create(access, cursor.historyId(), StreamId.OUTBOX, 1));
     if (mismatch != null) {
       return CompletableFuture.failedFuture(new InvalidCursorException(mismatch));
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     that withdraws anything that the client has seen counts as one.
  * @param firstSession that client's first session, which identifies it
  * @param historyId the cell's history, or null for a position that no client has returned
- * @param branchMicros see {@link BranchPosition#branchMicros}
+ * @param branchId the branch of the group's log on which the result was read
  */
 public record MessagePosition(
     long logIndex,
@@ -26,7 +26,7 @@ public record MessagePosition(
     int historyNumber,
     long firstSession,
     @Nullable HistoryId historyId,
-    long branchMicros) {
+    long branchId) {
   public MessagePosition(
       long logIndex,
       long timestampMicros,

@@ -2,14 +2,12 @@ package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
-import io.gridcast.client.internal.lease.GroupLog;
-import io.gridcast.client.internal.stream.Lineage;
+import io.gridcast.client.internal.lease.ReleasedPositions;
+import io.gridcast.client.internal.stream.CursorAccess;
 import io.gridcast.client.internal.stream.StreamProgress;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,8 +26,12 @@ public final class StreamCursor {
 
   private static final Pattern FORMAT =
       Pattern.compile(
-          "v[12]/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)"
-              + "(?:/(\\d+)/(\\d+)/(\\d+)/(\\d+))?");
+          "v[123]/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)"
+              + "(?:/(\\d+)/(\\d+)/(\\d+)/(\\d+)(?:/(\\d+))?)?");
+
+  static {
+    CursorAccess.install(new CursorInternals());
+  }
 
   private final String deployment;
   private final HistoryId historyId;
@@ -70,7 +72,7 @@ public final class StreamCursor {
   }
 
   /** The result detects no restore until it has a timestamp and a log entry. */
-  public static StreamCursor create(
+  static StreamCursor create(
       GroupAccess access, HistoryId historyId, StreamId stream, long nextSequence) {
     return new StreamCursor(
         access.getDeploymentId(),
@@ -93,7 +95,9 @@ public final class StreamCursor {
   public static StreamCursor parse(String text) {
     Matcher fields = FORMAT.matcher(text.strip());
     boolean isVersion1 = text.strip().startsWith("v1");
-    if (!fields.matches() || isVersion1 != (fields.group(9) == null)) {
+    if (!fields.matches()
+        || isVersion1 != (fields.group(9) == null)
+        || text.strip().startsWith("v3") == (fields.group(13) == null)) {
       throw new IllegalArgumentException("text=" + text + " is not a stream cursor");
     }
     long previousMicros = Long.parseLong(fields.group(8));
@@ -108,13 +112,17 @@ public final class StreamCursor {
         Long.parseLong(fields.group(7)),
         isVersion1 && previousMicros == NO_TIMESTAMP ? BEFORE_UPGRADE : previousMicros,
         Long.parseLong(fields.group(isVersion1 ? 7 : 9)),
-        isVersion1
-            ? BranchPosition.START
-            : new BranchPosition(
-                Long.parseLong(fields.group(10)),
-                Long.parseLong(fields.group(11)),
-                Long.parseLong(fields.group(12))),
+        isVersion1 ? BranchPosition.START : parseEntry(fields, previousMicros),
         null);
+  }
+
+  private static BranchPosition parseEntry(Matcher fields, long previousMicros) {
+    long branchId = Long.parseLong(fields.group(10));
+    long logIndex = Long.parseLong(fields.group(11));
+    long micros = Long.parseLong(fields.group(12));
+    return fields.group(13) == null
+        ? ReleasedPositions.createPosition(branchId, logIndex, micros, previousMicros)
+        : new BranchPosition(branchId, logIndex, micros, Long.parseLong(fields.group(13)));
   }
 
   /** Returns the {@link GroupAccess#getDeploymentId} of the subscriber. */
@@ -167,17 +175,17 @@ public final class StreamCursor {
 
   /** Returns the position after {@code event}. */
   public StreamCursor advancePast(Event event) {
-    StreamProgress source = progress != null ? progress : StreamProgress.findCurrent(this);
-    return advancePast(event, source == null ? Lineage.UNKNOWN : source.getLineage());
-  }
-
-  /** Returns the position after {@code event}, which was read on {@code lineage}. */
-  public StreamCursor advancePast(Event event, Lineage lineage) {
-    return withPosition(event.sequence() + 1, event.timestampMicros())
-        .withLastEntry(
-            lineage.resolveEntry(
-                new BranchPosition(
-                    lastEntry.branchMicros(), event.logIndex(), event.timestampMicros())));
+    long micros = event.timestampMicros();
+    Event.Branch branch = event.branch();
+    long branchId = branch != null ? branch.readId() : findListenerEntry(event).branchId();
+    long commitBranchId = branch != null ? branch.commitId() : branchId;
+    return createCopy(
+        event.sequence() + 1,
+        micros,
+        Math.min(firstSequence, event.sequence() + 1),
+        branch != null || lastEntry.isExact()
+            ? new BranchPosition(branchId, event.logIndex(), micros, commitBranchId)
+            : ReleasedPositions.createPosition(branchId, event.logIndex(), micros, micros));
   }
 
   /**
@@ -228,21 +236,17 @@ public final class StreamCursor {
     return createCopy(nextSequence, maxPreviousMicros, value, lastEntry);
   }
 
-  public StreamCursor withLastEntry(BranchPosition value) {
+  StreamCursor withLastEntry(BranchPosition value) {
     return createCopy(nextSequence, maxPreviousMicros, firstSequence, value);
   }
 
-  /** Returns this position as one that was read in the history and on the branch of {@code end}. */
-  public StreamCursor withBranchOf(StreamCursor end) {
+  /** Returns this position as one that was read in the history of {@code end}. */
+  StreamCursor withHistoryOf(StreamCursor end) {
     return end.withProgress(progress)
-        .createCopy(
-            nextSequence,
-            maxPreviousMicros,
-            firstSequence,
-            lastEntry.withBranch(end.lastEntry.branchMicros()));
+        .createCopy(nextSequence, maxPreviousMicros, firstSequence, lastEntry);
   }
 
-  public StreamCursor withProgress(@Nullable StreamProgress value) {
+  StreamCursor withProgress(@Nullable StreamProgress value) {
     return new StreamCursor(
         deployment,
         historyId,
@@ -254,67 +258,6 @@ public final class StreamCursor {
         firstSequence,
         lastEntry,
         value);
-  }
-
-  /** Returns why {@code end} is a position of another stream, in any history, or null. */
-  public @Nullable String findStreamMismatch(StreamCursor end) {
-    if (!deployment.equals(end.deployment)) {
-      return describeMismatch("deployment", deployment, end.deployment);
-    }
-    if (group != end.group) {
-      return describeMismatch("group", group, end.group);
-    }
-    if (stream != end.stream) {
-      return describeMismatch("stream", stream, end.stream);
-    }
-    boolean isSameStream =
-        switch (stream) {
-          case OUTBOX -> client.equals(end.client);
-          case ROLE -> client.role() == end.client.role();
-          case GROUP -> true;
-        };
-    return isSameStream ? null : describeMismatch("client", client, end.client);
-  }
-
-  /**
-   * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
-   */
-  public @Nullable String findMismatch(StreamCursor end, GroupLog log) {
-    String streamMismatch = findStreamMismatch(end);
-    List<Fork> forks = log.getForks();
-    BranchPosition entry =
-        hasAncestor() && lastEntry.isWithdrawn(forks)
-            ? lastEntry.withBranch(lastEntry.timestampMicros())
-            : lastEntry;
-    boolean isInherited = log.isInherited(historyId, entry);
-    String restore = log.describeRestore(historyId, isInherited);
-    if (streamMismatch != null) {
-      return restore == null || deployment.equals(end.deployment)
-          ? streamMismatch
-          : streamMismatch + ": the keys are new, and " + restore;
-    }
-    if (!historyId.equals(end.historyId) && !isInherited) {
-      return describeMismatch("history", historyId, end.historyId)
-          + ": "
-          + (restore == null ? "a format or a forced cold start has replaced its stream" : restore);
-    }
-    if (entry.isWithdrawn(forks, end.lastEntry)
-        || !(isInherited || log.isOfCurrentHistory(entry))) {
-      return "the cursor follows logIndex="
-          + lastEntry.logIndex()
-          + ", which a restore from backups or a replay has withdrawn"
-          + (forks.size() == Fork.MAX_COUNT
-              ? ", or which precedes the group's last " + Fork.MAX_COUNT + " cold starts"
-              : "");
-    }
-    return nextSequence <= end.nextSequence
-        ? null
-        : "sequence="
-            + nextSequence
-            + " is past the end of stream="
-            + stream
-            + ", whose next sequence is "
-            + end.nextSequence;
   }
 
   @Override
@@ -331,8 +274,9 @@ public final class StreamCursor {
 
   @Override
   public String toString() {
-    return "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
+    return "v%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s%s"
         .formatted(
+            lastEntry.isExact() ? 3 : 2,
             deployment,
             historyId,
             group,
@@ -341,19 +285,17 @@ public final class StreamCursor {
             nextSequence,
             maxPreviousMicros,
             firstSequence,
-            lastEntry.branchMicros(),
+            lastEntry.branchId(),
             lastEntry.logIndex(),
-            lastEntry.timestampMicros());
+            lastEntry.timestampMicros(),
+            lastEntry.isExact() ? "/" + lastEntry.commitBranchId() : "");
   }
 
-  /**
-   * Returns whether the entry's time may be the id of an ancestor; see {@link Lineage}. An event's
-   * own time is none, even if a branch began then, since a later branch may have replayed it.
-   */
-  private boolean hasAncestor() {
-    return lastEntry.logIndex() > 0
-        && lastEntry.timestampMicros() < lastEntry.branchMicros()
-        && lastEntry.timestampMicros() != maxPreviousMicros;
+  /** For an event that a program has built, the listener's position has the latest known branch. */
+  private BranchPosition findListenerEntry(Event event) {
+    StreamProgress source = progress != null ? progress : StreamProgress.findCurrent(this);
+    StreamCursor reached = source == null ? null : source.findPosition(event.sequence() + 1);
+    return (reached == null ? this : reached).lastEntry;
   }
 
   private StreamCursor createCopy(
@@ -370,9 +312,5 @@ public final class StreamCursor {
       return this;
     }
     return progress == null ? null : progress.findPosition(sequence);
-  }
-
-  private static String describeMismatch(String name, Object actual, Object expected) {
-    return "the cursor has " + name + "=" + actual + ", expected " + expected;
   }
 }

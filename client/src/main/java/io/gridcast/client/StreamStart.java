@@ -12,8 +12,8 @@ public final class StreamStart {
 
   private static final long MAX_SEQUENCE = 1L << 61;
 
-  private final long nextSequence;
-  private final @Nullable StreamCursor cursor;
+  final long nextSequence;
+  final @Nullable StreamCursor cursor;
 
   private StreamStart(long nextSequence, @Nullable StreamCursor cursor) {
     this.nextSequence = nextSequence;
@@ -34,25 +34,6 @@ public final class StreamStart {
    */
   public static StreamStart at(long nextSequence) {
     return new StreamStart(checkSequence(nextSequence), null);
-  }
-
-  /** Returns whether this is sequence 1, which every stream has, so that it needs no locating. */
-  public boolean isFirstSequence() {
-    return nextSequence == 1;
-  }
-
-  public boolean isCursor() {
-    return cursor != null;
-  }
-
-  /** Chooses the start in the stream that retains {@code firstSequence} and ends at {@code end}. */
-  public StreamCursor resolveCursor(long firstSequence, StreamCursor end) {
-    if (cursor != null) {
-      return cursor;
-    }
-    return this == NOW
-        ? end
-        : end.withPosition(this == OLDEST ? firstSequence : nextSequence, end.maxPreviousMicros());
   }
 
   private static long checkSequence(long nextSequence) {

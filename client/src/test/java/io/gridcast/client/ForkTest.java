@@ -4,7 +4,9 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.internal.lease.BranchTable;
 import io.gridcast.client.internal.lease.GroupLog;
+import io.gridcast.client.internal.stream.CursorChecks;
 import io.gridcast.client.internal.stream.RangeAcknowledger;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
@@ -12,6 +14,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -72,21 +75,20 @@ class ForkTest extends CursorFixture {
     assertThat(resumeAt(firstCursor)).isEqualTo(EventRecorder.listCalls(2, 2));
   }
 
-  /** Without a lineage, the cursor names only the branch of its read, as one of 0.4.0 does. */
+  /** The subscription begins on a branch that the backup lacks. */
   @Test
-  @ExpectedFailure("restore-refuses-retained-cursor")
   void restoreKeepsCursorOfRetainedEventThatNamesOnlyALaterBranch() {
     commitEvents(3);
     long backupIndex = group.logIndex;
     forkLog(backupIndex); // The cold start after the backup.
     subscribe(StreamStart.OLDEST);
 
-    List<Fork> restoredForks = List.of(new Fork(backupIndex, group.getCellMicros()));
+    List<Fork> restoredForks = List.of(group.createFork(backupIndex));
 
     GroupLog restored = new GroupLog();
     restored.adoptOrigin(group.shardId, GroupOrigin.INITIAL, restoredForks);
 
-    assertThat(cursor.findMismatch(cursor, restored)).isNull();
+    assertThat(CursorChecks.findMismatch(cursor, cursor, restored.getBranches())).isNull();
   }
 
   @Test
@@ -119,7 +121,6 @@ class ForkTest extends CursorFixture {
   }
 
   @Test
-  @ExpectedFailure("running-watch-misses-rollback-with-slow-clocks")
   void runningSubscriberIsToldOfRestoreWithSlowClocksThatDropsItsLastNumber() {
     subscribe(StreamStart.OLDEST);
     long backupIndex = group.logIndex;
@@ -147,7 +148,6 @@ class ForkTest extends CursorFixture {
   }
 
   @Test
-  @ExpectedFailure("withdrawn-basis-applies-with-slow-clocks")
   void refusesBasisOfAnotherClientAfterRestoreWithSlowClocks() {
     long backupIndex = group.logIndex;
     group.logIndex += 1000;
@@ -162,20 +162,62 @@ class ForkTest extends CursorFixture {
     assertThat(call.failure).isInstanceOf(HistoryChangedException.class);
   }
 
-  /** A replica that outlives a cold start can reply under the lease of the previous branch. */
+  /** The replicas outlive a cold start, and reply while the previous branch's lease is valid. */
   @Test
-  void appliesBasisOfAnotherClientThatNamesAnAncestorOfItsBranch() {
-    forkLog(group.logIndex);
-    fixture.submitSpaced(1, SECOND);
-    MessagePosition basis =
-        new MessagePosition(
-            ++group.logIndex, group.getCellMicros(), 1, 1, 0, 1, -1, group.historyId, 0);
+  void resultNamesABranchThatBeganDuringTheLease() {
+    fixture.submitSpaced(1, 100 * MILLI);
+    Fork fork = group.createFork(group.logIndex);
+    group.forks.add(fork);
+    Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
 
-    CoreFixture.Call call = fixture.submit(SendOptions.DEFAULT.withBasis(basis));
-    fixture.runFor(SECOND);
+    MessagePosition basis = fixture.submitSpaced(1, 2 * SECOND).get(0).result.position();
+    CoreFixture other = new CoreFixture(fixture);
+    CoreFixture.Call call = other.submit(SendOptions.DEFAULT.withBasis(basis));
+    other.runFor(SECOND);
 
+    assertThat(basis.branchId()).isEqualTo(fork.id());
+    assertThat(basis.historyNumber()).isEqualTo(1);
     assertThat(call.failure).isNull();
     assertThat(call.result).isNotNull();
+  }
+
+  /** The sender's links look intact when it is given the basis. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void basisOfAnUnknownBranchAppliesOnlyIfThatIsADescendant(boolean isDescendant) {
+    fixture.submitSpaced(1, 100 * MILLI);
+    Fork fork = group.createFork(group.logIndex);
+    MessagePosition basis =
+        new MessagePosition(
+            ++group.logIndex, group.getCellMicros(), 1, 1, 0, 1, -1, group.historyId, fork.id());
+    group.isCommitting = false;
+    CoreFixture.Call call = fixture.submit(SendOptions.DEFAULT.withBasis(basis));
+    CoreFixture.Call next = fixture.submit();
+    fixture.runFor(100 * MILLI);
+
+    group.forks.add(isDescendant ? fork : group.createFork(fork.lastIndex()));
+    Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
+    group.isCommitting = true;
+    fixture.runFor(3 * SECOND);
+
+    assertThat(call.failure instanceof HistoryChangedException).isEqualTo(!isDescendant);
+    assertThat(next.result).isNotNull();
+    assertThat(fixture.getAppliedNumbers())
+        .isEqualTo(isDescendant ? List.of(0, 1, 2) : List.of(0, 2));
+  }
+
+  @Test
+  void pausedSubscriberGetsNoCopyOfAWithdrawnEvent() {
+    subscribe(StreamStart.at(1));
+    long backupIndex = group.logIndex;
+    fixture.core.setPaused(StreamId.ROLE, true);
+    commitEvents(2);
+
+    forkLog(backupIndex);
+    fixture.core.setPaused(StreamId.ROLE, false);
+    commitEvents(1);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 1));
   }
 
   /** Keeps the sessions, as a backup does that follows their last requests. */
@@ -248,7 +290,6 @@ class ForkTest extends CursorFixture {
   }
 
   @Test
-  @ExpectedFailure("cursor-misses-rollback-with-slow-clocks")
   void refusesWithdrawnCursorOfDroppedEventThatTheAgreedTimeHasPassed() {
     StreamCursor saved = withdrawCursorWithSlowClocks();
     group.firstSequence = 4;
@@ -264,23 +305,6 @@ class ForkTest extends CursorFixture {
 
     assertThat(RangeAcknowledger.Range.createHandled(saved).check().apply(fixture.core.getLease()))
         .isInstanceOf(HistoryChangedException.class);
-  }
-
-  /** As in release 0.4.0, the cursor names the branch on which its subscription began. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void resumesFromCursorThatNamesAnAncestorOfItsBranch(int firstSequence) {
-    subscribe(StreamStart.OLDEST);
-    forkLog(group.logIndex);
-    commitEvents(2);
-    StreamCursor saved = cursor;
-    commitEvents(1);
-    group.firstSequence = firstSequence;
-
-    assertThat(saved.lastEntry().branchMicros()).isZero();
-    assertThat(resumeAt(saved)).isEqualTo(EventRecorder.listCalls(3, 3));
-    assertThat(RangeAcknowledger.Range.createHandled(saved).check().apply(fixture.core.getLease()))
-        .isNull();
   }
 
   /** Returns a cursor after event 3, which is 60 s later than the fork that withdraws it. */
@@ -318,9 +342,10 @@ class ForkTest extends CursorFixture {
 
   @Test
   void branchThatIsNoAncestorIsWithdrawnWhateverItsTimes() {
-    List<Fork> forks = List.of(new Fork(10, 1000), new Fork(50, 2000));
-    assertThat(new BranchPosition(1500, 20, 3000).isWithdrawn(forks)).isTrue();
-    assertThat(new BranchPosition(1000, 20, 1500).isWithdrawn(forks)).isFalse();
+    BranchTable branches =
+        new BranchTable(List.of(new Fork(10, 1000), new Fork(50, 2000)), List.of());
+    assertThat(branches.containsPosition(new BranchPosition(1500, 20, 3000))).isFalse();
+    assertThat(branches.containsPosition(new BranchPosition(1000, 20, 1500))).isTrue();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.client.internal.lease.GroupLog;
+import io.gridcast.client.internal.stream.CursorChecks;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
@@ -87,9 +88,11 @@ class NumberCursorTest extends LoopbackFixture {
             .withEarlierHistory(shared.historyId()),
         List.of());
 
-    assertThat(shared.findMismatch(byEvent, restored)).isNull();
-    assertThat(byNumber.findMismatch(byEvent, restored)).contains("withdrawn");
-    assertThat(byEvent.findMismatch(byEvent, restored)).contains("withdrawn");
+    assertThat(CursorChecks.findMismatch(shared, byEvent, restored.getBranches())).isNull();
+    assertThat(CursorChecks.findMismatch(byNumber, byEvent, restored.getBranches()))
+        .contains("withdrawn");
+    assertThat(CursorChecks.findMismatch(byEvent, byEvent, restored.getBranches()))
+        .contains("withdrawn");
   }
 
   @Test
@@ -322,12 +325,13 @@ class NumberCursorTest extends LoopbackFixture {
         });
   }
 
-  /** Unlike {@link ScriptedGroup#forkLog} it keeps the replicas, which listen on sockets. */
+  /** Unlike {@link ScriptedGroup#forkLog} it keeps the replicas, which close their links. */
   private void forkLog(long lastIndex) {
     runInGroup(
         () -> {
-          group.forks.add(new Fork(lastIndex, group.getCellMicros()));
+          group.forks.add(group.createFork(lastIndex));
           group.events.removeIf(event -> event.logIndex() > lastIndex);
+          Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
         });
   }
 }

@@ -4,6 +4,7 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.internal.lease.BranchTable;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
@@ -153,6 +154,39 @@ class OriginTest extends CursorFixture {
     assertThat(resumeAt(replaced)).containsExactly("InvalidCursorException");
   }
 
+  /** Both shards have the same branch, as after a cold start, and the target is truncated. */
+  @Test
+  void repeatedAdoptionWithdrawsTheEntriesOfTheFirst() {
+    Fork coldStart = group.createFork(10);
+    GroupOrigin first = GroupOrigin.INITIAL.enterShard(group.createFork(1000), 1, 5, 0, 0);
+    BranchPosition position =
+        new BranchTable(first.listForks(List.of(coldStart)), List.of()).locateEntry(1020, 2);
+
+    GroupOrigin second =
+        GroupOrigin.INITIAL
+            .withSnapshotForks(List.of(coldStart))
+            .enterShard(group.createFork(2000), 3, 5, 0, 0);
+    List<Fork> forks = second.listForks(List.of(coldStart, group.createFork(4)));
+
+    assertThat(new BranchTable(forks, List.of()).containsPosition(position)).isFalse();
+  }
+
+  @Test
+  void replayOfTheArrivalWithdrawsTheEntriesAfterIt() {
+    group.logIndex = 1000;
+    enterShard(4, group.logIndex, 500);
+    subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    StreamCursor saved = cursor;
+    List<Event> events = List.copyOf(group.events);
+    fixture.core.unsubscribe(StreamId.ROLE);
+
+    forkLog(900);
+    group.events.addAll(events);
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
   @Test
   void requestThatAppliesAfterMoveIsNotRepeatedWhenItsSessionIsEvicted() {
     group.isCommitting = false;
@@ -200,13 +234,14 @@ class OriginTest extends CursorFixture {
   @ValueSource(ints = {2, 3})
   void acceptsOriginOnlyOnThreeMatchingCopies(int correctCount) {
     GroupOrigin forged = GroupOrigin.INITIAL.enterShard(List.of(), new Fork(9, 9), 0, 1000, 0);
+    Fork fork = group.createFork(group.logIndex);
     for (int slot = 0; slot < Thresholds.SLOT_COUNT - correctCount; slot++) {
       ReplicaFrame copy =
-          slot < Thresholds.MAX_HOSTILE ? new ReplicaFrame.OriginNotice(forged) : null;
+          slot < Thresholds.MAX_HOSTILE ? new ReplicaFrame.OriginNotice(fork.id(), forged) : null;
       fixture.getReplica(slot).originFilter = frame -> copy;
     }
     Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
-    group.forks.add(new Fork(group.logIndex, group.getCellMicros()));
+    group.forks.add(fork);
 
     fixture.runFor(3 * SECOND);
 

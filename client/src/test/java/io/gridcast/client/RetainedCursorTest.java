@@ -3,6 +3,7 @@ package io.gridcast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.client.internal.lease.GroupLog;
+import io.gridcast.client.internal.stream.CursorChecks;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.StreamId;
@@ -80,7 +81,7 @@ class RetainedCursorTest extends LoopbackFixture {
     runInGroup(
         () -> {
           for (int count = 1; count <= Fork.MAX_COUNT; count++) {
-            group.forks.add(new Fork(backupIndex, group.getCellMicros() + count));
+            group.forks.add(group.createFork(backupIndex));
           }
         });
     StreamCursor saved = readCursor(StreamId.ROLE, StreamStart.OLDEST, 2);
@@ -162,10 +163,8 @@ class RetainedCursorTest extends LoopbackFixture {
   private String findMismatchAfterRestore(StreamCursor cursor, long lastIndex) {
     GroupLog restored = new GroupLog();
     restored.adoptOrigin(
-        group.shardId,
-        GroupOrigin.INITIAL,
-        List.of(new Fork(lastIndex, callGroup(group::getCellMicros))));
-    return cursor.findMismatch(cursor, restored);
+        group.shardId, GroupOrigin.INITIAL, List.of(callGroup(() -> group.createFork(lastIndex))));
+    return CursorChecks.findMismatch(cursor, cursor, restored.getBranches());
   }
 
   private void commitEvent() {
@@ -179,16 +178,14 @@ class RetainedCursorTest extends LoopbackFixture {
   private void addForks(int forkCount) {
     runInGroup(
         () -> {
-          long firstMicros =
-              Math.max(group.getCellMicros(), BranchPosition.getBranchMicros(group.forks)) + 1;
           for (int index = 0; index < forkCount; index++) {
-            group.forks.add(new Fork(backupIndex, firstMicros + index));
+            group.forks.add(group.createFork(backupIndex));
           }
           group.forks.subList(0, Math.max(0, group.forks.size() - Fork.MAX_COUNT)).clear();
         });
   }
 
   private void forkLog(long lastIndex) {
-    runInGroup(() -> group.forks.add(new Fork(lastIndex, group.getCellMicros())));
+    runInGroup(() -> group.forks.add(group.createFork(lastIndex)));
   }
 }

@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -87,6 +88,11 @@ public final class ScriptedGroup {
   boolean isCommittingUpdates = true;
   boolean isSigning = true;
   boolean isRevoked;
+
+  /** False for the forks of a release before 0.5.0. */
+  boolean hasRandomBranchIds = true;
+
+  private final Random branchIds = new Random(1);
   long firstSequence = 1;
   long cellOffsetMicros;
   long logIndex;
@@ -174,7 +180,7 @@ public final class ScriptedGroup {
    */
   void forkLog(long lastIndex) {
     Arrays.stream(replicas).forEach(ScriptedReplica::disconnect);
-    forks.add(new Fork(lastIndex - origin.indexOffset(), getCellMicros()));
+    forks.add(createFork(lastIndex - origin.indexOffset()));
     if (forks.size() > Fork.MAX_COUNT) {
       forks.remove(0);
     }
@@ -187,6 +193,12 @@ public final class ScriptedGroup {
     logIndex += 100; // The restarts' views overtake what any client has seen.
   }
 
+  Fork createFork(long lastIndex) {
+    return hasRandomBranchIds
+        ? Fork.createRandom(lastIndex, branchIds.nextLong())
+        : new Fork(lastIndex, getCellMicros());
+  }
+
   /** Continues the group after {@code lastIndex} in a shard whose log has {@code shardIndex}. */
   void enterShard(int newShardId, long lastIndex, long shardIndex) {
     Arrays.stream(replicas).forEach(ScriptedReplica::disconnect);
@@ -196,12 +208,19 @@ public final class ScriptedGroup {
       shardId = newShardId;
       issuePlacement(placement.hosts(), 0);
       forks.clear();
-      forks.add(new Fork(0, getCellMicros() - 1)); // It precedes the group's arrival.
+      forks.add(createFork(0)); // It precedes the group's arrival.
       view = View.INITIAL;
       replaceIncarnations(replicas.length);
     }
-    Fork arrival = new Fork(lastIndex, getCellMicros());
-    origin = origin.enterShard(oldForks, arrival, shardIndex, viewNumber - view.number(), 0);
+    origin =
+        origin
+            .withSnapshotForks(origin.listForks(oldForks))
+            .enterShard(
+                createFork(lastIndex),
+                getCellMicros(),
+                shardIndex,
+                viewNumber - view.number(),
+                origin.epochMicros());
     events.removeIf(event -> event.logIndex() > lastIndex);
     logIndex = lastIndex;
   }

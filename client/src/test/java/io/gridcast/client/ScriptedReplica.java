@@ -12,6 +12,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.wormhole.api.Fork;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -148,7 +149,9 @@ final class ScriptedReplica implements LinkListener {
       if (hello.placementVersion() < group.placement.version()) {
         sendDelayed(new ReplicaFrame.PlacementUpdate(group.placement));
       }
-      sendDelayed(originFilter.apply(new ReplicaFrame.OriginNotice(group.origin)));
+      sendDelayed(
+          originFilter.apply(
+              new ReplicaFrame.OriginNotice(Fork.getBranchId(group.forks), group.origin)));
     } else if (frame instanceof ClientFrame.OpenSession open) {
       openSession = open;
     } else if (frame instanceof ClientFrame.DigestThreshold threshold) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topic what the state machine named; the default topic for the other kinds
  * @param sender the client whose message caused it; null if a view did
+ * @param branch what a client knows of the event's log entry, for a cursor; it is not encoded
  */
 public record Event(
     long sequence,
@@ -22,7 +23,8 @@ public record Event(
     Kind kind,
     String topic,
     @Nullable ClientId sender,
-    byte[] payload)
+    byte[] payload,
+    @Nullable Branch branch)
     implements Encodable {
   private static final int FIXED_BYTES = 4 * Long.BYTES + 3 + Integer.BYTES;
   private static final Kind[] KINDS = Kind.values();
@@ -37,6 +39,31 @@ public record Event(
     MULTICAST,
     /** It is an encoded {@code View}. */
     VIEW
+  }
+
+  /**
+   * Two branches of the group's log that have an event's entry.
+   *
+   * @param readId the branch on which a client read it
+   * @param commitId the branch that committed it, or a descendant
+   */
+  public record Branch(long readId, long commitId) {}
+
+  public Event(
+      long sequence,
+      long logIndex,
+      long timestampMicros,
+      long expiryMicros,
+      Kind kind,
+      String topic,
+      @Nullable ClientId sender,
+      byte[] payload) {
+    this(sequence, logIndex, timestampMicros, expiryMicros, kind, topic, sender, payload, null);
+  }
+
+  public Event withBranch(Branch value) {
+    return new Event(
+        sequence, logIndex, timestampMicros, expiryMicros, kind, topic, sender, payload, value);
   }
 
   public int getEncodedSize() {

@@ -3,6 +3,7 @@ package io.gridcast.protocol;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.ArrayList;
@@ -24,13 +25,14 @@ public record GroupOrigin(
     long viewOffset,
     long epochMicros,
     List<Fork> forks,
-    List<EarlierHistory> earlierHistories)
+    List<EarlierHistory> earlierHistories,
+    Times times)
     implements Encodable {
+  private static final int MAX_EARLIER_HISTORIES = 16;
+  private static final Fork NO_ARRIVAL = new Fork(0, Fork.ROOT_ID);
+
   /** The origin of a group that began with its shard. */
   public static final GroupOrigin INITIAL = new GroupOrigin(0, 0, 0, List.of(), List.of());
-
-  private static final int MAX_EARLIER_HISTORIES = 16;
-  private static final Fork NO_ARRIVAL = new Fork(0, 0);
 
   /** A history that held the group until {@code end}, the group's arrival in the next one. */
   public record EarlierHistory(HistoryId historyId, Fork end) implements Encodable {
@@ -44,104 +46,175 @@ public record GroupOrigin(
     }
   }
 
+  /**
+   * The times that the ids of the forks do not give.
+   *
+   * @param arrivalMicros the agreed time of the group's arrival in its shard, or 0
+   * @param restoreMicros that of its last restore from a backup, or 0
+   * @param hasOwnEpoch whether the shard's epochs before the arrival do not concern the group
+   */
+  public record Times(long arrivalMicros, long restoreMicros, boolean hasOwnEpoch) {
+    /** Release 0.4.0 stored times as the ids of forks, and an own epoch as a repeated arrival. */
+    private static Times readReleased(List<Fork> forks, List<EarlierHistory> histories) {
+      int count = forks.size();
+      return new Times(
+          Fork.getBranchId(forks),
+          histories.isEmpty() ? 0 : histories.get(histories.size() - 1).end().id(),
+          count > 1 && forks.get(count - 2).equals(forks.get(count - 1)));
+    }
+  }
+
   public GroupOrigin {
     forks = keepLast(forks, Fork.MAX_COUNT);
     earlierHistories = keepLast(earlierHistories, MAX_EARLIER_HISTORIES);
   }
 
-  /** Returns the group's last index before its shard, and the agreed time of its arrival there. */
+  /** Creates an origin whose forks have no random ids. */
+  public GroupOrigin(
+      long indexOffset,
+      long viewOffset,
+      long epochMicros,
+      List<Fork> forks,
+      List<EarlierHistory> earlierHistories) {
+    this(
+        indexOffset,
+        viewOffset,
+        epochMicros,
+        forks,
+        earlierHistories,
+        Times.readReleased(forks, earlierHistories));
+  }
+
+  /** Returns the group's last index before its shard, and the id of the branch that began there. */
   public Fork getArrival() {
     return forks.isEmpty() ? NO_ARRIVAL : forks.get(forks.size() - 1);
   }
 
   /** Returns the agreed time of the group's last restore from a backup, or 0. */
   public long getRestoreMicros() {
-    return earlierHistories.isEmpty()
-        ? 0
-        : earlierHistories.get(earlierHistories.size() - 1).end().startMicros();
+    return times.restoreMicros;
   }
 
   /** Returns the group's epoch in a shard whose own is {@code shardEpochMicros}. */
   public long getGroupEpochMicros(long shardEpochMicros) {
-    return hasOwnEpoch() && shardEpochMicros < getArrival().startMicros()
+    return times.hasOwnEpoch && shardEpochMicros < times.arrivalMicros
         ? epochMicros
         : Math.max(shardEpochMicros, epochMicros);
   }
 
-  /** See {@link #withOwnEpoch}. */
-  public boolean hasOwnEpoch() {
-    return forks.size() > 1 && forks.get(forks.size() - 2).equals(getArrival());
-  }
-
-  /**
-   * Returns this origin for a group that the shard's epochs before its arrival do not concern. It
-   * lists the arrival twice, which release 0.4.0 decodes, and which withdraws no further entry.
-   */
+  /** Returns this origin for a group that the shard's epochs before its arrival do not concern. */
   public GroupOrigin withOwnEpoch() {
-    List<Fork> newForks = new ArrayList<>(forks);
-    newForks.add(getArrival());
-    return new GroupOrigin(indexOffset, viewOffset, epochMicros, newForks, earlierHistories);
+    Times newTimes = new Times(times.arrivalMicros, times.restoreMicros, true);
+    return new GroupOrigin(indexOffset, viewOffset, epochMicros, forks, earlierHistories, newTimes);
   }
 
+  /** Both origins must be of one branch of a shard, along which the agreed time never decreases. */
   public boolean isLaterThan(GroupOrigin other) {
-    return getArrival().startMicros() > other.getArrival().startMicros();
+    return times.arrivalMicros > other.times.arrivalMicros;
   }
 
   /**
-   * Returns the group's most recent forks in group indexes, given those of its shard. The shard's
-   * forks before the arrival say nothing about the group, and none withdraws what the group
-   * brought.
+   * Returns the group's most recent forks in group indexes, given those of its shard. None of the
+   * shard's withdraws what the group brought.
    */
   public List<Fork> listForks(List<Fork> shardForks) {
     Fork arrival = getArrival();
     List<Fork> result = new ArrayList<>(forks);
-    for (Fork fork : shardForks) {
-      if (fork.startMicros() >= arrival.startMicros()) {
-        long lastIndex = Math.max(arrival.lastIndex(), fork.lastIndex() + indexOffset);
-        result.add(new Fork(lastIndex, fork.startMicros()));
-      }
+    for (Fork fork : listForksSinceArrival(shardForks)) {
+      long lastIndex = Math.max(arrival.lastIndex(), fork.lastIndex() + indexOffset);
+      // A cell's shards share the id of a cold start, and a group can enter one branch twice.
+      result.add(
+          arrival.hasRandomId()
+              ? Fork.createRandom(lastIndex, fork.id() ^ arrival.id())
+              : new Fork(lastIndex, fork.id()));
     }
     return keepLast(result, Fork.MAX_COUNT);
   }
 
-  /**
-   * Returns the origin of this group in its next shard.
-   *
-   * @param shardForks those of the log that the group leaves, in that log's indexes
-   * @param arrival the group's last index, and an agreed time that no entry or fork of the old log
-   *     follows, and no later entry or fork of the next one precedes
-   * @param shardIndex the last index of the next shard's log at the arrival
-   */
+  /** Starts with the branch that applied the arrival, which a replay may have applied again. */
+  private List<Fork> listForksSinceArrival(List<Fork> shardForks) {
+    Fork arrival = getArrival();
+    if (!arrival.hasRandomId()) { // Stored cursors name the forks that their release has listed.
+      return shardForks.stream().filter(fork -> fork.id() >= arrival.id()).toList();
+    }
+    int first = shardForks.size() - 1;
+    while (first > 0 && shardForks.get(first).lastIndex() + indexOffset >= arrival.lastIndex()) {
+      first--;
+    }
+    return shardForks.subList(Math.max(0, first), shardForks.size());
+  }
+
+  /** Returns this stored origin with the forks of the snapshot that has it. */
+  public GroupOrigin withSnapshotForks(List<Fork> snapshotForks) {
+    return new GroupOrigin(0, 0, 0, snapshotForks, earlierHistories, times);
+  }
+
+  /** Enters a shard at an {@code arrival} whose id is its agreed time, as an upgrade does. */
   public GroupOrigin enterShard(
       List<Fork> shardForks,
       Fork arrival,
       long shardIndex,
       long newViewOffset,
       long newEpochMicros) {
-    List<Fork> newForks = new ArrayList<>(listForks(shardForks));
+    return withSnapshotForks(listForks(shardForks))
+        .enterShard(
+            arrival,
+            arrival.id(),
+            shardIndex,
+            newViewOffset,
+            Math.max(epochMicros, newEpochMicros));
+  }
+
+  /**
+   * Returns the origin of this group, whose forks must be complete, in its next shard.
+   *
+   * @param arrival the group's last index, and the id of the branch that begins
+   * @param shardIndex the last index of the next shard's log at the arrival
+   */
+  public GroupOrigin enterShard(
+      Fork arrival, long arrivalMicros, long shardIndex, long newViewOffset, long newEpochMicros) {
+    List<Fork> newForks = new ArrayList<>(forks);
     newForks.add(arrival);
     return new GroupOrigin(
         arrival.lastIndex() - shardIndex,
         newViewOffset,
-        Math.max(epochMicros, newEpochMicros),
+        newEpochMicros,
         newForks,
-        earlierHistories);
+        earlierHistories,
+        new Times(arrivalMicros, times.restoreMicros, false));
   }
 
   /** Returns this origin for an arrival from {@code historyId} in another history. */
   public GroupOrigin withEarlierHistory(HistoryId historyId) {
     List<EarlierHistory> histories = new ArrayList<>(earlierHistories);
     histories.add(new EarlierHistory(historyId, getArrival()));
-    return new GroupOrigin(indexOffset, viewOffset, epochMicros, forks, histories);
+    Times newTimes = new Times(times.arrivalMicros, times.arrivalMicros, times.hasOwnEpoch);
+    return new GroupOrigin(indexOffset, viewOffset, epochMicros, forks, histories, newTimes);
   }
 
+  /** The origin must end its input, since a row of release 0.4.0 lacks the last fields. */
   public static GroupOrigin readFrom(Decoder decoder) {
+    GroupOrigin head =
+        new GroupOrigin(
+            decoder.getLong(),
+            decoder.getLong(),
+            decoder.getCounter(),
+            Varint.readList(decoder, Fork.MAX_COUNT, Fork::readFrom),
+            Varint.readList(decoder, MAX_EARLIER_HISTORIES, EarlierHistory::readFrom));
+    if (decoder.getRemaining() == 0) {
+      return head;
+    }
+    Times times = new Times(decoder.getCounter(), decoder.getCounter(), decoder.getBoolean());
+    if (times.equals(head.times)) {
+      throw new MalformedDataException("the origin repeats its default times=" + times);
+    }
     return new GroupOrigin(
-        decoder.getLong(),
-        decoder.getLong(),
-        decoder.getCounter(),
-        Varint.readList(decoder, Fork.MAX_COUNT, Fork::readFrom),
-        Varint.readList(decoder, MAX_EARLIER_HISTORIES, EarlierHistory::readFrom));
+        head.indexOffset,
+        head.viewOffset,
+        head.epochMicros,
+        head.forks,
+        head.earlierHistories,
+        times);
   }
 
   @Override
@@ -149,6 +222,12 @@ public record GroupOrigin(
     encoder.putLong(indexOffset).putLong(viewOffset).putLong(epochMicros);
     Varint.writeList(encoder, forks);
     Varint.writeList(encoder, earlierHistories);
+    if (!times.equals(Times.readReleased(forks, earlierHistories))) {
+      encoder
+          .putLong(times.arrivalMicros)
+          .putLong(times.restoreMicros)
+          .putBoolean(times.hasOwnEpoch);
+    }
   }
 
   private static <T> List<T> keepLast(List<T> values, int maxCount) {

@@ -290,13 +290,15 @@ public sealed interface ReplicaFrame extends Encodable {
   /**
    * Relates the positions in the link's replies and events to those of certificates. A member sends
    * it once on each link, and closes the link if it changes.
+   *
+   * @param branchId the shard's branch, which has every entry that the link's frames depend on
    */
-  record OriginNotice(GroupOrigin origin) implements ReplicaFrame {
+  record OriginNotice(long branchId, GroupOrigin origin) implements ReplicaFrame {
     private static final int TYPE = 10;
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(TYPE).put(origin);
+      encoder.putByte(TYPE).putLong(branchId).put(origin);
     }
   }
 
@@ -356,7 +358,8 @@ public sealed interface ReplicaFrame extends Encodable {
               Fingerprint.readFrom(decoder));
       case 8 -> new ViewNotice(Varint.readCounter(decoder));
       case PlacementUpdate.TYPE -> new PlacementUpdate(Placement.readFrom(decoder));
-      case OriginNotice.TYPE -> new OriginNotice(GroupOrigin.readFrom(decoder));
+      case OriginNotice.TYPE ->
+          new OriginNotice(decoder.getCounter(), GroupOrigin.readFrom(decoder));
       case 11 -> new RequestStatus(decoder.getLong(), decoder.getBoolean());
       case 12 ->
           new CompactGrant(

@@ -168,6 +168,8 @@ public final class ReplicaCore implements ReplicaHandler {
       ports.batchLog().onFlushed(flushed.writeNumber());
     } else if (notice instanceof WormholeCall.FirstPlacement first) {
       placements.getFirstPlacementVoter().handleDecision(first);
+    } else if (notice instanceof WormholeNotice.BranchBegun branch) {
+      clients.beginBranch(branch.branchId());
     } else if (notice instanceof WormholeNotice.Certificate signed) {
       context.getAgreedTime().addSample(signed.certificate().timestampMicros(), nowNanos);
       clients.onCertificate(signed.certificate());

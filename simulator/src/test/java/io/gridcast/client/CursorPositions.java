@@ -7,7 +7,7 @@ public final class CursorPositions {
   private CursorPositions() {}
 
   public static BranchPosition getCommittedEntry(ClientCore core) {
-    return core.getCommittedEntry();
+    return core.getLease().getCommittedEntry();
   }
 
   public static StreamCursor withLastEntry(StreamCursor cursor, BranchPosition position) {

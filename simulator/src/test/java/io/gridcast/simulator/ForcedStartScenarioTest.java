@@ -2,7 +2,6 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.replica.execution.snapshot.Truncations;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
@@ -29,6 +28,6 @@ class ForcedStartScenarioTest {
     assertThat(scenario.shard.getLog().getEntries().get(entryCount))
         .isInstanceOfSatisfying(
             LogEntry.ViewCommitted.class,
-            change -> assertThat(Truncations.isTruncation(change)).isTrue());
+            change -> assertThat(change.followsTruncation()).isTrue());
   }
 }

@@ -17,7 +17,6 @@ import io.gridcast.simulator.cluster.SimulatedShard;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;
 import java.util.List;
@@ -111,7 +110,6 @@ class FoundingTimeScenarioTest extends GrowthFixture {
   }
 
   @Test
-  @ExpectedFailure("forced-start-repeats-numbers-of-paused-group")
   void truncationOfTheTargetToBeforeTheAdoptionGivesTheGroupABase() {
     formatCell(2, List.of());
     signMove(1);

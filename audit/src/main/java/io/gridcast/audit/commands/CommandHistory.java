@@ -46,7 +46,7 @@ final class CommandHistory {
     claimedIds.add(key.id());
   }
 
-  /** A command's number is its count plus one of these, which a forced start adds to. */
+  /** A command's number is its count plus one of these, which each epoch adds to. */
   List<Long> listNumberBases() {
     return confirmedHistoryNumbers.keySet().stream()
         .map(key -> key.commandNumber() - key.commandNumber() % HistoryEntry.SEQUENCE_BASE_STEP)

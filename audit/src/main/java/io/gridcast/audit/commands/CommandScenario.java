@@ -103,7 +103,11 @@ public final class CommandScenario {
             || load.getInvalidationCount() != initialInvalidationCount)) {
       violations.add("FALSE_INVALIDATION after a restart");
     }
-    if (outage != Outage.FORCED_START && history.listNumberBases().size() > initialBaseCount) {
+    boolean hasNewBase = history.listNumberBases().size() > initialBaseCount;
+    boolean beginsEpoch = outage == Outage.RESTORE || outage == Outage.FORCED_START;
+    if (beginsEpoch && !hasNewBase) {
+      violations.add("NUMBER_REUSE after outage=" + outage + " bases=" + history.listNumberBases());
+    } else if (!beginsEpoch && hasNewBase) {
       violations.add("NUMBER_JUMP after outage=" + outage + " bases=" + history.listNumberBases());
     }
     System.out.printf(

@@ -36,7 +36,7 @@ final class CursorFile {
     }
   }
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int VERSION_WITHOUT_ENTRY = 2;
   private static final int RELEASE_0_1_VERSION = 1;
   private static final int MAX_FILE_BYTES = 16 * 1024;
@@ -45,7 +45,9 @@ final class CursorFile {
   private static final String SEQUENCE_KEY = "next_sequence";
   private static final String TIMESTAMP_KEY = "max_previous_us";
   private static final String FIRST_SEQUENCE_KEY = "first_sequence";
-  private static final String BRANCH_KEY = "branch_us";
+  private static final String RELEASED_BRANCH_KEY = "branch_us";
+  private static final String BRANCH_KEY = "branch";
+  private static final String COMMIT_BRANCH_KEY = "commit_branch";
   private static final String ENTRY_INDEX_KEY = "log_index";
   private static final String ENTRY_TIMESTAMP_KEY = "log_time_us";
   private static final String UNCONFIRMED_KEY = "unconfirmed_ranges";
@@ -97,12 +99,14 @@ final class CursorFile {
           new Range(range.path(0).longValue(), Math.min(sequence, range.path(1).longValue())));
     }
     long previousMicros = json.path(TIMESTAMP_KEY).longValue();
-    if (previousMicros == StreamCursor.NO_TIMESTAMP && !json.has(BRANCH_KEY)) {
+    boolean isExact = json.has(BRANCH_KEY);
+    if (previousMicros == StreamCursor.NO_TIMESTAMP && !isExact && !json.has(RELEASED_BRANCH_KEY)) {
       previousMicros = StreamCursor.BEFORE_UPGRADE;
     }
     String text =
-        "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
+        "v%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s%s"
             .formatted(
+                isExact ? 3 : 2,
                 access.getDeploymentId(),
                 parseHistoryId(json),
                 access.getGroup(),
@@ -111,9 +115,10 @@ final class CursorFile {
                 sequence,
                 previousMicros,
                 json.path(FIRST_SEQUENCE_KEY).asLong(sequence),
-                json.path(BRANCH_KEY).longValue(),
+                json.path(isExact ? BRANCH_KEY : RELEASED_BRANCH_KEY).asText("0"),
                 json.path(ENTRY_INDEX_KEY).longValue(),
-                json.path(ENTRY_TIMESTAMP_KEY).longValue());
+                json.path(ENTRY_TIMESTAMP_KEY).longValue(),
+                isExact ? "/" + json.path(COMMIT_BRANCH_KEY).asText() : "");
     try {
       return Optional.of(StreamCursor.parse(text));
     } catch (IllegalArgumentException e) {
@@ -137,9 +142,13 @@ final class CursorFile {
     json.put(TIMESTAMP_KEY, cursor.maxPreviousMicros())
         .put(FIRST_SEQUENCE_KEY, cursor.firstSequence());
     BranchPosition entry = cursor.lastEntry();
-    json.put(BRANCH_KEY, entry.branchMicros())
-        .put(ENTRY_INDEX_KEY, entry.logIndex())
-        .put(ENTRY_TIMESTAMP_KEY, entry.timestampMicros());
+    if (entry.isExact()) { // As text, since a double does not hold an id.
+      json.put(BRANCH_KEY, Long.toString(entry.branchId()))
+          .put(COMMIT_BRANCH_KEY, Long.toString(entry.commitBranchId()));
+    } else {
+      json.put(RELEASED_BRANCH_KEY, entry.branchId());
+    }
+    json.put(ENTRY_INDEX_KEY, entry.logIndex()).put(ENTRY_TIMESTAMP_KEY, entry.timestampMicros());
     for (Range range : unconfirmed.stream().limit(Acknowledgement.MAX_EVENTS).toList()) {
       json.withArrayProperty(UNCONFIRMED_KEY)
           .addArray()
@@ -159,7 +168,8 @@ final class CursorFile {
       return HistoryId.UPGRADED;
     }
     String history = json.path(HISTORY_KEY).asText();
-    if ((version.intValue() != VERSION && version.intValue() != VERSION_WITHOUT_ENTRY)
+    if (version.intValue() > VERSION
+        || version.intValue() < VERSION_WITHOUT_ENTRY
         || !history.matches("\\p{XDigit}{16}")) {
       throw new IOException(
           "cursor file %s has version=%s and history=%s, expected %s and 16 hexadecimal digits"

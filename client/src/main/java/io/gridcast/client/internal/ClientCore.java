@@ -1,6 +1,5 @@
 package io.gridcast.client.internal;
 
-import io.gridcast.client.BranchPosition;
 import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.ClientSettings;
 import io.gridcast.client.ClientStatus;
@@ -19,6 +18,7 @@ import io.gridcast.client.internal.link.LinkEstimate;
 import io.gridcast.client.internal.link.RedialLimiter;
 import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.client.internal.link.ShardRoute;
+import io.gridcast.client.internal.request.BasisRead;
 import io.gridcast.client.internal.request.Completions;
 import io.gridcast.client.internal.request.MessageBudget;
 import io.gridcast.client.internal.request.PendingMessage;
@@ -251,6 +251,9 @@ public final class ClientCore {
       completions.failMessage(message, new ClientClosedException());
     } else {
       pipeline.addMessage(message);
+      if (!message.isCompleted && !message.isPlaceholder && message.hasUnknownBasis(lease)) {
+        BasisRead.holdMessage(message, this::addInternalMessage);
+      }
     }
   }
 
@@ -316,10 +319,6 @@ public final class ClientCore {
 
   public int getHistoryCount() {
     return lease.getHistoryCount();
-  }
-
-  public BranchPosition getCommittedEntry() {
-    return lease.getCommittedEntry();
   }
 
   boolean hasClockBounds() {

@@ -18,14 +18,6 @@ final class Numbering {
     return readBase(state) + count;
   }
 
-  /**
-   * A command's base rises only at a restore, a truncation, a forced start or the group's addition,
-   * so it outlasts a power failure.
-   */
-  static long createCommandNumber(long count, StateReader state) {
-    return state.getRestoreMicros() / BASE_STEP * BASE_STEP + count;
-  }
-
   /** Returns the successor of {@code lastNumber}, for a counter that is stored as its number. */
   static long createNextNumber(long lastNumber, StateReader state) {
     long base = readBase(state);

@@ -83,7 +83,7 @@ final class SubstationAccount {
   }
 
   long allocateCommandNumber() {
-    return Numbering.createCommandNumber(++commandCount, transaction);
+    return Numbering.createNumber(++commandCount, transaction);
   }
 
   /** Appends {@code event}, which has no attachment, and drops the entries that it displaces. */

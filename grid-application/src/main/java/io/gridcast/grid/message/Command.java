@@ -59,8 +59,9 @@ public record Command(
   /**
    * Confirms that a command is in the substation's outbox.
    *
-   * @param commandNumber counts the accepted commands to the substation, from 1. It jumps after a
-   *     restore, a truncation or a forced start, and begins with such a jump in an added group.
+   * @param commandNumber increases with each accepted command to the substation. Its remainder by
+   *     1,000,000 counts them. It jumps at a restore and at each new epoch, and begins with such a
+   *     jump in an added group.
    * @param checksum the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0. It is not
    *     encoded: the sender adds it.
    */

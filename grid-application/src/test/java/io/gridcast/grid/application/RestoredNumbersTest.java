@@ -19,7 +19,6 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -110,7 +109,6 @@ class RestoredNumbersTest {
   }
 
   @Test
-  @ExpectedFailure("truncation-reuses-command-numbers")
   void restoredDisksRepeatNoCommandNumber() {
     group.rollbackMicros = group.advanceTime(1_234_567);
 

@@ -12,7 +12,6 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.Varint;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,10 +24,13 @@ import java.util.zip.CRC32C;
 final class FleetCursorFormat {
   private static final String PREFIX = "f1.";
   private static final int MAX_GROUP_COUNT = 65_536;
-  private static final int NUMBER_COUNT = 6;
+  private static final int NUMBER_COUNT = 7;
   private static final int HISTORY_FLAG = 1;
   private static final int UNLISTED_FLAG = 2;
   private static final int FIRST_SNAPSHOT_FLAG = 4;
+
+  /** Clear in a position of a release before 0.5.0, which lacks the last number. */
+  private static final int EXACT_FLAG = 8;
 
   private FleetCursorFormat() {}
 
@@ -52,15 +54,16 @@ final class FleetCursorFormat {
       encoder.putByte(
           (hasNewHistory ? HISTORY_FLAG : 0)
               | (position.unlisted() == null ? 0 : UNLISTED_FLAG)
-              | (position.isFirstSnapshot() ? FIRST_SNAPSHOT_FLAG : 0));
+              | (position.isFirstSnapshot() ? FIRST_SNAPSHOT_FLAG : 0)
+              | (stream.lastEntry().isExact() ? EXACT_FLAG : 0));
       if (hasNewHistory) {
         encoder.put(history);
       }
       long[] numbers = listNumbers(stream);
-      for (int index = 0; index < NUMBER_COUNT; index++) {
+      for (int index = 0; index < countNumbers(stream.lastEntry().isExact()); index++) {
         Varint.write(encoder, numbers[index] ^ previous[index]);
+        previous[index] = numbers[index];
       }
-      previous = numbers;
       if (position.unlisted() != null) {
         encoder.put(position.unlisted());
       }
@@ -106,14 +109,18 @@ final class FleetCursorFormat {
       int flags = decoder.getByte();
       history = (flags & HISTORY_FLAG) == 0 ? history : HistoryId.readFrom(decoder);
       long previousGroup = positions.isEmpty() ? -1 : numbers[0];
-      Arrays.setAll(numbers, index -> numbers[index] ^ Varint.readCounter(decoder));
+      boolean isExact = (flags & EXACT_FLAG) != 0;
+      for (int index = 0; index < countNumbers(isExact); index++) {
+        numbers[index] ^= Varint.readCounter(decoder);
+      }
       if (numbers[0] <= previousGroup) {
         throw new MalformedDataException("group=" + numbers[0] + " is out of order");
       }
       // The text is the only way to construct a StreamCursor.
       String text =
-          "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
+          "v%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s%s"
               .formatted(
+                  isExact ? 3 : 2,
                   deployment,
                   history,
                   numbers[0],
@@ -124,7 +131,8 @@ final class FleetCursorFormat {
                   numbers[1],
                   numbers[3],
                   numbers[4],
-                  numbers[2]);
+                  numbers[2],
+                  isExact ? "/" + (numbers[6] ^ numbers[3]) : "");
       PointRange unlisted = (flags & UNLISTED_FLAG) == 0 ? null : PointRange.readFrom(decoder);
       positions.add(
           new GroupPosition(
@@ -149,13 +157,18 @@ final class FleetCursorFormat {
       stream.group(),
       stream.nextSequence(),
       entry.timestampMicros(),
-      entry.branchMicros(),
+      entry.branchId(),
       entry.logIndex(),
       // The two times are usually equal. BEFORE_UPGRADE exceeds a varint, and is the only odd code.
       previousMicros == StreamCursor.BEFORE_UPGRADE
           ? 1
-          : 2 * (previousMicros ^ entry.timestampMicros())
+          : 2 * (previousMicros ^ entry.timestampMicros()),
+      entry.commitBranchId() ^ entry.branchId()
     };
+  }
+
+  private static int countNumbers(boolean isExact) {
+    return isExact ? NUMBER_COUNT : NUMBER_COUNT - 1;
   }
 
   private static int computeChecksum(byte[] content) {

@@ -6,32 +6,41 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.wormhole.api.Fork;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FleetCursorTest {
   private static final String DEPLOYMENT = "f123456789abcdef";
 
-  @Test
-  void cursorOf300GroupsRoundTripsWithin8KiB() {
+  /** Each cell has a branch, and an older one has committed the last event of every tenth group. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorOf300GroupsRoundTripsWithin8KiB(boolean isExact) {
     Random random = new Random(1);
     FleetCursor cursor = FleetCursor.START.withSnapshotId(-5);
     for (int group = 299; group >= 0; group--) {
       long micros = 1_800_000_000_000_000L + random.nextInt(60_000_000);
       long sequence = 1L + random.nextInt(100_000_000);
+      long branchId = isExact ? createBranchId(group / 60) : 1_700_000_000_000_000L + group / 12;
+      long commitBranchId = group % 10 == 0 ? createBranchId(-1) : branchId;
       StreamCursor stream =
           StreamCursor.parse(
-              "v2/%s/%016x/%s/console-3/GROUP/%s/%s/%s/%s/%s/%s"
+              "v%s/%s/%016x/%s/console-3/GROUP/%s/%s/%s/%s/%s/%s%s"
                   .formatted(
+                      isExact ? 3 : 2,
                       DEPLOYMENT,
                       -1L - group / 60,
                       group,
                       sequence,
                       micros - group % 2,
                       sequence,
-                      1_700_000_000_000_000L + group / 12,
+                      branchId,
                       random.nextInt(100_000_000),
-                      micros));
+                      micros,
+                      isExact ? "/" + commitBranchId : ""));
       PointRange unlisted =
           group % 50 == 0 ? new PointRange(group, PointId.parse("bay/1"), Integer.MAX_VALUE) : null;
       cursor = cursor.withPosition(new GroupPosition(stream, unlisted, group % 100 == 0));
@@ -68,5 +77,9 @@ class FleetCursorTest {
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageContaining("cursor");
     }
+  }
+
+  private static long createBranchId(long seed) {
+    return Fork.createRandom(0, new Random(seed).nextLong()).id();
   }
 }

@@ -46,7 +46,7 @@ final class MoveEndpoint extends ShardTransfer {
   }
 
   GroupCopies.Copy getCopy() {
-    long arrivalMicros = getReply().origin().getArrival().startMicros();
+    long arrivalMicros = getReply().origin().times().arrivalMicros();
     return new GroupCopies.Copy(shard, getResult().ownership(), arrivalMicros);
   }
 

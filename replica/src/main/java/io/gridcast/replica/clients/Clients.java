@@ -150,6 +150,12 @@ public final class Clients {
     }
   }
 
+  /** Closes the links on which this member has named the previous branch. */
+  public void beginBranch(long branchId) {
+    leases.setBranchId(branchId);
+    links.values().stream().filter(leases::hasSentOrigin).toList().forEach(this::closeLink);
+  }
+
   /** Has the new view signed, so that clients can be told of it. */
   public void announceView(long nowNanos) {
     leases.requestBy(nowNanos);

@@ -8,6 +8,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class LeaseBroker {
   private long ownNonceNanos = Long.MIN_VALUE;
   private long retryNanos;
   private long dueNanos = Long.MAX_VALUE;
+  private long branchId = Fork.ROOT_ID;
 
   LeaseBroker(ReplicaContext context) {
     this.context = context;
@@ -59,6 +61,14 @@ final class LeaseBroker {
             context.getPorts().clock().getAsLong());
   }
 
+  void setBranchId(long value) {
+    branchId = value;
+  }
+
+  boolean hasSentOrigin(ClientLink link) {
+    return !linksWithoutOrigin.contains(link);
+  }
+
   void addLink(ClientLink link) {
     linksWithoutOrigin.add(link);
     sendOrigins();
@@ -67,7 +77,7 @@ final class LeaseBroker {
   private void sendOrigins() {
     if (!linksWithoutOrigin.isEmpty() && context.isMember()) {
       for (ClientLink link : linksWithoutOrigin) {
-        link.link.send(new ReplicaFrame.OriginNotice(link.getOrigin()).encode());
+        link.link.send(new ReplicaFrame.OriginNotice(branchId, link.getOrigin()).encode());
       }
       linksWithoutOrigin.clear();
     }

@@ -143,6 +143,7 @@ public final class GroupQueue {
     sealedIndex = shard.getCheckpointIndex();
     executor.resumeFrom(
         sealedIndex, shard.getEpochMicros(), shard.getView(), shard.getLimits(), isFounder);
+    executor.setShardTruncation(shard.getTruncatedAtMicros());
     Placement placement = shard.findPlacement();
     executor
         .getOwnership()

@@ -31,6 +31,7 @@ public final class ShardLogState {
   private long lastIndex;
   private long lastMicros;
   private long epochMicros;
+  private long truncatedAtMicros;
   private long checkpointIndex;
   private long checkpointMicros;
   private long replayBytes;
@@ -51,7 +52,7 @@ public final class ShardLogState {
    * first views could drop events that {@code limits} retain.
    */
   public static byte[] encodeInitial(GroupLimits limits) {
-    return encodeMetadata(0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL)
+    return encodeMetadata(0, 0, 0, Digest.ZERO, new AgreedLimits(limits), View.INITIAL)
         .putBoolean(false)
         .toBytes();
   }
@@ -66,6 +67,7 @@ public final class ShardLogState {
       lastMicros = decoder.getLong();
       checkpointMicros = lastMicros;
       epochMicros = decoder.getLong();
+      truncatedAtMicros = decoder.getLong();
       history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
       view = View.readFrom(decoder);
@@ -92,6 +94,7 @@ public final class ShardLogState {
       limits.applyView(change);
       view = change.view();
       epochMicros = change.epochMicros();
+      truncatedAtMicros = change.truncatedAtMicros();
       isCheckpointDue |= hasStoppedReplica(change.view());
     }
   }
@@ -151,7 +154,9 @@ public final class ShardLogState {
     isCheckpointDue = false;
     checkpointIndex = lastIndex;
     checkpointMicros = lastMicros;
-    Encoder encoder = encodeMetadata(lastMicros, epochMicros, history.finishBlock(), limits, view);
+    Encoder encoder =
+        encodeMetadata(
+            lastMicros, epochMicros, truncatedAtMicros, history.finishBlock(), limits, view);
     encoder.putBoolean(placement != null);
     if (placement != null) {
       encoder.put(placement);
@@ -165,6 +170,10 @@ public final class ShardLogState {
 
   public long getEpochMicros() {
     return epochMicros;
+  }
+
+  long getTruncatedAtMicros() {
+    return truncatedAtMicros;
   }
 
   public GroupLimits getLimits() {
@@ -187,11 +196,17 @@ public final class ShardLogState {
   }
 
   private static Encoder encodeMetadata(
-      long lastMicros, long epochMicros, Digest historyDigest, AgreedLimits limits, View view) {
+      long lastMicros,
+      long epochMicros,
+      long truncatedAtMicros,
+      Digest historyDigest,
+      AgreedLimits limits,
+      View view) {
     return new Encoder(256)
         .putByte(Limits.STATE_VERSION)
         .putLong(lastMicros)
         .putLong(epochMicros)
+        .putLong(truncatedAtMicros)
         .put(historyDigest)
         .put(limits)
         .put(view);

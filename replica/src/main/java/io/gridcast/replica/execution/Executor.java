@@ -24,7 +24,6 @@ import io.gridcast.replica.execution.snapshot.AdoptedRows;
 import io.gridcast.replica.execution.snapshot.AdoptionState;
 import io.gridcast.replica.execution.snapshot.GroupPositions;
 import io.gridcast.replica.execution.snapshot.OwnershipState;
-import io.gridcast.replica.execution.snapshot.Truncations;
 import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.replica.execution.timer.PendingTimer;
 import io.gridcast.replica.execution.timer.Timers;
@@ -77,6 +76,7 @@ public final class Executor {
   private long appliedIndex;
   private long epochMicros;
   private long shardEpochMicros;
+  private long shardTruncatedAtMicros;
   private View shardView = View.INITIAL;
 
   /** The newest entry since the last checkpoint, with the group's positions. */
@@ -135,6 +135,11 @@ public final class Executor {
     limits = agreedLimits;
   }
 
+  /** Sets {@link LogEntry.ViewCommitted#truncatedAtMicros} of the restored checkpoint. */
+  public void setShardTruncation(long truncatedAtMicros) {
+    shardTruncatedAtMicros = truncatedAtMicros;
+  }
+
   /** Sets the limits on which the shard has agreed as of the next entry, which is a view. */
   public void setLimits(GroupLimits agreedLimits) {
     if (!limits.equals(agreedLimits)) {
@@ -176,6 +181,7 @@ public final class Executor {
     if (shardEntry instanceof LogEntry.ViewCommitted change) {
       shardEpochMicros = change.epochMicros();
       shardView = change.view();
+      shardTruncatedAtMicros = change.truncatedAtMicros();
     }
     if (ownership.isAbsent()) {
       epochMicros = groupOrigin.getGroupEpochMicros(shardEpochMicros); // As in resumeFrom.
@@ -248,10 +254,14 @@ public final class Executor {
         adoption.getViewNumber() - (isMove ? shardView.number() - 1 : shardViewNumber);
     groupOrigin =
         isMove
-            ? AdoptedRows.createMovedOrigin(snapshot, store, groupOrigin, shardEntry, viewOffset)
-            : AdoptedRows.createOrigin(snapshot, groupOrigin, shardEntry, viewOffset);
+            ? AdoptedRows.createMovedOrigin(
+                snapshot, store, groupOrigin, shardEntry, shardView, viewOffset)
+            : AdoptedRows.createOrigin(snapshot, groupOrigin, shardEntry, shardView, viewOffset);
     if (isMove && AdoptedRows.isForeignEpoch(store, shardEpochMicros)) {
       groupOrigin = groupOrigin.withOwnEpoch();
+    }
+    if (isMove && AdoptedRows.followsFreeze(store, shardTruncatedAtMicros)) {
+      adoption.recordTruncation(shardTruncatedAtMicros);
     }
     store.put(StateKeys.ORIGIN, groupOrigin.encode());
     epochMicros = groupOrigin.getGroupEpochMicros(shardEpochMicros);
@@ -268,7 +278,12 @@ public final class Executor {
     mayEndReplay = true; // A replica that restored a checkpoint after the last view has this value.
     return applyEntry(
         new LogEntry.ViewCommitted(
-            shardEntry.index(), shardEntry.timestampMicros(), shardEpochMicros, shardView, 0),
+            shardEntry.index(),
+            shardEntry.timestampMicros(),
+            shardEpochMicros,
+            shardView,
+            0,
+            shardTruncatedAtMicros),
         List.of(),
         listener);
   }
@@ -359,8 +374,7 @@ public final class Executor {
     if (epochMicros != change.epochMicros()) {
       rounds.invalidateRound();
       // A move carries the rows of a frozen copy to its target.
-      boolean isFrozen = ownership.getState() == Ownership.State.FROZEN;
-      if (ownership.isServing() || (isFrozen && Truncations.isTruncation(change))) {
+      if (ownership.isServing() || ownership.getState() == Ownership.State.FROZEN) {
         adoption.recordEndOfEpoch(epochMicros, change);
       }
     }
@@ -530,7 +544,7 @@ public final class Executor {
     if (request.sequence() == 1) {
       sessions.applyRosterEntry(Sessions.createSenderEntry(request));
     }
-    if (RequestExpiry.hasPassed(request, batch.timestampMicros(), epochMicros, store)) {
+    if (RequestExpiry.hasPassed(request, batch.timestampMicros(), epochMicros)) {
       answerRequest(signed, batch, ReplicaFrame.Status.EXPIRED, List.of(), listener);
     } else {
       Origin origin =

@@ -36,7 +36,6 @@ import io.gridcast.replica.execution.stream.Outbox;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.storage.DamagedStateException;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
@@ -170,15 +169,16 @@ class ExecutorTest {
     assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.EXPIRED);
   }
 
-  /** A client of release 0.4.0 names the shard's epoch, also if the group has kept its own. */
   @Test
-  void appliesRequestOfTheShardsEpochFromBeforeTheGroupsArrival() {
+  void appliesOnlyRequestsOfTheEpochThatAMovedGroupHasKept() {
     GroupOrigin origin = GroupOrigin.INITIAL.enterShard(List.of(), new Fork(0, 900), 0, 0, 100);
     store.put(StateKeys.ORIGIN, origin.withOwnEpoch().encode());
-    requestEpochMicros = 500;
-    executor.resumeFrom(0, requestEpochMicros, GroupLimits.DEFAULT);
+    executor.resumeFrom(0, 500, GroupLimits.DEFAULT);
 
-    assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.APPLIED);
+    requestEpochMicros = 500;
+    assertThat(commit(createUpdate(1, 1)).get(0).status()).isEqualTo(Status.EXPIRED);
+    requestEpochMicros = 100;
+    assertThat(commit(createUpdate(1, 2)).get(0).status()).isEqualTo(Status.APPLIED);
   }
 
   @Test
@@ -188,7 +188,6 @@ class ExecutorTest {
   }
 
   @Test
-  @ExpectedFailure("withdrawn-command-replays-after-rollback")
   void expiresRequestOfAWithdrawnEpochAfterAMoveIntoAShardOfAnotherEpoch() {
     assertWithdrawnEpochExpires(
         GroupOrigin.INITIAL.enterShard(List.of(), new Fork(0, 900), 0, 0, 100).withOwnEpoch());

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Any epoch but a group's first may follow a truncation, or a restore of the hosts' disks. */
 class RollbackTimeTest {
   private final ExecutorFixture fixture = new ExecutorFixture();
+  private long truncatedAtMicros;
 
   @Test
   void isTheStartOfEachEpochAfterTheFirst() {
@@ -59,7 +60,7 @@ class RollbackTimeTest {
         StateKeys.ORIGIN, new GroupOrigin(0, 0, 0, List.of(arrival), List.of(history)).encode());
 
     assertThat(readInWorker(firstEpochMicros, Transaction::getRollbackMicros))
-        .isEqualTo(arrival.startMicros());
+        .isEqualTo(arrival.id());
   }
 
   @Test
@@ -76,6 +77,15 @@ class RollbackTimeTest {
     assertThat(readRestoreMicros(secondMicros)).isEqualTo(secondMicros);
     assertThat(readRestoreMicros(epochMicros)).isEqualTo(firstMicros);
     assertThat(readRestoreMicros(firstMicros - 1)).isZero();
+  }
+
+  @Test
+  void coldStartWhoseViewHasTheTimeOfItsEpochIsNoTruncation() {
+    beginEpoch();
+    fixture.nowMicros += 5_000_000;
+    commitView(fixture.nowMicros);
+
+    assertThat(readRestoreMicros(fixture.nowMicros)).isZero();
   }
 
   @Test
@@ -101,6 +111,7 @@ class RollbackTimeTest {
 
   private long truncateLog() {
     fixture.nowMicros += 5_000_000;
+    truncatedAtMicros = fixture.nowMicros;
     commitView(fixture.nowMicros);
     return fixture.nowMicros;
   }
@@ -122,7 +133,8 @@ class RollbackTimeTest {
   private void commitView(long epochMicros) {
     long index = fixture.executor.getAppliedIndex() + 1;
     fixture.executor.applyEntry(
-        new LogEntry.ViewCommitted(index, fixture.nowMicros, epochMicros, View.INITIAL, 0),
+        new LogEntry.ViewCommitted(
+            index, fixture.nowMicros, epochMicros, View.INITIAL, 0, truncatedAtMicros),
         List.of(),
         fixture);
   }

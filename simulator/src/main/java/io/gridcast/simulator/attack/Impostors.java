@@ -21,6 +21,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.transfer.PieceRequest;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -150,7 +151,9 @@ public final class Impostors {
         credentials.put(link, hello.credential());
         link.send(new ReplicaFrame.PlacementUpdate(shard.getPlacement()).encode());
         link.send(
-            new ReplicaFrame.OriginNotice(shard.getGroup(hello.credential().group()).getOrigin())
+            new ReplicaFrame.OriginNotice(
+                    Fork.getBranchId(certificate.forks()),
+                    shard.getGroup(hello.credential().group()).getOrigin())
                 .encode());
         link.send(new ReplicaFrame.ViewUpdate(certificate).encode());
       } else if (frame instanceof ClientFrame.LeaseRequest request) {

@@ -24,14 +24,31 @@ public sealed interface LogEntry extends WormholeNotice {
    *
    * @param epochMicros see {@link ViewCertificate}; a view precedes the epoch's first batch
    * @param joinerSettings the opaque settings from the hello of the joiner that it names, or 0
+   * @param truncatedAtMicros the epoch that the shard's last truncation or forced start began, or 0
    */
   record ViewCommitted(
-      long index, long timestampMicros, long epochMicros, View view, long joinerSettings)
+      long index,
+      long timestampMicros,
+      long epochMicros,
+      View view,
+      long joinerSettings,
+      long truncatedAtMicros)
       implements LogEntry {
+    /** Creates a view of a shard that was never truncated. */
+    public ViewCommitted(
+        long index, long timestampMicros, long epochMicros, View view, long joinerSettings) {
+      this(index, timestampMicros, epochMicros, view, joinerSettings, 0);
+    }
+
+    /** Returns whether a truncation or a forced start began this view's epoch. */
+    public boolean followsTruncation() {
+      return truncatedAtMicros != 0 && truncatedAtMicros == epochMicros;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(3).putLong(index).putLong(timestampMicros).putLong(epochMicros).put(view);
-      encoder.putLong(joinerSettings);
+      encoder.putLong(joinerSettings).putLong(truncatedAtMicros);
     }
   }
 

@@ -11,6 +11,7 @@ import io.gridcast.base.MalformedDataException;
  */
 public sealed interface WormholeNotice extends Encodable
     permits WormholeNotice.Welcome,
+        WormholeNotice.BranchBegun,
         WormholeNotice.Certificate,
         WormholeNotice.Flushed,
         WormholeCall.FirstPlacement,
@@ -38,6 +39,17 @@ public sealed interface WormholeNotice extends Encodable
           .putLong(viewIndex)
           .put(checkpoint)
           .put(application);
+    }
+  }
+
+  /**
+   * Names the shard's branch, unless that is still the first. It follows the welcome, and precedes
+   * every entry that only this branch has.
+   */
+  record BranchBegun(long branchId) implements WormholeNotice {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(12).putLong(branchId);
     }
   }
 
@@ -81,7 +93,8 @@ public sealed interface WormholeNotice extends Encodable
               decoder.getCounter(),
               decoder.getCounter(),
               View.readFrom(decoder),
-              decoder.getLong());
+              decoder.getLong(),
+              decoder.getCounter());
       case 4 ->
           new LogEntry.CheckpointCommitted(
               decoder.getCounter(), decoder.getCounter(), Checkpoint.readFrom(decoder));
@@ -91,6 +104,7 @@ public sealed interface WormholeNotice extends Encodable
               decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
       case 9 -> new Flushed(decoder.getCounter());
       case WormholeCall.FirstPlacement.TYPE -> WormholeCall.FirstPlacement.readFields(decoder);
+      case 12 -> new BranchBegun(decoder.getCounter());
       default -> throw new MalformedDataException("unknown notice type=" + type);
     };
   }

@@ -47,13 +47,13 @@ sealed interface Command extends Encodable {
   /**
    * An unknown time passed before {@code epochMicros}.
    *
-   * @param commitsViews whether the record's cold start is forced, or a quorum of replicas may
-   *     outlive it
+   * @param isForced whether the record's cold start is forced, so that entries may be lost
+   * @param mayKeepQuorum whether a quorum of replicas may outlive that cold start
    */
-  record BeginEpoch(long epochMicros, boolean commitsViews) implements Command {
+  record BeginEpoch(long epochMicros, boolean isForced, boolean mayKeepQuorum) implements Command {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(commitsViews ? 34 : 32).putLong(epochMicros);
+      encoder.putByte(32).putLong(epochMicros).putBoolean(isForced).putBoolean(mayKeepQuorum);
     }
   }
 
@@ -395,7 +395,7 @@ sealed interface Command extends Encodable {
       case 24 -> new MarkDiverged(in.getInt(), in.getLong(), Rollout.getText(in));
       case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 26 -> new SetTransferRate(readSlot(in), in.getLong());
-      case 32, 34 -> new BeginEpoch(in.getCounter(), type == 34);
+      case 32 -> new BeginEpoch(in.getCounter(), in.getBoolean(), in.getBoolean());
       case 33 -> new ResumeSchedule(in.getCounter());
       case 50 -> new SetMissingIndex(in.getInt(), readSlot(in), in.getLong(), in.getCounter());
       case 51 -> new RecoverData(in.getInt(), in.getLong(), in.getCounter());

@@ -174,7 +174,7 @@ final class DataRecovery {
     shard.history = history.copyThrough(keptIndex);
     shard.applications.tailMap(keptIndex, false).clear();
     shard.replayIndex = shard.replayIndex > keptIndex ? -1 : shard.replayIndex;
-    shard.addFork(keptIndex, cell.nowMicros);
+    shard.addOwnFork(keptIndex);
     // A kept command must expire, since its claim may be among the discarded entries.
     shard.truncatedAtMicros = cell.nowMicros;
     cell.recordAudit(

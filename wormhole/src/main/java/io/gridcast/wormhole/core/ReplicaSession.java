@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
@@ -73,6 +74,7 @@ final class ReplicaSession {
   /** The next entry to deliver, or 0 before the welcome. */
   private long nextIndex;
 
+  private long announcedBranchId = Fork.ROOT_ID;
   private boolean admitted;
   private boolean hasQueuedFirstPlacement;
   private boolean blocked;
@@ -249,6 +251,16 @@ final class ReplicaSession {
               shard.getApplicationAfter(instance.joinCheckpoint.index())));
       nextIndex = shard.getFirstDeliveredIndex(instance);
     }
+    queueBranch(shard);
+  }
+
+  /** A replica can outlive a cold start, and must then not answer under the previous branch. */
+  private void queueBranch(ShardState shard) {
+    long branchId = Fork.getBranchId(shard.forks);
+    if (nextIndex > 0 && branchId != announcedBranchId) {
+      announcedBranchId = branchId;
+      queuedNotices.add(new WormholeNotice.BranchBegun(branchId));
+    }
   }
 
   private void sendQueuedNotices(ShardState shard, ReplicaInstance instance) {
@@ -282,6 +294,7 @@ final class ReplicaSession {
    * those that its socket cannot take are queued.
    */
   void deliverBeforeDiscard(ShardState shard, ReplicaInstance instance) {
+    queueBranch(shard);
     sendQueuedNotices(shard, instance);
     deliverEntries(shard, instance);
     long count = shard.checkpoint.index() + 1 - getNeededIndex(shard, instance);

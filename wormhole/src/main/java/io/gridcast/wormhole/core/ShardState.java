@@ -51,7 +51,7 @@ final class ShardState implements Encodable {
   /** How the votes for the next checkpoint differ, or empty. */
   String divergence = "";
 
-  /** When the log was last truncated, or 0. That begins an epoch for this shard alone. */
+  /** The epoch that the last truncation or forced start began, or 0. */
   long truncatedAtMicros;
 
   /** The index of the checkpoint at which the last replay began, or -1. */
@@ -82,11 +82,20 @@ final class ShardState implements Encodable {
   }
 
   /** Begins a branch. Clients that have seen an entry above {@code lastIndex} learn of its loss. */
-  void addFork(long lastIndex, long nowMicros) {
+  void addFork(long lastIndex, long randomBits) {
     forks =
-        Stream.concat(forks.stream(), Stream.of(new Fork(lastIndex, nowMicros)))
+        Stream.concat(forks.stream(), Stream.of(Fork.createRandom(lastIndex, randomBits)))
             .skip(forks.size() == Fork.MAX_COUNT ? 1 : 0)
             .toList();
+  }
+
+  /**
+   * Begins a branch of this shard alone. Its parent has no other child from such a fork, since any
+   * rollback ends with a cold start, so the id can derive from the parent's.
+   */
+  void addOwnFork(long lastIndex) {
+    Encoder seed = new Encoder(512).putLong(Fork.getBranchId(forks)).putInt(id).put(view);
+    addFork(lastIndex, seed.computeDigest().word0());
   }
 
   /** Returns the checkpoint that a new joiner restores. */

@@ -266,7 +266,7 @@ public final class WormholeCore {
       // Each planned turn appends a record, and the shards' turns are spread evenly.
       long maxIdleMicros = settings.rebuildInterval().toMillis() * 1000 / settings.shards().size();
       return new Encoder(32)
-          .put(new Command.BeginEpoch(epochMicros, isForced || state.mayKeepQuorum(coldBoots)))
+          .put(new Command.BeginEpoch(epochMicros, isForced, state.mayKeepQuorum(coldBoots)))
           .put(new Command.ResumeSchedule(maxIdleMicros))
           .toBytes();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
@@ -22,6 +23,10 @@ final class ScriptedReplica {
 
   final List<ViewCertificate> certificates = new ArrayList<>();
   final List<WormholeCall.FirstPlacement> firstPlacements = new ArrayList<>();
+
+  /** Each announced branch, with the last entry before its notice. */
+  final List<Fork> branches = new ArrayList<>();
+
   View view = View.INITIAL;
   long lastIndex;
   long checkpointIndex;
@@ -58,6 +63,8 @@ final class ScriptedReplica {
       lastIndex = welcome.checkpoint().index();
     } else if (notice instanceof WormholeCall.FirstPlacement first) {
       firstPlacements.add(first);
+    } else if (notice instanceof WormholeNotice.BranchBegun branch) {
+      branches.add(new Fork(lastIndex, branch.branchId()));
     } else if (notice instanceof LogEntry entry) {
       assertThat(entry.index()).isEqualTo(++lastIndex);
       if (entry instanceof LogEntry.ViewCommitted committed) {

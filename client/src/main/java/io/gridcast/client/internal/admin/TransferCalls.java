@@ -106,7 +106,7 @@ public final class TransferCalls {
         result.timestampMicros(),
         lease.getHistoryId(),
         origin,
-        lease.getForks(),
+        lease.getBranches().forks(),
         lease.getView(),
         placement);
   }

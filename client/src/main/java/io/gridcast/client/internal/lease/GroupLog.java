@@ -4,9 +4,7 @@ import io.gridcast.client.BranchPosition;
 import io.gridcast.client.internal.link.ShardRoute;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.wormhole.api.Fork;
-import io.gridcast.wormhole.api.HistoryId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a client knows of its group's log within one history, in group indexes. It outlives a move
@@ -18,7 +16,7 @@ public final class GroupLog {
   /** The shard whose members have sent {@code origin}. */
   private int shardId = ShardRoute.NO_SHARD;
 
-  private List<Fork> forks = List.of();
+  private BranchTable branches = BranchTable.ROOT;
   private long lastIndex;
   private long lastMicros;
 
@@ -31,13 +29,17 @@ public final class GroupLog {
     return shardId == id;
   }
 
-  public List<Fork> getForks() {
-    return forks;
+  public BranchTable getBranches() {
+    return branches;
   }
 
-  /** Returns the latest entry on which a reply, an event or a gap has depended. */
-  BranchPosition getLastEntry() {
-    return new BranchPosition(BranchPosition.getBranchMicros(forks), lastIndex, lastMicros);
+  /** Returns the latest entry of a reply, an event or a basis. */
+  public BranchPosition getLastEntry() {
+    return branches.locateEntry(lastIndex, lastMicros);
+  }
+
+  long getLastIndex() {
+    return lastIndex;
   }
 
   public void observeEntry(long groupIndex, long timestampMicros) {
@@ -53,51 +55,17 @@ public final class GroupLog {
    * restore, which adds an earlier history, or by a move and the move back.
    */
   public boolean adoptOrigin(int newShardId, GroupOrigin newOrigin, List<Fork> shardForks) {
-    List<Fork> newForks = newOrigin.listForks(shardForks);
+    BranchTable newBranches =
+        new BranchTable(newOrigin.listForks(shardForks), newOrigin.earlierHistories());
     boolean isContinued =
         (newShardId != shardId || newOrigin.earlierHistories().equals(origin.earlierHistories()))
-            && !getLastEntry().isWithdrawn(newForks);
+            && newBranches.containsPosition(getLastEntry());
     if (!isContinued) {
       lastIndex = 0;
     }
     shardId = newShardId;
     origin = newOrigin;
-    forks = newForks;
+    branches = newBranches;
     return isContinued;
-  }
-
-  /**
-   * Returns whether {@code position}, which was read in another history than the current one, is
-   * part of what a restore has brought from there. A fork may still have withdrawn it.
-   */
-  public boolean isInherited(HistoryId historyId, BranchPosition position) {
-    return origin.earlierHistories().stream()
-        .filter(history -> position.branchMicros() < history.end().startMicros())
-        .limit(1)
-        .anyMatch(
-            history ->
-                history.historyId().equals(historyId)
-                    && position.logIndex() > 0
-                    && position.logIndex() <= history.end().lastIndex());
-  }
-
-  /** Returns whether the branch of {@code position} follows every restore from another history. */
-  public boolean isOfCurrentHistory(BranchPosition position) {
-    return origin.earlierHistories().stream()
-        .allMatch(history -> position.branchMicros() >= history.end().startMicros());
-  }
-
-  /** Tells the owner of a cursor of {@code historyId} of a restore from there, or returns null. */
-  public @Nullable String describeRestore(HistoryId historyId, boolean isInherited) {
-    return origin.earlierHistories().stream()
-        .filter(history -> history.historyId().equals(historyId))
-        .findFirst()
-        .map(
-            history ->
-                "the group was restored from a backup that ends at logIndex="
-                    + history.end().lastIndex()
-                    + (isInherited ? " and holds" : " and may lack")
-                    + " the cursor's last event")
-        .orElse(null);
   }
 }

@@ -65,7 +65,6 @@ public final class Lease {
   /** The agreed time at which {@code committedIndex} was seen. */
   private long committedMicros;
 
-  private long certifiedIndex;
   private long certifiedMicros;
   private List<Fork> forks = List.of();
 
@@ -110,9 +109,14 @@ public final class Lease {
     return restoredMicros != 0;
   }
 
-  /** Returns the most recent forks of the group's branch. */
-  public List<Fork> getForks() {
-    return groupLog.getForks();
+  /** Returns the group's branch table. */
+  public BranchTable getBranches() {
+    return groupLog.getBranches();
+  }
+
+  /** Returns the id of the shard's branch, which a member must name for its frames to count. */
+  public long getShardBranchId() {
+    return Fork.getBranchId(forks);
   }
 
   public GroupLog getGroupLog() {
@@ -152,17 +156,18 @@ public final class Lease {
 
   /** Returns a log position that is known to be committed. */
   public long getCommittedIndex() {
-    return getCommittedEntry().logIndex();
+    GroupOrigin origin = groupLog.getOrigin();
+    long groupIndex =
+        Math.max(origin.getArrival().lastIndex(), committedIndex + origin.indexOffset());
+    return Math.max(groupLog.getLastIndex(), groupLog.isInShard(shardId) ? groupIndex : 0);
   }
 
   /** Returns the latest log entry that this client has seen in the current history. */
   public BranchPosition getCommittedEntry() {
     BranchPosition last = groupLog.getLastEntry();
-    GroupOrigin origin = groupLog.getOrigin();
-    long groupIndex =
-        Math.max(origin.getArrival().lastIndex(), committedIndex + origin.indexOffset());
-    return groupLog.isInShard(shardId) && groupIndex > last.logIndex()
-        ? new BranchPosition(last.branchMicros(), groupIndex, committedMicros)
+    long groupIndex = getCommittedIndex();
+    return groupIndex > last.logIndex()
+        ? getBranches().locateEntry(groupIndex, committedMicros)
         : last;
   }
 
@@ -306,12 +311,6 @@ public final class Lease {
     }
   }
 
-  /** A gap names no entry, so it depends on all that are known to be committed. */
-  public void observeGap() {
-    BranchPosition entry = getCommittedEntry();
-    groupLog.observeEntry(entry.logIndex(), entry.timestampMicros());
-  }
-
   private void observeShardEntry(long logIndex, long timestampMicros) {
     if (logIndex > committedIndex) {
       committedIndex = logIndex;
@@ -341,10 +340,7 @@ public final class Lease {
   }
 
   private boolean withdrawsEntries(List<Fork> newForks) {
-    // A reply or an event may be of a later branch than the lease, but a certificate is not.
-    long branchMicros = BranchPosition.getBranchMicros(forks);
-    return new BranchPosition(branchMicros, certifiedIndex, 0).isWithdrawn(newForks)
-        || new BranchPosition(branchMicros, committedIndex, committedMicros).isWithdrawn(newForks);
+    return !new BranchTable(newForks, List.of()).containsEntry(getShardBranchId(), committedIndex);
   }
 
   private boolean isObsolete(ViewCertificate certificate, Nonce nonce, long nowNanos) {
@@ -369,7 +365,6 @@ public final class Lease {
     hasOrigin = false;
     view = View.INITIAL;
     committedIndex = 0;
-    certifiedIndex = 0;
   }
 
   private void updateGroupView() {
@@ -400,7 +395,7 @@ public final class Lease {
       expiryNanos = Long.MIN_VALUE;
     }
     observeShardEntry(certificate.logIndex(), certificate.timestampMicros());
-    certifiedIndex = Math.max(certifiedIndex, certificate.logIndex());
+
     certifiedMicros = Math.max(certifiedMicros, certificate.timestampMicros());
     if (certificate.view().number() > view.number()) {
       view = certificate.view();

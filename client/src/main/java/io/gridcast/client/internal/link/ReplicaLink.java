@@ -70,7 +70,7 @@ public final class ReplicaLink {
   /** That of the last lease on this link. Later frames omit what it has said. */
   private @Nullable ViewCertificate lastCertificate;
 
-  private @Nullable GroupOrigin origin;
+  private ReplicaFrame.@Nullable OriginNotice origin;
   private long placementVersion = -1;
   private int placementCount;
 
@@ -91,12 +91,13 @@ public final class ReplicaLink {
     return remoteKey;
   }
 
-  @Nullable GroupOrigin findOrigin() {
-    return origin;
+  /** Returns the origin that the member has sent, unless it has named another branch. */
+  @Nullable GroupOrigin findOrigin(long branchId) {
+    return origin != null && origin.branchId() == branchId ? origin.origin() : null;
   }
 
   /** A second origin is malformed, since the link's earlier frames count under the first. */
-  void setOrigin(GroupOrigin value) {
+  void setOrigin(ReplicaFrame.OriginNotice value) {
     if (origin != null) {
       throw new MalformedDataException("the link has already carried an origin");
     }

@@ -388,7 +388,7 @@ public final class ReplicaLinks implements LinkListener {
         source.countPlacement(update.placement().version());
         route.acceptPlacement(update.placement());
       } else if (frame instanceof ReplicaFrame.OriginNotice notice) {
-        source.setOrigin(notice.origin());
+        source.setOrigin(notice);
       } else if (frame instanceof ReplicaFrame.VersionNotice notice) {
         source.refusingVersion = notice.protocolVersion();
         source.close(PENALTY_NANOS, nowNanos);
@@ -426,11 +426,12 @@ public final class ReplicaLinks implements LinkListener {
   private void countOrigins() {
     needsOriginCount = false;
     int oldHistoryCount = lease.getHistoryCount();
-    GroupOrigin agreed = OriginQuorum.findAgreedOrigin(links, memberMask);
+    long branchId = lease.getShardBranchId();
+    GroupOrigin agreed = OriginQuorum.findAgreedOrigin(links, branchId, memberMask);
     if (agreed != null) {
       lease.acceptOrigin(agreed);
     }
-    originMask = OriginQuorum.getMatchingMask(links, lease.findOrigin());
+    originMask = OriginQuorum.getMatchingMask(links, branchId, lease.findOrigin());
     if (lease.getHistoryCount() != oldHistoryCount) {
       listener.onHistoryAdopted(lease.getHistoryId());
     }

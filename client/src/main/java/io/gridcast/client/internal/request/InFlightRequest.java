@@ -1,7 +1,6 @@
 package io.gridcast.client.internal.request;
 
 import io.gridcast.base.Encoder;
-import io.gridcast.client.BranchPosition;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.MessagePosition;
@@ -126,7 +125,7 @@ final class InFlightRequest {
               lease.getHistoryCount(),
               firstSession,
               lease.getHistoryId(),
-              BranchPosition.getBranchMicros(lease.getForks()));
+              lease.getBranches().getBranchId());
       if (reply.status() == ReplicaFrame.Status.EXPIRED) {
         completions.failMessage(message, new ExpiredException(position));
       } else if (reply.outcomes().size() != messages.size()) {

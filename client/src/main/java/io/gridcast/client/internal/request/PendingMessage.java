@@ -9,9 +9,8 @@ import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.internal.lease.Lease;
 import io.gridcast.protocol.Operation;
-import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted message, until its listener has been told the outcome. */
@@ -105,23 +104,32 @@ public final class PendingMessage {
     if (failure != null || basis == null || !hasForeignBasis) {
       return failure;
     }
-    List<Fork> forks = lease.getForks();
-    BranchPosition entry =
-        new BranchPosition(basis.branchMicros(), basis.logIndex(), basis.timestampMicros());
-    // The other client may be the first to learn of a move, which adds a fork.
-    boolean isKnownBranch = entry.branchMicros() <= BranchPosition.getBranchMicros(forks);
-    if (!lease.getHistoryId().equals(basis.historyId())
-        || (isKnownBranch && entry.isWithdrawn(forks))) {
+    if (!isCurrent(basis, lease)) {
       return new HistoryChangedException(lease.getHistoryId());
     }
     if (hasExpiredBasis(lease)) {
       return new ExpiredException(null);
     }
-    if (isKnownBranch) {
-      // A fork that withdraws the basis must end the session, or the request would be sent again.
-      lease.getGroupLog().observeEntry(entry.logIndex(), entry.timestampMicros());
-    }
+    // A fork that withdraws the basis must end the session, or the request would be sent again.
+    lease.getGroupLog().observeEntry(basis.logIndex(), basis.timestampMicros());
     return null;
+  }
+
+  /**
+   * Returns whether another client's basis is withdrawn, or of a branch that the lease precedes.
+   */
+  public boolean hasUnknownBasis(Lease lease) {
+    MessagePosition basis = options.basis();
+    return hasForeignBasis && basis != null && !isCurrent(basis, lease);
+  }
+
+  private static boolean isCurrent(MessagePosition basis, Lease lease) {
+    long branchId = basis.branchId();
+    return Objects.equals(lease.findHistoryId(), basis.historyId())
+        && lease
+            .getBranches()
+            .containsCurrentPosition(
+                new BranchPosition(branchId, basis.logIndex(), basis.timestampMicros(), branchId));
   }
 
   private boolean hasExpiredBasis(Lease lease) {

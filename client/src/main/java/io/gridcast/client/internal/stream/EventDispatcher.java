@@ -14,7 +14,6 @@ import io.gridcast.client.internal.CoreDriver;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -120,10 +119,9 @@ public final class EventDispatcher implements Subscription, EventListener {
   }
 
   @Override
-  public void onStart(StreamCursor located) {
-    StreamCursor cursor = getLineage().resolveStart(located);
+  public void onStart(StreamCursor cursor) {
     int historyNumber = beginHistory(cursor);
-    StreamCursor tracked = cursor.withProgress(progress);
+    StreamCursor tracked = CursorAccess.get().withProgress(cursor, progress);
     addCall(
         () -> {
           updateBinding(cursor, historyNumber);
@@ -132,10 +130,9 @@ public final class EventDispatcher implements Subscription, EventListener {
   }
 
   @Override
-  public void onHistoryChange(StreamCursor located) {
-    StreamCursor cursor = getLineage().resolveStart(located);
+  public void onHistoryChange(StreamCursor cursor) {
     int historyNumber = beginHistory(cursor);
-    StreamCursor tracked = cursor.withProgress(progress);
+    StreamCursor tracked = CursorAccess.get().withProgress(cursor, progress);
     addCall(
         () -> {
           reportDiscontinuity(() -> listener.onHistoryChange(tracked));
@@ -175,11 +172,10 @@ public final class EventDispatcher implements Subscription, EventListener {
   @Override
   public void onGap(long firstMissing, long nextSequence) {
     StreamProgress current = Objects.requireNonNull(progress);
-    BranchPosition committedEntry = driver.getCore().getCommittedEntry();
-    List<Fork> forks = driver.getCore().getLease().getForks();
+    BranchPosition lastEntry = driver.getCore().getLease().getGroupLog().getLastEntry();
     addCall(
         () -> {
-          current.recordGap(nextSequence, committedEntry, forks);
+          current.recordGap(nextSequence, lastEntry);
           reportDiscontinuity(() -> listener.onGap(firstMissing, nextSequence));
         });
   }
@@ -202,10 +198,6 @@ public final class EventDispatcher implements Subscription, EventListener {
   @Override
   public void onSkip(long nextSequence) {
     addCall(() -> listener.onSkip(nextSequence));
-  }
-
-  private Lineage getLineage() {
-    return Lineage.create(driver.getCore().getLease().getGroupLog());
   }
 
   /** Returns the history's number. */
@@ -278,10 +270,10 @@ public final class EventDispatcher implements Subscription, EventListener {
   private void addEventCall(Event event, Runnable call) {
     OutboxAcknowledger target = acknowledger;
     StreamProgress current = Objects.requireNonNull(progress);
-    Lineage lineage = getLineage();
+
     addCall(
         () -> {
-          current.recordEvent(event, lineage);
+          current.recordEvent(event);
           if (binding == null) {
             call.run();
           } else {

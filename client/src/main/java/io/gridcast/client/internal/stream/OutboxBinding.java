@@ -44,7 +44,7 @@ public final class OutboxBinding {
   // Guarded by this, and for the current history.
   private final SequenceSet unacknowledgedSequences = new SequenceSet();
   private final NavigableMap<Long, Integer> deliveredChecksums = new TreeMap<>();
-  private long startBranchMicros;
+  private long startBranchId;
   private long requestedSequence;
   private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
 
@@ -76,7 +76,7 @@ public final class OutboxBinding {
       unacknowledgedSequences.moveSequencesTo(staleSequences);
       deliveredChecksums.clear();
     }
-    startBranchMicros = cursor.lastEntry().branchMicros();
+    startBranchId = cursor.lastEntry().branchId();
     requestedSequence = 0;
     lastRequest = CompletableFuture.completedFuture(null);
     checksums.clear();
@@ -187,7 +187,10 @@ public final class OutboxBinding {
 
   /** Records that the acknowledgement of {@code cursor} has committed with {@code result}. */
   public synchronized void confirmCursor(StreamCursor cursor, Result result) {
-    if (isCurrentHistory(result) && cursor.lastEntry().branchMicros() >= startBranchMicros) {
+    // A withdrawn cursor succeeds too, if it covers no event.
+    long branchId = cursor.lastEntry().branchId();
+    if (isCurrentHistory(result)
+        && (branchId == startBranchId || branchId == result.position().branchId())) {
       unacknowledgedSequences.removeRange(cursor.firstSequence(), cursor.nextSequence() - 1);
     }
   }

@@ -1,12 +1,15 @@
 package io.gridcast.client.internal.stream;
 
 import io.gridcast.base.Decoder;
+import io.gridcast.client.BranchPosition;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.Result;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.client.internal.Operations;
+import io.gridcast.client.internal.lease.BranchTable;
 import io.gridcast.client.internal.lease.Lease;
+import io.gridcast.client.internal.lease.ReleasedPositions;
 import io.gridcast.client.internal.request.Completions;
 import io.gridcast.client.internal.request.MessageBudget;
 import io.gridcast.client.internal.request.PendingMessage;
@@ -41,10 +44,15 @@ public final class RangeAcknowledger implements ResultListener {
               maxMicros == StreamCursor.NO_TIMESTAMP ? Acknowledgement.ANY_TIMESTAMP : maxMicros,
               List.of()),
           lease ->
-              cursor.lastEntry().isWithdrawn(lease.getForks(), lease.getCommittedEntry())
-                      || !lease.getGroupLog().isOfCurrentHistory(cursor.lastEntry())
-                  ? new HistoryChangedException(cursor.historyId())
-                  : null);
+              isCurrent(cursor.lastEntry(), lease)
+                  ? null
+                  : new HistoryChangedException(cursor.historyId()));
+    }
+
+    private static boolean isCurrent(BranchPosition entry, Lease lease) {
+      BranchTable branches = lease.getBranches();
+      return branches.containsCurrentPosition(entry)
+          && !ReleasedPositions.isAhead(entry, branches.forks(), lease.getCommittedEntry());
     }
 
     /** Returns the events through {@code sequence}, of which the group must have none. */

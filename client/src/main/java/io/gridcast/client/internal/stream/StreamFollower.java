@@ -117,13 +117,11 @@ final class StreamFollower {
   /** Delivers no further event before the previous one was read again. A restart must follow. */
   void verifyPosition() {
     boolean hasPrevious = maxPreviousMicros != StreamCursor.NO_TIMESTAMP && confirmedSequence > 1;
-    if (!isVerifying && (hasPrevious || confirmedSequence < tally.getNextSequence())) {
-      isVerifying = hasPrevious;
-      statedSequence = hasPrevious ? confirmedSequence - 1 : confirmedSequence;
-      statedMask = 0;
-      tally = new EventTally(statedSequence);
-      pendingRanges.discardRanges();
-    }
+    isVerifying = hasPrevious;
+    statedSequence = hasPrevious ? confirmedSequence - 1 : confirmedSequence;
+    statedMask = 0;
+    tally = new EventTally(statedSequence); // Its copies may be of another branch.
+    pendingRanges.discardRanges();
   }
 
   /**
@@ -132,15 +130,15 @@ final class StreamFollower {
    * or {@link BranchPosition#START} if the stream has dropped that event.
    */
   void locatePosition(Consumer<BranchPosition> listener) {
-    List<Fork> forks = lease.getForks();
+    List<Fork> forks = lease.getBranches().forks();
     if (maxPreviousMicros == StreamCursor.BEFORE_UPGRADE && !forks.isEmpty()) {
-      maxPreviousMicros = forks.get(0).startMicros(); // The upgrade ends with the first fork.
+      maxPreviousMicros = forks.get(0).id(); // The upgrade ends with the first fork.
     }
     verifyPosition();
     if (isVerifying) {
       entryListener =
           entry -> {
-            isRolledBack = entry.isWithdrawn(lease.getForks());
+            isRolledBack = !lease.getBranches().containsPosition(entry);
             if (!isRolledBack) {
               listener.accept(entry);
             }
@@ -378,8 +376,6 @@ final class StreamFollower {
     long firstSequence = isVerifying ? sequence + 1 : sequence;
     if (isSkip || firstSequence < nextSequence) {
       pendingRanges.addRange(new PendingRanges.Range(firstSequence, nextSequence, isSkip));
-    } else {
-      lease.observeGap();
     }
     finishVerification(BranchPosition.START);
   }
@@ -391,7 +387,7 @@ final class StreamFollower {
     }
     confirmedSequence = range.nextSequence();
     maxPreviousMicros = StreamCursor.NO_TIMESTAMP;
-    lease.observeGap();
+
     listener.onGap(range.firstSequence(), range.nextSequence());
   }
 
@@ -412,8 +408,10 @@ final class StreamFollower {
     }
   }
 
-  private void deliverEvent(Event event, long nowNanos) {
-    lease.observeEntry(event.logIndex(), event.timestampMicros());
+  private void deliverEvent(Event copy, long nowNanos) {
+    lease.observeEntry(copy.logIndex(), copy.timestampMicros());
+    BranchPosition entry = lease.getBranches().locateEntry(copy.logIndex(), copy.timestampMicros());
+    Event event = copy.withBranch(new Event.Branch(entry.branchId(), entry.commitBranchId()));
     View view = decodeView(event);
     if (!filter.acceptsEvent(event)) {
       listener.onExcluded(event);

@@ -3,8 +3,6 @@ package io.gridcast.client.internal.stream;
 import io.gridcast.client.BranchPosition;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.protocol.Event;
-import io.gridcast.wormhole.api.Fork;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +17,8 @@ public final class StreamProgress {
 
   private volatile StreamCursor position;
 
-  /** The branch on which the last event was read. A subscription can outlive a fork. */
-  private volatile Lineage lineage = Lineage.UNKNOWN;
-
   StreamProgress(StreamCursor start) {
-    position = start.withProgress(null);
+    position = CursorAccess.get().withProgress(start, null);
   }
 
   /** Returns the listener's position, or null if it has not reached {@code nextSequence}. */
@@ -39,14 +34,10 @@ public final class StreamProgress {
   public static @Nullable StreamProgress findCurrent(StreamCursor cursor) {
     StreamProgress current = CURRENT.get();
     return current != null
-            && cursor.findStreamMismatch(current.position) == null
+            && CursorChecks.findStreamMismatch(cursor, current.position) == null
             && cursor.historyId().equals(current.position.historyId())
         ? current
         : null;
-  }
-
-  public Lineage getLineage() {
-    return lineage;
   }
 
   /** Runs a {@code call} of the listener, which may advance a cursor that it has parsed. */
@@ -60,24 +51,18 @@ public final class StreamProgress {
     }
   }
 
-  synchronized void recordEvent(Event event, Lineage eventLineage) {
-    lineage = eventLineage;
-    position = position.advancePast(event, eventLineage);
+  synchronized void recordEvent(Event event) {
+    position = position.advancePast(event);
   }
 
   /**
    * A gap names no log entry, so the latest that the client has seen stands for it. The timestamp
    * stays, so that a retained event with a missing number shows a restore of later entries.
    */
-  synchronized void recordGap(
-      long nextSequence, BranchPosition committedEntry, List<Fork> gapForks) {
+  synchronized void recordGap(long nextSequence, BranchPosition lastEntry) {
+    long previousMicros = Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros());
     position =
-        position
-            .withPosition(
-                nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
-            .withLastEntry(
-                committedEntry
-                    .withBranch(position.lastEntry().branchMicros())
-                    .resolveBranch(gapForks));
+        CursorAccess.get()
+            .withLastEntry(position.withPosition(nextSequence, previousMicros), lastEntry);
   }
 }

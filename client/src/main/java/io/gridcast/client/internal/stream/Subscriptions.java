@@ -15,7 +15,9 @@ import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.SubscriptionDeniedException;
 import io.gridcast.client.internal.Operations;
+import io.gridcast.client.internal.lease.BranchTable;
 import io.gridcast.client.internal.lease.Lease;
+import io.gridcast.client.internal.lease.ReleasedPositions;
 import io.gridcast.client.internal.link.LinkEstimate;
 import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.client.internal.request.Completions;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's subscriptions, at most one for each stream. */
 public final class Subscriptions {
+  private static final CursorAccess CURSORS = CursorAccess.get();
   private static final StreamId[] STREAMS = StreamId.values();
   private static final long LOCATE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -79,39 +82,67 @@ public final class Subscriptions {
      */
     void startFollower(long firstSequence, long endSequence, long endIndex, long endMicros) {
       releaseBarrier();
-      long branchMicros = BranchPosition.getBranchMicros(lease.getForks());
+      BranchTable branches = lease.getBranches();
       StreamCursor end =
-          StreamCursor.create(access, lease.getHistoryId(), stream, endSequence)
-              .withPosition(endSequence, endMicros)
-              .withLastEntry(new BranchPosition(branchMicros, endIndex, endMicros));
-      StreamCursor cursor = start.resolveCursor(firstSequence, end);
-      String mismatch = cursor.findMismatch(end, lease.getGroupLog());
+          CURSORS.withLastEntry(
+              CURSORS
+                  .createCursor(access, lease.getHistoryId(), stream, endSequence)
+                  .withPosition(endSequence, endMicros),
+              branches.locateEntry(endIndex, endMicros));
+      StreamCursor saved = CURSORS.findCursor(start);
+      StreamCursor cursor = saved != null ? saved : selectPosition(firstSequence, end);
+      String mismatch = CursorChecks.findMismatch(cursor, end, branches);
       if (mismatch != null) {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
       follower =
           new StreamFollower(cursor, endSequence, listener, links, estimate, lease, polledAtNanos);
-      isResuming = start.isCursor();
-      if (cursor.lastEntry().equals(BranchPosition.START) && isResuming) {
-        follower.locatePosition(
-            entry -> startListener(cursor.withLastEntry(entry).withBranchOf(end)));
-        return;
-      }
-      if (isResuming
-          && cursor.lastEntry().dependsOnClocks(lease.getForks())
-          && cursor.lastEntry().timestampMicros() == cursor.maxPreviousMicros()) {
+      isResuming = saved != null;
+      BranchPosition entry = cursor.lastEntry();
+      if (entry.equals(BranchPosition.START)) {
+        follower.locatePosition(located -> startListener(cursor, located, end));
+      } else if (ReleasedPositions.dependsOnClocks(entry, branches.forks())
+          && entry.timestampMicros() == cursor.maxPreviousMicros()) {
         // The listener may save its start, which names the present branch.
-        follower.verifyExactPosition(() -> startListener(cursor.withBranchOf(end)));
-        return;
+        follower.verifyExactPosition(() -> startListener(cursor, entry, end));
+      } else {
+        if (isResuming) {
+          follower.verifyPosition();
+        }
+        startListener(cursor, entry, end);
       }
-      if (isResuming) {
-        follower.verifyPosition();
-      }
-      startListener(cursor.withBranchOf(end));
     }
 
-    private void startListener(StreamCursor cursor) {
+    /**
+     * Chooses the start in the stream that retains {@code firstSequence} and ends at {@code end}.
+     */
+    private StreamCursor selectPosition(long firstSequence, StreamCursor end) {
+      if (start == StreamStart.NOW) {
+        return end;
+      }
+      long sequence = start == StreamStart.OLDEST ? firstSequence : CURSORS.getNextSequence(start);
+      return end.withPosition(sequence, end.maxPreviousMicros());
+    }
+
+    /** Every stream has sequence 1, so that needs no locating. */
+    boolean startsAtFirstSequence() {
+      return CURSORS.getNextSequence(start) == 1;
+    }
+
+    /** Names the present branch, and an ancestor only if the position is known to end there. */
+    private void startListener(StreamCursor position, BranchPosition entry, StreamCursor end) {
+      BranchPosition located =
+          lease.getBranches().locateEntry(entry.logIndex(), entry.timestampMicros());
+      boolean endsAtEntry =
+          entry.timestampMicros() == position.maxPreviousMicros()
+              || (entry.isExact() && entry.commitBranchId() != entry.branchId());
+      long commitBranchId = endsAtEntry ? located.commitBranchId() : located.branchId();
+      StreamCursor cursor =
+          CURSORS.withLastEntry(
+              CURSORS.withHistoryOf(position, end),
+              new BranchPosition(
+                  located.branchId(), entry.logIndex(), entry.timestampMicros(), commitBranchId));
       if (hasStarted) {
         listener.onHistoryChange(cursor);
       } else {
@@ -227,7 +258,7 @@ public final class Subscriptions {
     }
     Entry entry = new Entry(stream, start, listener, failureListener);
     entries[stream.ordinal()] = entry;
-    if (!start.isFirstSequence()) {
+    if (!entry.startsAtFirstSequence()) {
       submitLocate(entry, false); // At once, so that it precedes the caller's later messages.
     }
     if (start == StreamStart.NOW) {
@@ -383,9 +414,9 @@ public final class Subscriptions {
       return entry.locateAtNanos;
     }
     // The forks by which a cursor is checked and labeled are unknown until the origin is accepted.
-    if (entry.needsLocate && (lease.findOrigin() != null || !entry.start.isFirstSequence())) {
+    if (entry.needsLocate && (lease.findOrigin() != null || !entry.startsAtFirstSequence())) {
       entry.needsLocate = false;
-      if (entry.start.isFirstSequence()) {
+      if (entry.startsAtFirstSequence()) {
         entry.startFollower(1, 1, 0, StreamCursor.NO_TIMESTAMP);
       } else {
         submitLocate(entry, true);

@@ -38,7 +38,8 @@ class OutboxAcknowledgerTest extends LoopbackFixture {
           group.nextRejectionReasons.put(rejectedKind, "not applied");
         });
     StreamCursor cursor =
-        StreamCursor.create(bundle.getGroup(0), group.historyId, StreamId.OUTBOX, 3)
+        CursorAccess.get()
+            .createCursor(bundle.getGroup(0), group.historyId, StreamId.OUTBOX, 3)
             .advancePast(callGroup(() -> group.events.get(3)));
     runtime.connect(bundle, 0).consumeOutbox(StreamStart.at(cursor), event -> {});
 

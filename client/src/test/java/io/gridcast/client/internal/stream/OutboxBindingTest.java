@@ -6,7 +6,6 @@ import io.gridcast.client.CoreFixture;
 import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.Result;
 import io.gridcast.client.ScriptedGroup;
-import io.gridcast.client.StreamCursor;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
@@ -121,8 +120,8 @@ class OutboxBindingTest {
 
   private List<Event> deliverEvents(int historyNumber, long firstSequence, int count) {
     binding.startAt(
-        StreamCursor.create(
-            fixture.access, fixture.group.historyId, StreamId.OUTBOX, firstSequence),
+        CursorAccess.get()
+            .createCursor(fixture.access, fixture.group.historyId, StreamId.OUTBOX, firstSequence),
         historyNumber);
     List<Event> events = new ArrayList<>();
     for (int index = 0; index < count; index++) {

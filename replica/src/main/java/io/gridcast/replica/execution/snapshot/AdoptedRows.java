@@ -2,6 +2,7 @@ package io.gridcast.replica.execution.snapshot;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.protocol.Limits;
@@ -15,6 +16,7 @@ import io.gridcast.replica.execution.session.Sessions;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,15 +36,16 @@ public final class AdoptedRows {
    * epoch expires every command and request from before the adoption.
    */
   public static GroupOrigin createOrigin(
-      GroupSnapshot snapshot, GroupOrigin stored, LogEntry shardEntry, long viewOffset) {
+      GroupSnapshot snapshot,
+      GroupOrigin stored,
+      LogEntry shardEntry,
+      View shardView,
+      long viewOffset) {
     long nowMicros = shardEntry.timestampMicros();
-    return new GroupOrigin(0, 0, 0, snapshot.forks(), stored.earlierHistories())
-        .enterShard(
-            List.of(),
-            new Fork(snapshot.lastIndex(), nowMicros),
-            shardEntry.index(),
-            viewOffset,
-            nowMicros)
+    Fork arrival = createArrival(snapshot.lastIndex(), shardEntry, shardView);
+    return stored
+        .withSnapshotForks(snapshot.forks())
+        .enterShard(arrival, nowMicros, shardEntry.index(), viewOffset, nowMicros)
         .withEarlierHistory(snapshot.historyId());
   }
 
@@ -56,12 +59,26 @@ public final class AdoptedRows {
       RowStore store,
       GroupOrigin stored,
       LogEntry shardEntry,
+      View shardView,
       long viewOffset) {
     Ownership frozen = readOwnership(store);
     long nowMicros = shardEntry.timestampMicros();
-    Fork arrival = new Fork(snapshot.lastIndex() + nowMicros - frozen.frozenMicros(), nowMicros);
-    return new GroupOrigin(0, 0, 0, snapshot.forks(), stored.earlierHistories())
-        .enterShard(List.of(), arrival, shardEntry.index() - 1, viewOffset, frozen.epochMicros());
+    long lastIndex = snapshot.lastIndex() + nowMicros - frozen.frozenMicros();
+    Fork arrival = createArrival(lastIndex, shardEntry, shardView);
+    return stored
+        .withSnapshotForks(snapshot.forks())
+        .enterShard(arrival, nowMicros, shardEntry.index() - 1, viewOffset, frozen.epochMicros());
+  }
+
+  /** The view has the random keys of replicas, none of which outlives a rollback of its shard. */
+  private static Fork createArrival(long lastIndex, LogEntry shardEntry, View shardView) {
+    Encoder seed = new Encoder(512).put(shardEntry).put(shardView);
+    return Fork.createRandom(lastIndex, seed.computeDigest().word0());
+  }
+
+  /** Returns whether a truncation of a move's target may have discarded an earlier adoption. */
+  public static boolean followsFreeze(RowStore store, long truncatedAtMicros) {
+    return truncatedAtMicros >= readOwnership(store).frozenMicros();
   }
 
   /**

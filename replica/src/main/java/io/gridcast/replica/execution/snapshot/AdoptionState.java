@@ -139,9 +139,16 @@ public final class AdoptionState {
     if (store.get(StateKeys.FIRST_EPOCH) == null) {
       store.put(StateKeys.FIRST_EPOCH, new Encoder(Long.BYTES).putLong(epochMicros).toBytes());
     }
-    if (Truncations.isTruncation(change)) {
-      Truncations earlier = Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS));
-      store.put(StateKeys.TRUNCATIONS, earlier.encodeWith(change.epochMicros()));
+    if (change.followsTruncation()) {
+      recordTruncation(change.truncatedAtMicros());
+    }
+  }
+
+  /** See {@link io.gridcast.api.StateReader#getRestoreMicros}. */
+  public void recordTruncation(long truncatedAtMicros) {
+    Truncations earlier = Truncations.decodeRow(store.get(StateKeys.TRUNCATIONS));
+    if (truncatedAtMicros > earlier.getLastMicros(Long.MAX_VALUE)) {
+      store.put(StateKeys.TRUNCATIONS, earlier.encodeWith(truncatedAtMicros));
     }
   }
 

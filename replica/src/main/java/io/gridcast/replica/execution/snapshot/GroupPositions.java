@@ -20,7 +20,8 @@ public final class GroupPositions {
           micros,
           origin.getGroupEpochMicros(change.epochMicros()),
           new View(view.number() + origin.viewOffset(), view.slots(), view.successors()),
-          change.joinerSettings());
+          change.joinerSettings(),
+          change.truncatedAtMicros());
     } else if (entry instanceof LogEntry.ApplicationActivated activation) {
       return new LogEntry.ApplicationActivated(index, micros, activation.version());
     }

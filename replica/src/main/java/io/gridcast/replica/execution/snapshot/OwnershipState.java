@@ -125,7 +125,7 @@ public final class OwnershipState {
   public void followOrders(Request request, long nowMicros, long epochMicros) {
     if (!isTransferRequest(request)
         || !request.credential().permitsOperation(Operation.Kind.TRANSFER)
-        || RequestExpiry.hasPassed(request, nowMicros, epochMicros, store)) {
+        || RequestExpiry.hasPassed(request, nowMicros, epochMicros)) {
       return;
     }
     for (Operation operation : request.operations()) {

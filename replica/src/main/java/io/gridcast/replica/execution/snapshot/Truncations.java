@@ -3,7 +3,6 @@ package io.gridcast.replica.execution.snapshot;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
-import io.gridcast.wormhole.api.LogEntry;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +17,6 @@ public record Truncations(List<Long> timesMicros) {
         row == null
             ? List.of()
             : Decoder.decode(row, decoder -> decoder.getList(MAX_COUNT, Decoder::getCounter)));
-  }
-
-  /**
-   * Returns whether a truncation or a forced start began the epoch whose first view is {@code
-   * change}. Both commit views at the epoch's own time, whereas another cold start reads the clock
-   * again for its first record. Mistaking a cold start would only make numbers jump.
-   */
-  public static boolean isTruncation(LogEntry.ViewCommitted change) {
-    return change.timestampMicros() == change.epochMicros();
   }
 
   /** Returns the row with a further truncation. */

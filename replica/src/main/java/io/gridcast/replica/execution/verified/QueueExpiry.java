@@ -6,7 +6,6 @@ import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.session.RequestExpiry;
-import io.gridcast.storage.RowStore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,7 +18,6 @@ final class QueueExpiry implements Encodable {
   private static final long MIN_MARGIN_MICROS = TimeUnit.MILLISECONDS.toMicros(16);
 
   private final RequestQueue queue;
-  private final RowStore store;
 
   /** A request with an earlier expiry has expired. */
   private long cutoffMicros;
@@ -36,9 +34,8 @@ final class QueueExpiry implements Encodable {
   /** See {@link #isReplayed}. */
   private long replayedEndNumber;
 
-  QueueExpiry(RequestQueue queue, RowStore store) {
+  QueueExpiry(RequestQueue queue) {
     this.queue = queue;
-    this.store = store;
   }
 
   /**
@@ -65,8 +62,7 @@ final class QueueExpiry implements Encodable {
     return RequestExpiry.hasPassed(
         request,
         isReplayed ? item.timestampMicros() : Math.max(item.timestampMicros(), cutoffMicros),
-        isReplayed ? item.epochMicros() : epochMicros,
-        store);
+        isReplayed ? item.epochMicros() : epochMicros);
   }
 
   boolean hasDecision() {

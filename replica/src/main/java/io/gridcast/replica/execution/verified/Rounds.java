@@ -125,7 +125,7 @@ public final class Rounds {
     this.limits = limits;
     this.epochMicros = epochMicros;
     queue = new RequestQueue(store);
-    expiry = new QueueExpiry(queue, store);
+    expiry = new QueueExpiry(queue);
     revocations = new QueueRevocations(queue, sessions);
     applier =
         new QueueApplier(
