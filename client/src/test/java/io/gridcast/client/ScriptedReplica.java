@@ -7,6 +7,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.NonceTree;
+import io.gridcast.protocol.PageMode;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
@@ -16,6 +17,7 @@ import io.gridcast.wormhole.api.Fork;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -29,6 +31,10 @@ final class ScriptedReplica implements LinkListener {
   UnaryOperator<ReplicaFrame> outputFilter = frame -> frame;
 
   UnaryOperator<ReplicaFrame> originFilter = frame -> frame;
+
+  /** The size of its pages if the client asks for them. With 0 it sends single, whole events. */
+  int pageEventCount;
+
   long sendDelayNanos;
   boolean isOrdering = true;
 
@@ -118,11 +124,37 @@ final class ScriptedReplica implements LinkListener {
       nextSequence = group.firstSequence;
       send(new ReplicaFrame.Gap(subscription.stream(), 1, nextSequence));
     }
+    while (pageEventCount > 0
+        && subscription.pageMode() != PageMode.NONE
+        && nextSequence < Math.min(windowEnd, group.events.size() + 1)) {
+      sendPage(
+          Math.min(nextSequence + pageEventCount, Math.min(windowEnd, group.events.size() + 1)));
+    }
     while (nextSequence < Math.min(windowEnd, group.events.size() + 1)) {
       send(
           new ReplicaFrame.Delivery(
               subscription.stream(), group.events.get((int) nextSequence++ - 1)));
     }
+  }
+
+  PageMode getPageMode() {
+    return subscription == null ? null : subscription.pageMode();
+  }
+
+  private void sendPage(long endSequence) {
+    List<byte[]> frames = new ArrayList<>();
+    for (; nextSequence < endSequence; nextSequence++) {
+      ReplicaFrame frame =
+          new ReplicaFrame.Delivery(
+              subscription.stream(), group.events.get((int) nextSequence - 1));
+      if (subscription.pageMode() == PageMode.DIGESTS) {
+        frame =
+            new ReplicaFrame.DeliveryDigest(
+                subscription.stream(), nextSequence, Fingerprint.compute(frame.encode()));
+      }
+      Optional.ofNullable(outputFilter.apply(frame)).ifPresent(sent -> frames.add(sent.encode()));
+    }
+    sendDelayed(frames.isEmpty() ? null : new ReplicaFrame.Page(subscription.stream(), frames));
   }
 
   @Override

@@ -74,6 +74,21 @@ final class Connection implements Link {
     }
   }
 
+  /** An attacker that leaves frames alone must not delay its replies more than the product does. */
+  @Override
+  public void sendBulk(byte[] frame) {
+    if (interceptor.passesOutput()) {
+      wire.sendBulk(frame);
+    } else {
+      send(frame);
+    }
+  }
+
+  @Override
+  public long getArrivalNanos(long nowNanos) {
+    return wire.getArrivalNanos(nowNanos);
+  }
+
   @Override
   public int getQueuedBytes() {
     return wire.getQueuedBytes();

@@ -161,6 +161,11 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
   }
 
   @Override
+  public boolean passesOutput() {
+    return !isArmed;
+  }
+
+  @Override
   public void handleOutput(Connection connection, byte[] frame) {
     if (!isArmed) {
       interceptor.transmitFrame(connection, frame);

@@ -19,6 +19,11 @@ final class Interceptor {
     /** Sends the product's frame, something else, or nothing. */
     void handleOutput(Connection connection, byte[] frame);
 
+    /** Returns whether it sends all of the product's frames unchanged now. */
+    default boolean passesOutput() {
+      return false;
+    }
+
     /** Returns whether it ignores all frames now, so that the product may reuse their buffers. */
     default boolean isTransparent() {
       return false;
@@ -125,6 +130,10 @@ final class Interceptor {
 
   boolean isTransparent() {
     return !isPartitioned && filter.isTransparent();
+  }
+
+  boolean passesOutput() {
+    return !isPartitioned && filter.passesOutput();
   }
 
   boolean isPartitioned() {

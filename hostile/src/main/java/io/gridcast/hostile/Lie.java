@@ -1,5 +1,6 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
@@ -16,7 +17,9 @@ import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -62,50 +65,15 @@ final class Lie implements Behaviour {
 
   @Override
   public boolean allowClientOutput(Connection client, ReplicaFrame frame) {
-    if (frame instanceof ReplicaFrame.Delivery delivery) {
-      Event event = delivery.event();
-      for (long sequence = event.sequence(); sequence <= event.sequence() + 1; sequence++) {
-        sendFrame(
-            client,
-            new ReplicaFrame.Delivery(
-                delivery.stream(),
-                new Event(
-                    sequence,
-                    event.logIndex(),
-                    event.timestampMicros(),
-                    event.expiryMicros(),
-                    event.kind(),
-                    event.topic(),
-                    event.sender(),
-                    corruptPayload(event.payload()))));
-      }
-      if (event.sequence() % EVENTS_PER_FALSE_GAP == 0) {
-        sendFrame(
-            client,
-            new ReplicaFrame.Gap(delivery.stream(), event.sequence(), event.sequence() + 3));
-      }
-      return false;
-    }
-    if (frame
-        instanceof ReplicaFrame.Skip skip) { // It claims that the next events are excluded too.
-      sendFrame(
-          client,
-          new ReplicaFrame.Skip(
-              skip.stream(),
-              skip.filterId(),
-              skip.firstSkipped(),
-              skip.nextSequence() + Limits.SUBSCRIPTION_WINDOW));
+    List<ReplicaFrame> forgeries = forgeStreamFrames(frame);
+    if (!forgeries.isEmpty()) {
+      forgeries.forEach(forged -> sendFrame(client, forged));
       return false;
     }
     if (frame instanceof ReplicaFrame.ReplyDigest reply) {
       sendFrame(
           client,
           new ReplicaFrame.ReplyDigest(reply.requestId(), corruptFingerprint(reply.fingerprint())));
-    } else if (frame instanceof ReplicaFrame.DeliveryDigest event) {
-      sendFrame(
-          client,
-          new ReplicaFrame.DeliveryDigest(
-              event.stream(), event.sequence(), corruptFingerprint(event.fingerprint())));
     } else if (frame instanceof ReplicaFrame.Reply reply
         && reply.outcomes().stream()
             .anyMatch(outcome -> outcome.value().length >= MIN_LARGE_RESULT_BYTES)) {
@@ -126,6 +94,65 @@ final class Lie implements Behaviour {
       return !(frame instanceof ReplicaFrame.Reply) || attacker.suppress(AttackKind.LIE);
     }
     return false;
+  }
+
+  /** Returns what replaces a frame with events, or nothing for any other frame. */
+  private static List<ReplicaFrame> forgeStreamFrames(ReplicaFrame frame) {
+    if (frame instanceof ReplicaFrame.Delivery delivery) {
+      return forgeDeliveries(delivery.stream(), delivery.event());
+    } else if (frame instanceof ReplicaFrame.DeliveryDigest event) {
+      return List.of(
+          new ReplicaFrame.DeliveryDigest(
+              event.stream(), event.sequence(), corruptFingerprint(event.fingerprint())));
+    } else if (frame instanceof ReplicaFrame.Skip skip) {
+      long falseEndSequence = skip.nextSequence() + Limits.SUBSCRIPTION_WINDOW;
+      return List.of(
+          new ReplicaFrame.Skip(
+              skip.stream(), skip.filterId(), skip.firstSkipped(), falseEndSequence));
+    } else if (frame instanceof ReplicaFrame.Page page) {
+      return forgePage(page);
+    }
+    return List.of();
+  }
+
+  private static List<ReplicaFrame> forgePage(ReplicaFrame.Page page) {
+    List<ReplicaFrame> forgeries = new ArrayList<>();
+    List<byte[]> pageFrames = new ArrayList<>();
+    for (byte[] original : page.frames()) {
+      for (ReplicaFrame forged :
+          forgeStreamFrames(Decoder.decode(original, ReplicaFrame::readFrom))) {
+        if (forged instanceof ReplicaFrame.Gap) {
+          forgeries.add(forged);
+        } else {
+          pageFrames.add(forged.encode());
+        }
+      }
+    }
+    forgeries.add(new ReplicaFrame.Page(page.stream(), pageFrames));
+    return forgeries;
+  }
+
+  private static List<ReplicaFrame> forgeDeliveries(StreamId stream, Event event) {
+    List<ReplicaFrame> forgeries = new ArrayList<>();
+    byte[] payload = corruptPayload(event.payload());
+    for (long sequence = event.sequence(); sequence <= event.sequence() + 1; sequence++) {
+      forgeries.add(
+          new ReplicaFrame.Delivery(
+              stream,
+              new Event(
+                  sequence,
+                  event.logIndex(),
+                  event.timestampMicros(),
+                  event.expiryMicros(),
+                  event.kind(),
+                  event.topic(),
+                  event.sender(),
+                  payload)));
+    }
+    if (event.sequence() % EVENTS_PER_FALSE_GAP == 0) {
+      forgeries.add(new ReplicaFrame.Gap(stream, event.sequence(), event.sequence() + 3));
+    }
+    return forgeries;
   }
 
   private static Fingerprint corruptFingerprint(Fingerprint fingerprint) {

@@ -64,7 +64,8 @@ public sealed interface ClientFrame extends Encodable {
       long nextSequence,
       boolean restart,
       int windowBytes,
-      @Nullable StreamFilter filter)
+      @Nullable StreamFilter filter,
+      PageMode pageMode)
       implements ClientFrame {
     /** The headers of an event's 7 copies or digests, with a share of their packets. */
     private static final int EVENT_OVERHEAD_BYTES = 900;
@@ -74,7 +75,7 @@ public sealed interface ClientFrame extends Encodable {
     }
 
     public Subscribe(StreamId stream, long nextSequence, boolean restart, int windowBytes) {
-      this(stream, nextSequence, restart, windowBytes, null);
+      this(stream, nextSequence, restart, windowBytes, null, PageMode.NONE);
     }
 
     /** Returns what {@code event} takes of the window. */
@@ -96,6 +97,7 @@ public sealed interface ClientFrame extends Encodable {
       if (filter != null) {
         encoder.put(filter);
       }
+      encoder.putEnum(pageMode);
     }
   }
 
@@ -261,7 +263,8 @@ public sealed interface ClientFrame extends Encodable {
               decoder.getCounter(),
               decoder.getBoolean(),
               decoder.getInt(),
-              decoder.getBoolean() ? StreamFilter.readFrom(decoder) : null);
+              decoder.getBoolean() ? StreamFilter.readFrom(decoder) : null,
+              decoder.getEnum(PageMode.values()));
       case 4 -> new Unsubscribe(decoder.getEnum(StreamId.values()));
       case OpenSession.TYPE -> new OpenSession(decoder.getCounter(), decoder.getCounter());
       case CompactSubmit.TYPE -> CompactSubmit.readBody(decoder);

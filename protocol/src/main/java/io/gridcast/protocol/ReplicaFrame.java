@@ -7,6 +7,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -197,6 +198,13 @@ public sealed interface ReplicaFrame extends Encodable {
 
   /** The next event of a subscription. */
   record Delivery(StreamId stream, Event event) implements ReplicaFrame {
+    private static final int TYPE = 3;
+
+    /** Returns the event's sequence number in a frame of a {@link Page}, or -1 if it has none. */
+    public static long peekSequence(byte[] frame) {
+      return frame[0] == TYPE ? ByteBuffer.wrap(frame).getLong(2) : -1;
+    }
+
     @Override
     public byte[] encode() {
       return new Encoder(2 + event.getEncodedSize()).put(this).toBytes();
@@ -204,7 +212,56 @@ public sealed interface ReplicaFrame extends Encodable {
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(3).putEnum(stream).put(event);
+      encoder.putByte(TYPE).putEnum(stream).put(event);
+    }
+  }
+
+  /**
+   * Consecutive frames of one subscription, each an encoded {@link Delivery}, {@link
+   * DeliveryDigest} or {@link Skip}. They count singly, so correct replicas may divide a stream
+   * differently.
+   */
+  record Page(StreamId stream, List<byte[]> frames) implements ReplicaFrame {
+    private static final int TYPE = 21;
+    private static final int COUNT_OFFSET = 2;
+
+    /** Returns the number of frames that {@code frame} claims to hold, or 1 if it is no page. */
+    public static int countFrames(byte[] frame) {
+      return frame.length >= COUNT_OFFSET + Integer.BYTES && frame[0] == TYPE
+          ? Math.max(
+              1, Math.min(Limits.SUBSCRIPTION_WINDOW, ByteBuffer.wrap(frame).getInt(COUNT_OFFSET)))
+          : 1;
+    }
+
+    @Override
+    public byte[] encode() {
+      int byteCount = COUNT_OFFSET + Integer.BYTES;
+      for (byte[] frame : frames) {
+        byteCount += 3 + frame.length;
+      }
+      return new Encoder(byteCount).put(this).toBytes();
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).putEnum(stream).putInt(frames.size());
+      frames.forEach(frame -> Varint.write(encoder, frame.length).putFixedBytes(frame));
+    }
+
+    private static Page readBody(Decoder decoder) {
+      StreamId stream = decoder.getEnum(StreamId.values());
+      return new Page(
+          stream, decoder.getList(Limits.SUBSCRIPTION_WINDOW, in -> readFrame(in, stream)));
+    }
+
+    private static byte[] readFrame(Decoder decoder, StreamId stream) {
+      byte[] frame =
+          decoder.getFixedBytes(Varint.readInt(decoder, "frameBytes", Limits.MAX_FRAME_BYTES));
+      int type = frame.length < 2 + Long.BYTES || frame[1] != stream.ordinal() ? -1 : frame[0];
+      if (type != Delivery.TYPE && type != DeliveryDigest.TYPE && type != Skip.TYPE) {
+        throw new MalformedDataException("a page of stream=" + stream + " holds a foreign frame");
+      }
+      return frame;
     }
   }
 
@@ -247,12 +304,17 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
-  /** Stands for a {@link Delivery} that reaches the link's {@link ClientFrame.DigestThreshold}. */
+  /**
+   * Stands for a {@link Delivery}, by the link's {@link ClientFrame.DigestThreshold} or its {@link
+   * PageMode}.
+   */
   record DeliveryDigest(StreamId stream, long sequence, Fingerprint fingerprint)
       implements ReplicaFrame {
+    private static final int TYPE = 7;
+
     @Override
     public void writeTo(Encoder encoder) {
-      Varint.write(encoder.putByte(7).putEnum(stream), sequence).put(fingerprint);
+      Varint.write(encoder.putByte(TYPE).putEnum(stream), sequence).put(fingerprint);
     }
   }
 
@@ -340,7 +402,9 @@ public sealed interface ReplicaFrame extends Encodable {
               Digest.readFrom(decoder),
               decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
       case 2 -> new ViewUpdate(ViewCertificate.readFrom(decoder));
-      case 3 -> new Delivery(decoder.getEnum(StreamId.values()), Event.readFrom(decoder));
+      case Page.TYPE -> Page.readBody(decoder);
+      case Delivery.TYPE ->
+          new Delivery(decoder.getEnum(StreamId.values()), Event.readFrom(decoder));
       case 4 ->
           new Gap(decoder.getEnum(StreamId.values()), decoder.getCounter(), decoder.getCounter());
       case Skip.TYPE ->
@@ -351,7 +415,7 @@ public sealed interface ReplicaFrame extends Encodable {
               Varint.readCounter(decoder));
       case 5 -> new SubscriptionDenied(decoder.getEnum(StreamId.values()));
       case 6 -> new ReplyDigest(decoder.getLong(), Fingerprint.readFrom(decoder));
-      case 7 ->
+      case DeliveryDigest.TYPE ->
           new DeliveryDigest(
               decoder.getEnum(StreamId.values()),
               Varint.readCounter(decoder),

@@ -131,7 +131,7 @@ public record StreamFilter(List<Condition> conditions) implements Encodable {
 
   /** Returns the first bytes of its digest, or 0 if it has no conditions. */
   public long computeId() {
-    return conditions.isEmpty() ? 0 : new Decoder(Digest.compute(encode()).encode()).getLong();
+    return conditions.isEmpty() ? 0 : Digest.compute(encode()).word0();
   }
 
   @Override

@@ -3,16 +3,15 @@ package io.gridcast.replica.clients;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
-import io.gridcast.protocol.Fingerprint;
-import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.transport.BusyMeter;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.replica.rounds.SubscriptionAccess;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each subscriber its stream, at its own pace. A slow one holds a cursor and nothing else.
@@ -34,8 +32,8 @@ final class Subscribers {
   /** Holds a window of small events, and leaves room for the client's replies. */
   private static final int MAX_TURN_QUEUED_BYTES = 3 * MAX_QUEUED_BYTES;
 
-  /** Charged for each event besides its size, for reading and encoding it. */
-  private static final int EVENT_COST_BYTES = 256;
+  /** An outbox overtakes the link's other streams, so their backlog must not stop it. */
+  private static final int MAX_OUTBOX_QUEUED_BYTES = 4 * MAX_QUEUED_BYTES;
 
   /** At this price a client's byte budget pays for 2,048 reads a second: a fifth of the thread. */
   private static final int DEVICE_READ_COST_BYTES = 32 * 1024;
@@ -45,30 +43,10 @@ final class Subscribers {
   /** How long a run of excluded events at the stream's end may grow before it is reported. */
   private static final long SKIP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private record SentEvent(long sequence, int costBytes) {}
+  /** While a group's role streams grow this often, each follower gets their events in pages. */
+  private static final int MIN_BUSY_ROLE_CHANGES_PER_SECOND = 100;
 
-  /** One link's position in one stream. */
-  private static final class Subscription {
-    final ClientLink link;
-    final StreamKey stream;
-    final SkippedEvents skipped;
-    long nextSequence;
-    long endSequence;
-
-    /** The stream's next sequence number at this subscription's previous turn. */
-    long lastStreamSequence = Long.MAX_VALUE;
-
-    boolean isReady;
-    int windowBytes;
-    long unconsumedBytes;
-    final ArrayDeque<SentEvent> unconsumed = new ArrayDeque<>(0);
-
-    Subscription(ClientLink link, StreamKey stream) {
-      this.link = link;
-      this.stream = stream;
-      skipped = new SkippedEvents(link.link, stream.id());
-    }
-  }
+  private static final long ROLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final LongConsumer pollScheduler;
   private final Streams streams;
@@ -86,8 +64,15 @@ final class Subscribers {
 
   private final UpdateCoalescer coalescer = new UpdateCoalescer();
 
-  /** The followers of the group stream, while the coalescer holds its new events. */
-  private @Nullable Map<ClientLink, Subscription> waitingFollowers;
+  private boolean hasHeldUpdates;
+
+  /** The role streams with new events that their followers have not been offered. */
+  private final Set<StreamKey> changedRoles = new LinkedHashSet<>();
+
+  private final BusyMeter roleMeter = new BusyMeter(MIN_BUSY_ROLE_CHANGES_PER_SECOND);
+  private int roleChangeCount;
+  private long nextRoleFlushNanos = Long.MIN_VALUE;
+  private final PageCache pages = new PageCache();
 
   Subscribers(
       LongConsumer pollScheduler,
@@ -106,19 +91,7 @@ final class Subscribers {
         subscribers
             .computeIfAbsent(stream, key -> new LinkedHashMap<>())
             .computeIfAbsent(link, key -> new Subscription(link, stream));
-    long nextSequence = Math.max(1, request.nextSequence());
-    subscription.nextSequence =
-        request.restart() ? nextSequence : Math.max(subscription.nextSequence, nextSequence);
-    subscription.endSequence = nextSequence + Limits.SUBSCRIPTION_WINDOW;
-    subscription.windowBytes = request.windowBytes();
-    if (request.filter() != null) {
-      subscription.skipped.setFilter(request.filter());
-    }
-    ArrayDeque<SentEvent> unconsumed = subscription.unconsumed;
-    while (!unconsumed.isEmpty()
-        && (request.restart() || unconsumed.element().sequence() < nextSequence)) {
-      subscription.unconsumedBytes -= unconsumed.remove().costBytes();
-    }
+    subscription.moveWindow(request);
     markReady(subscription);
   }
 
@@ -140,7 +113,10 @@ final class Subscribers {
   void onStreamChanged(StreamKey stream) {
     Map<ClientLink, Subscription> links = subscribers.get(stream);
     if (links != null && stream.id() == StreamId.GROUP) {
-      waitingFollowers = links;
+      hasHeldUpdates = true;
+    } else if (links != null && stream.id() == StreamId.ROLE) {
+      changedRoles.add(stream);
+      roleChangeCount++;
     } else if (links != null) {
       links.values().forEach(this::markReady);
     }
@@ -152,12 +128,8 @@ final class Subscribers {
 
   /** Returns the bytes that it has queued. It yields once {@link ClientBacklog} needs to check. */
   long sendEvents(long nowNanos) {
-    if (waitingFollowers != null && coalescer.tryFlush(nowNanos)) {
-      waitingFollowers.values().forEach(this::markReady);
-      waitingFollowers = null;
-    } else if (waitingFollowers != null) {
-      pollScheduler.accept(coalescer.getDeadlineNanos());
-    }
+    releaseHeldEvents(nowNanos);
+    pages.removeOldPages(streams.getGeneration(), nowNanos);
     long byteCount = 0;
     for (int count = ready.size(); count > 0; count--) {
       if (byteCount >= ClientBacklog.CHECK_INTERVAL_BYTES) {
@@ -169,20 +141,25 @@ final class Subscribers {
       ClientLink link = subscription.link;
       int queuedBytes = link.link.getQueuedBytes();
       SubscriptionAccess access =
-          queuedBytes > MAX_QUEUED_BYTES || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0
+          queuedBytes
+                      > (subscription.stream.id() == StreamId.OUTBOX
+                          ? MAX_OUTBOX_QUEUED_BYTES
+                          : MAX_QUEUED_BYTES)
+                  || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0
               ? SubscriptionAccess.PENDING
               : accessChecker.apply(link.credential, subscription.stream.id());
       if (access == SubscriptionAccess.PENDING) {
         pollScheduler.accept(nowNanos + RETRY_NANOS);
         markReady(subscription);
       } else if (access == SubscriptionAccess.DENIED) {
-        link.link.send(new ReplicaFrame.SubscriptionDenied(subscription.stream.id()).encode());
+        subscription.sendFrame(
+            new ReplicaFrame.SubscriptionDenied(subscription.stream.id()).encode());
         unsubscribe(link, subscription.stream.id());
       } else if (sendPages(subscription, nowNanos)) {
         pollScheduler.accept(nowNanos);
         markReady(subscription);
       }
-      if (access == SubscriptionAccess.ALLOWED && subscription.skipped.hasRun()) {
+      if (access == SubscriptionAccess.ALLOWED && subscription.hasRun()) {
         scheduleSkip(subscription, nowNanos);
       }
       byteCount += Math.max(0, link.link.getQueuedBytes() - queuedBytes);
@@ -194,8 +171,8 @@ final class Subscribers {
   }
 
   private void scheduleSkip(Subscription subscription, long nowNanos) {
-    if (subscription.nextSequence >= subscription.endSequence) {
-      subscription.skipped.sendRun(); // The subscriber must move its window.
+    if (subscription.isWindowFull()) {
+      subscription.sendRun(); // The subscriber must move its window.
       return;
     }
     if (skipping.isEmpty()) {
@@ -208,7 +185,7 @@ final class Subscribers {
     if (nowNanos < skipDeadlineNanos) {
       pollScheduler.accept(skipDeadlineNanos);
     } else {
-      skipping.forEach(subscription -> subscription.skipped.sendRun());
+      skipping.forEach(Subscription::sendRun);
       skipping.clear();
     }
   }
@@ -243,60 +220,64 @@ final class Subscribers {
 
   /** Returns whether more events are waiting. */
   private boolean sendPage(Subscription subscription, Streams.Extent extent, long nowNanos) {
-    Link link = subscription.link.link;
-    StreamKey stream = subscription.stream;
     // With its window used up, a subscriber is told nothing until it moves the window.
-    long endSequence = Math.min(subscription.endSequence, extent.nextSequence());
-    if (subscription.nextSequence >= endSequence
-        || subscription.unconsumedBytes >= subscription.windowBytes) {
+    if (subscription.nextSequence >= extent.nextSequence() || subscription.isWindowFull()) {
       return false;
     }
+    boolean isShared = subscription.sharesPages() && getFollowers(subscription.stream).size() > 1;
+    EncodedPage page = isShared ? pages.findPage(subscription.createPageKey()) : null;
+    if (page == null) {
+      List<Event> events = readEvents(subscription, nowNanos);
+      long retainedSequence = events.isEmpty() ? extent.nextSequence() : events.get(0).sequence();
+      if (subscription.nextSequence < retainedSequence) {
+        subscription.sendGap(retainedSequence);
+        isShared = false; // The cache may have a page for the new position.
+      }
+      if (events.isEmpty() || subscription.isWindowFull()) {
+        return false;
+      }
+      page = subscription.encodePage(events);
+      if (isShared) {
+        pages.addPage(subscription.createPageKey(), page, nowNanos);
+      }
+    }
+    subscription.sendPage(page, nowNanos);
+    return subscription.nextSequence < extent.nextSequence() && !subscription.isWindowFull();
+  }
+
+  private List<Event> readEvents(Subscription subscription, long nowNanos) {
     long initialReadCount = deviceReadCount.getAsLong();
-    List<Event> events = streams.readEvents(stream, subscription.nextSequence);
+    List<Event> events = streams.readEvents(subscription.stream, subscription.nextSequence);
     subscription.link.account.byteBudget.take(
         (double) DEVICE_READ_COST_BYTES * (deviceReadCount.getAsLong() - initialReadCount),
         nowNanos);
-    if (events.isEmpty()) {
-      sendGap(subscription, extent.nextSequence());
-    }
-    for (Event event : events) {
-      sendGap(subscription, event.sequence());
-      if (event.sequence() >= endSequence) {
-        break;
-      }
-      if (subscription.skipped.trySkip(event)) {
-        subscription.link.account.byteBudget.take(
-            event.payload().length + EVENT_COST_BYTES, nowNanos);
-        subscription.nextSequence++;
-        continue;
-      }
-      byte[] frame = new ReplicaFrame.Delivery(stream.id(), event).encode();
-      link.send(
-          frame.length < subscription.link.digestThreshold
-              ? frame
-              : new ReplicaFrame.DeliveryDigest(
-                      stream.id(), event.sequence(), Fingerprint.compute(frame))
-                  .encode());
-      subscription.link.account.byteBudget.take(frame.length + EVENT_COST_BYTES, nowNanos);
-      subscription.nextSequence++;
-      int costBytes = ClientFrame.Subscribe.getCostBytes(event);
-      subscription.unconsumed.add(new SentEvent(event.sequence(), costBytes));
-      subscription.unconsumedBytes += costBytes;
-      if (subscription.unconsumedBytes >= subscription.windowBytes) {
-        return false;
-      }
-    }
-    return subscription.nextSequence < endSequence;
+    return events;
   }
 
-  /** Reports the dropped events before {@code retainedSequence}, if there are any. */
-  private static void sendGap(Subscription subscription, long retainedSequence) {
-    long firstMissing = subscription.nextSequence;
-    if (firstMissing < Math.min(retainedSequence, subscription.endSequence)) {
-      subscription.skipped.sendRun();
-      subscription.link.link.send(
-          new ReplicaFrame.Gap(subscription.stream.id(), firstMissing, retainedSequence).encode());
-      subscription.nextSequence = retainedSequence;
+  private Collection<Subscription> getFollowers(StreamKey stream) {
+    return subscribers.getOrDefault(stream, Map.of()).values();
+  }
+
+  /** Readies the followers of the streams whose new events are no longer held. */
+  private void releaseHeldEvents(long nowNanos) {
+    if (hasHeldUpdates && coalescer.tryFlush(nowNanos)) {
+      getFollowers(StreamKey.GROUP).forEach(this::markReady);
+      hasHeldUpdates = false;
+    } else if (hasHeldUpdates) {
+      pollScheduler.accept(coalescer.getDeadlineNanos());
+    }
+    if (changedRoles.isEmpty()) {
+      return;
+    }
+    roleMeter.addEvents(roleChangeCount, nowNanos);
+    roleChangeCount = 0;
+    if (nowNanos < nextRoleFlushNanos && roleMeter.isBusy(nowNanos)) {
+      pollScheduler.accept(nextRoleFlushNanos);
+    } else {
+      changedRoles.forEach(stream -> getFollowers(stream).forEach(this::markReady));
+      changedRoles.clear();
+      // All groups use the same instants, so that their pages share a connection's write.
+      nextRoleFlushNanos = (Math.floorDiv(nowNanos, ROLE_INTERVAL_NANOS) + 1) * ROLE_INTERVAL_NANOS;
     }
   }
 }

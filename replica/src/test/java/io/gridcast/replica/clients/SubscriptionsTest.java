@@ -3,11 +3,16 @@ package io.gridcast.replica.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.PageMode;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
@@ -38,6 +43,7 @@ class SubscriptionsTest {
   private static final class CountingLink implements Link {
     int frameCount;
     int queuedBytes;
+    final List<byte[]> frames = new ArrayList<>();
 
     @Override
     public VerificationKey getRemoteKey() {
@@ -47,6 +53,7 @@ class SubscriptionsTest {
     @Override
     public void send(byte[] frame) {
       frameCount++;
+      frames.add(frame);
       queuedBytes += frame.length;
     }
 
@@ -90,7 +97,8 @@ class SubscriptionsTest {
             List.of(new StreamFilter.Condition(List.of(sender), List.of(new byte[] {0, 0, 0, 9}))));
     subscriptions.subscribe(
         createClientLink(),
-        new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE, filter));
+        new ClientFrame.Subscribe(
+            StreamId.GROUP, 1, true, Integer.MAX_VALUE, filter, PageMode.NONE));
     subscriptions.sendEvents(0);
 
     commitUpdates(600, 200);
@@ -98,6 +106,64 @@ class SubscriptionsTest {
     assertThat(link.frameCount).as("1 accepted event and 2 samples, each after a run").isEqualTo(6);
     subscriptions.sendEvents(TimeUnit.MILLISECONDS.toNanos(500));
     assertThat(link.frameCount).as("with the run at the stream's end").isEqualTo(7);
+  }
+
+  @Test
+  void encodesAPageOnceForAllSubscribersOfOneMode() {
+    CountingLink first = subscribePages(PageMode.WHOLE);
+    CountingLink second = subscribePages(PageMode.WHOLE);
+    CountingLink digests = subscribePages(PageMode.DIGESTS);
+
+    commitUpdates(50, 200);
+
+    assertThat(first.frames).singleElement().isSameAs(second.frames.get(0));
+    assertThat(
+            decodePage(digests.frames.get(0)).stream()
+                .map(
+                    frame ->
+                        ((ReplicaFrame.DeliveryDigest)
+                                Decoder.decode(frame, ReplicaFrame::readFrom))
+                            .fingerprint()))
+        .hasSize(50)
+        .isEqualTo(decodePage(first.frames.get(0)).stream().map(Fingerprint::compute).toList());
+  }
+
+  @Test
+  void sendsLargeEventsOutsidePagesWhateverTheMode() {
+    CountingLink digests = subscribePages(PageMode.DIGESTS);
+
+    commitUpdates(3, PageMode.MAX_EVENT_BYTES);
+
+    assertThat(digests.frames)
+        .hasSize(3)
+        .allMatch(
+            frame ->
+                Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.Delivery);
+  }
+
+  @Test
+  void sendsNoPageBeyondTheSubscriptionWindow() {
+    CountingLink first = subscribePages(PageMode.DIGESTS);
+    subscribePages(PageMode.DIGESTS);
+
+    commitUpdates(1500, 40);
+
+    assertThat(first.frames.stream().mapToInt(ReplicaFrame.Page::countFrames).sum())
+        .isBetween(3 * Limits.SUBSCRIPTION_WINDOW / 4, Limits.SUBSCRIPTION_WINDOW);
+  }
+
+  @Test
+  void forgetsPagesWhenTheStreamsAreReplaced() {
+    CountingLink first = subscribePages(PageMode.WHOLE);
+    subscribePages(PageMode.WHOLE);
+    commitUpdates(5, 200);
+    fixture.executor.getStreams().flushChanges();
+
+    fixture.executor.getStreams().clearCache();
+
+    assertThat(subscribePages(PageMode.WHOLE).frames)
+        .singleElement()
+        .isNotSameAs(first.frames.get(0));
   }
 
   @Test
@@ -163,7 +229,24 @@ class SubscriptionsTest {
     assertThat(accounts.get(0).links).as("the links of the smallest backlog").hasSize(1);
   }
 
+  private static List<byte[]> decodePage(byte[] frame) {
+    return ((ReplicaFrame.Page) Decoder.decode(frame, ReplicaFrame::readFrom)).frames();
+  }
+
+  private CountingLink subscribePages(PageMode mode) {
+    CountingLink added = new CountingLink();
+    subscriptions.subscribe(
+        createClientLink(added),
+        new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE, null, mode));
+    subscriptions.sendEvents(0);
+    return added;
+  }
+
   private ClientLink createClientLink() {
+    return createClientLink(link);
+  }
+
+  private static ClientLink createClientLink(Link link) {
     Credential credential =
         new Credential(0, CONSOLE, 1, VerificationKey.NONE, new byte[Signer.SIGNATURE_BYTES]);
     return new ClientLink(

@@ -1,5 +1,6 @@
 package io.gridcast.client.internal.link;
 
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +22,12 @@ final class FloodDetector {
   private long periodEndNanos = Long.MIN_VALUE;
 
   /** Counts a frame, and returns whether {@code slot} is flooding. */
-  boolean addFrame(int slot, int frameBytes, long nowNanos) {
+  boolean addFrame(int slot, byte[] frame, long nowNanos) {
     if (nowNanos >= periodEndNanos) {
       periodEndNanos = nowNanos + PERIOD_NANOS;
       Arrays.fill(units, 0);
     }
-    units[slot] += 1 + frameBytes / BYTES_PER_UNIT;
+    units[slot] += ReplicaFrame.Page.countFrames(frame) + frame.length / BYTES_PER_UNIT;
     return units[slot] > FREE_UNITS
         && units[slot] > FREE_UNITS + MAX_RATIO * Slots.getThirdHighest(units);
   }

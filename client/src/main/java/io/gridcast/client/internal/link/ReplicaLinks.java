@@ -324,7 +324,7 @@ public final class ReplicaLinks implements LinkListener {
     int slot = findSlot(link);
     links[slot].onFrame();
     busyUntilNanos = nowNanos + estimate.getPacketPairNanos();
-    if (floodDetector.addFrame(slot, frameBytes.length, nowNanos)) {
+    if (floodDetector.addFrame(slot, frameBytes, nowNanos)) {
       dropLink(slot, PENALTY_NANOS, nowNanos);
       return;
     }

@@ -1,6 +1,7 @@
 package io.gridcast.client.internal.link;
 
 import io.gridcast.protocol.Fingerprint;
+import io.gridcast.protocol.PageMode;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +33,14 @@ public final class ReplyQuorum<T> {
     }
   }
 
-  /** Keeps only the fingerprint of each copy but that of {@code keptSlot}. */
-  public void discardValuesExcept(int keptSlot) {
+  /** Keeps only the fingerprint of each large copy but that of {@code keptSlot}. */
+  public void discardLargeValuesExcept(int keptSlot) {
     for (int slot = 0; slot < copies.size(); slot++) {
       Copy<T> copy = copies.get(slot);
-      if (slot != keptSlot && copy != null && copy.value != null) {
+      if (slot != keptSlot
+          && copy != null
+          && copy.value != null
+          && copy.fingerprint.length() >= PageMode.MAX_EVENT_BYTES) {
         copies.set(slot, new Copy<>(copy.fingerprint, null));
       }
     }

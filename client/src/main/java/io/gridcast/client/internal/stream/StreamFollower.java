@@ -11,13 +11,16 @@ import io.gridcast.client.internal.link.CopyFetcher;
 import io.gridcast.client.internal.link.LinkEstimate;
 import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.client.internal.link.ReplyQuorum;
+import io.gridcast.client.internal.link.Slots;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.PageMode;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,9 @@ final class StreamFollower {
   /** By how much one member's copies may trail the others' on a shared link. */
   private static final int MAX_SKEW_BYTES = 16 * 1024;
 
+  /** With this window, 4 copies of a page take the link for about a tenth of a second. */
+  private static final int MIN_PAGED_WINDOW_BYTES = 1 << 20;
+
   private final StreamId stream;
   private final EventListener listener;
   private final ReplicaLinks links;
@@ -40,6 +46,7 @@ final class StreamFollower {
   private final LinkEstimate estimate;
   private final CopyFetcher fetcher;
   private final SourceLagDetector lagDetector;
+  private final PageSources pageSources;
   private final StreamWindow window;
 
   private final StreamFilter filter;
@@ -100,6 +107,7 @@ final class StreamFollower {
     this.window = new StreamWindow(estimate);
     this.fetcher = new CopyFetcher(links, estimate, links.getPrimarySlot());
     this.lagDetector = new SourceLagDetector(estimate, nowNanos);
+    this.pageSources = new PageSources(links.getPrimarySlot());
     this.tally = new EventTally(cursor.nextSequence());
     this.statedSequence = cursor.nextSequence();
     this.confirmedSequence = cursor.nextSequence();
@@ -204,6 +212,26 @@ final class StreamFollower {
     }
   }
 
+  void addPage(int slot, ReplicaFrame.Page page) {
+    hasNews = true;
+    int primarySlot = links.getPrimarySlot();
+    try {
+      for (byte[] frame : page.frames()) {
+        long sequence = ReplicaFrame.Delivery.peekSequence(frame);
+        ReplicaFrame decoded = sequence >= 0 ? null : Decoder.decode(frame, ReplicaFrame::readFrom);
+        if (decoded == null) {
+          tally.addEncodedCopy(slot, sequence, frame, primarySlot);
+        } else if (decoded instanceof ReplicaFrame.DeliveryDigest digest) {
+          tally.addCopy(slot, digest.sequence(), digest::fingerprint, null, primarySlot);
+        } else if (decoded instanceof ReplicaFrame.Skip skip) {
+          addSkip(slot, skip);
+        }
+      }
+    } catch (MalformedDataException e) {
+      // Only a hostile member sends that. Its other frames have counted toward its flood limit.
+    }
+  }
+
   boolean isDenied() {
     return tally.isDenied();
   }
@@ -212,6 +240,7 @@ final class StreamFollower {
   void setPaused(boolean paused) {
     isPaused = paused;
     lagDetector.endRun();
+    pageSources.endRun();
     hasNews = true;
   }
 
@@ -233,15 +262,23 @@ final class StreamFollower {
 
   private void sendPosition(int slotMask, boolean restarts, long nowNanos) {
     StreamFilter newFilter = restarts || (slotMask & ~startedMask) != 0 ? filter : null;
-    byte[] frame =
-        new ClientFrame.Subscribe(
-                stream, tally.getNextSequence(), restarts, window.getBytes(), newFilter)
-            .encode();
     statedMask |= slotMask;
     // The primary is last: only digests that precede a long copy show that it is worth the wait.
-    int primaryMask = 1 << links.getPrimarySlot();
-    links.send(slotMask & ~primaryMask, frame, false, nowNanos);
-    links.send(slotMask & primaryMask, frame, false, nowNanos);
+    for (int index = 1; index <= Thresholds.SLOT_COUNT; index++) {
+      int slot = (links.getPrimarySlot() + index) % Thresholds.SLOT_COUNT;
+      if (Slots.contains(slotMask, slot)) {
+        PageMode mode = usesPages() ? pageSources.getMode(slot) : PageMode.NONE;
+        ClientFrame frame =
+            new ClientFrame.Subscribe(
+                stream, tally.getNextSequence(), restarts, window.getBytes(), newFilter, mode);
+        links.send(1 << slot, frame.encode(), false, nowNanos);
+      }
+    }
+  }
+
+  /** An outbox has one subscriber, and its commands must not wait for a source's timeout. */
+  private boolean usesPages() {
+    return stream != StreamId.OUTBOX && window.getBytes() >= MIN_PAGED_WINDOW_BYTES;
   }
 
   /**
@@ -271,14 +308,24 @@ final class StreamFollower {
       statePosition(0, nowNanos);
     }
     ReplyQuorum<Event> quorum = tally.findIncompleteQuorum();
-    int sourceSlot = quorum == null ? -1 : pollSource(quorum, nowNanos);
+    boolean awaitsPage =
+        quorum != null && usesPages() && quorum.getAgreedLength() < PageMode.MAX_EVENT_BYTES;
+    int sourceSlot =
+        quorum == null
+            ? -1
+            : awaitsPage
+                ? pageSources.pollSource(
+                    tally, quorum.getHolderMask() & links.getActiveMask(), nowNanos)
+                : pollSource(quorum, nowNanos);
     if (sourceSlot >= 0) {
       restart(1 << sourceSlot, nowNanos);
-    } else if (quorum == null) {
+    } else if (quorum == null || awaitsPage) {
       fetcher.stopWaiting(nowNanos);
     }
     return Math.min(
-        Math.min(fetcher.getDeadlineNanos(), gapStatementNanos),
+        Math.min(
+            awaitsPage ? pageSources.getDeadlineNanos() : fetcher.getDeadlineNanos(),
+            gapStatementNanos),
         Math.min(stalledRestartNanos, idleRestartNanos));
   }
 

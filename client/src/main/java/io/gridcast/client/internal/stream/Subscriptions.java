@@ -352,6 +352,11 @@ public final class Subscriptions {
           tally ->
               tally.addCopy(
                   slot, digest.sequence(), digest::fingerprint, null, links.getPrimarySlot()));
+    } else if (frame instanceof ReplicaFrame.Page page) {
+      StreamFollower follower = getFollower(page.stream());
+      if (follower != null) {
+        follower.addPage(slot, page);
+      }
     } else if (frame instanceof ReplicaFrame.Gap gap) {
       editTally(gap.stream(), tally -> tally.addGap(slot, gap.firstMissing(), gap.nextSequence()));
     } else if (frame instanceof ReplicaFrame.Skip skip) {

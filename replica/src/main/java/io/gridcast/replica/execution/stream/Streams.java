@@ -45,6 +45,8 @@ public final class Streams {
   /** The streams that the current entry has appended to. */
   private final ArrayDeque<EventStream> grownStreams = new ArrayDeque<>();
 
+  private long generation;
+
   public Streams(RowStore store, WorkMeter meter, Supplier<GroupLimits> limits) {
     this.store = store;
     this.meter = meter;
@@ -159,6 +161,12 @@ public final class Streams {
   public void clearCache() {
     changedStreams.clear();
     sharedStreams.clear();
+    generation++;
+  }
+
+  /** Returns a number that changes whenever a sequence number may get another event. */
+  public long getGeneration() {
+    return generation;
   }
 
   private EventStream getStream(StreamKey key) {

@@ -1,0 +1,81 @@
+package io.gridcast.client.internal.stream;
+
+import io.gridcast.client.internal.link.Slots;
+import io.gridcast.protocol.PageMode;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The 4 members that send a stream's pages whole, while the others send digests. Beside 2 hostile
+ * members and a failed one, one of them is correct, so only a slow correct one causes a wait.
+ */
+final class PageSources {
+  private static final int SOURCE_COUNT = Thresholds.MAX_HOSTILE + 2;
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A replacement repeats a window, which does not help a client that is itself too slow. */
+  private static final long MAX_TIMEOUT_NANOS = 16 * MIN_TIMEOUT_NANOS;
+
+  private int sourceMask;
+  private int addedSlot;
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
+  private long resetNanos = Long.MIN_VALUE;
+  private long awaitedSequence;
+  private long dueNanos = Long.MAX_VALUE;
+
+  PageSources(int firstSlot) {
+    for (int index = 0; index < SOURCE_COUNT; index++) {
+      addedSlot = (firstSlot + index) % Thresholds.SLOT_COUNT;
+      sourceMask |= 1 << addedSlot;
+    }
+  }
+
+  PageMode getMode(int slot) {
+    return Slots.contains(sourceMask, slot) ? PageMode.WHOLE : PageMode.DIGESTS;
+  }
+
+  /** Returns when to call {@link #pollSource} again, if the next event still lacks a whole copy. */
+  long getDeadlineNanos() {
+    return dueNanos;
+  }
+
+  /**
+   * Call it while the next event of {@code tally} lacks the whole copy that the slots in {@code
+   * holderMask} claim to have. It times all events that have digests, so a source cannot lag by
+   * sending each one just in time.
+   *
+   * @return the slot that has become a source, and must send the events again, or -1
+   */
+  int pollSource(EventTally tally, int holderMask, long nowNanos) {
+    if (tally.getNextSequence() >= awaitedSequence) {
+      timeoutNanos = nowNanos >= resetNanos ? MIN_TIMEOUT_NANOS : timeoutNanos;
+      startTimeout(tally, nowNanos);
+    }
+    if (nowNanos < dueNanos) {
+      return -1;
+    }
+    timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
+    resetNanos = nowNanos + 2 * MAX_TIMEOUT_NANOS;
+    startTimeout(tally, nowNanos);
+    if (holderMask == 0) {
+      return -1;
+    }
+    do { // The holders take turns, and one of any 3 is correct.
+      addedSlot = (addedSlot + 1) % Thresholds.SLOT_COUNT;
+    } while (!Slots.contains(holderMask, addedSlot));
+    if (!Slots.contains(sourceMask, addedSlot)) {
+      sourceMask ^= 1 << tally.findLastSlot(sourceMask) | 1 << addedSlot;
+    }
+    return addedSlot;
+  }
+
+  /** Forgets the events that are being timed, since the wait for them says nothing of a source. */
+  void endRun() {
+    awaitedSequence = 0;
+  }
+
+  private void startTimeout(EventTally tally, long nowNanos) {
+    awaitedSequence = Math.max(tally.getReachedSequence(), tally.getNextSequence() + 1);
+    dueNanos = nowNanos + timeoutNanos;
+  }
+}
