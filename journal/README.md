@@ -14,6 +14,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Lanes and wormhole votes, or a sequencer with an attested counter](sequencer-alternative.md)
 - [The split of the modules](modules.md)
 - [Fixes that change what an entry computes](rules-of-a-version.md)
+- [Upgrading a cell that has shards](upgrade-of-shards.md)
 
 ### Ordering
 

@@ -1,5 +1,7 @@
 # Fixes that change what an entry computes
 
+[An offline upgrade](upgrade-of-shards.md) has replaced this design.
+
 **Problem.** Several fixes change the results of entries in the replica's own code. Old and new replicas must never apply one log differently, and a cell of 0.4.0 that was killed must replay
 its last entries with the results that its clients were given.
 

@@ -112,7 +112,7 @@ If an option keeps the replay from running, such as one that prints to standard 
 | message | what to do |
 | --- | --- |
 | `placement is missing` | Do step 2. |
-| `has {group}`, `lacks {endpoint}` or `has a quota of` | See [changes to the hosts](../docs/tasks/upgrade.md#changes-to-the-hosts). |
+| `has {group}`, `lacks {endpoint}` or `has a quota of` | See [changes to the hosts](../docs/tasks/upgrade-before-shards.md#changes-to-the-hosts). |
 | `would hold groups with different applications` | Start the old release again, and finish the rollout, forward or back. |
 | `intactLogCount=…` | It needs 6 intact logs, or 5 among all 7 hosts. For a host that lost its disk, add an empty directory of its name. |
 | `no state directory holds node=…` | This host's replica was behind, or in a rebuild. Add that group's `state.dat` to one of the copies. |

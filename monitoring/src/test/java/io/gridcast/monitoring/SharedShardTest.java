@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -216,49 +215,12 @@ class SharedShardTest {
   }
 
   @Test
-  void readsTheFileOfALauncherOf040() throws IOException {
-    HostBundle bundle = createBundle();
-    Encoder body = new Encoder(256).putByte(3).putInt(1).putLong(1).putLong(0).putInt(1).putInt(2);
-    for (int group : List.of(2, 3)) {
-      LongStream.of(group, group, 0, 0, 0, 0).forEach(body::putLong);
-      body.putBytes(new byte[0]);
-    }
-    Files.write(
-        Files.createDirectories(bundle.getRunDirectory()).resolve("counters"),
-        new Encoder(256).putBytes(body.toBytes()).toBytes());
-
-    assertThat(HostCounters.readCounters(bundle).countersByEndpoint())
-        .containsExactly(
-            Map.entry(
-                new ReplicaEndpoint(1, 0),
-                Stream.of(2, 3)
-                    .map(
-                        id ->
-                            new GroupCounters(
-                                id, id, 0, 0, 0, 0, "", Ownership.State.ABSENT, false))
-                    .toList()));
-
-    HostCounters counters = StatusFixtures.createReport(bundle, 7).counters();
-    counters.publishCounters(bundle);
-    assertThat(HostCounters.readCounters(bundle)).isEqualTo(counters);
-  }
-
-  @Test
   void rejectsAdminMessageWithTrailingBytes() {
     byte[] body = new Encoder(16).putByte(AdminCodec.VERSION).putLong(1).putByte(0).toBytes();
     DataInputStream input =
         new DataInputStream(new ByteArrayInputStream(new Encoder(16).putBytes(body).toBytes()));
 
     assertThatIOException().isThrownBy(() -> AdminDecoder.readMessage(input, Long.class));
-  }
-
-  @Test
-  void readsCountersOfVersion1() {
-    Encoder file = new Encoder(64).putByte(1).putInt(1).putInt(3);
-    LongStream.rangeClosed(1, 5).forEach(file::putLong);
-
-    assertThat(GroupCountersFile.decodeCounters(file.putBytes(new byte[0]).toBytes()))
-        .containsExactly(new GroupCounters(3, 1, 2, 3, 4, 5, "", Ownership.State.ABSENT, false));
   }
 
   private DeploymentStatus mergeReport(HostReport report, List<Alarm> alarms) {

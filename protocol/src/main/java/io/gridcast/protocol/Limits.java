@@ -11,6 +11,9 @@ public final class Limits {
    */
   public static final int STATE_VERSION = 6;
 
+  /** The last state version that changed the layout of a row. Its rows need no conversion. */
+  public static final int ROW_VERSION = 5;
+
   /** The largest frame on a link that has not yet said who it is. */
   public static final int MAX_HELLO_BYTES = 512;
 

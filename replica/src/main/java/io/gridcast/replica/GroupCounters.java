@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
  * values.
  *
  * @param failure the location of the group's last rejected call in the last 5 minutes, or empty
- * @param ownership {@code ABSENT} from release 0.4.0, which makes no claim to have the rows
  * @param isPaused whether the placement has routed the group here for seconds without its serving
  */
 public record GroupCounters(
@@ -47,7 +46,7 @@ public record GroupCounters(
         false);
   }
 
-  public static GroupCounters readFrom(Decoder decoder, boolean hasOwnership) {
+  public static GroupCounters readFrom(Decoder decoder) {
     return new GroupCounters(
         decoder.getBoundedInt("group", Integer.MAX_VALUE),
         decoder.getCounter(),
@@ -58,8 +57,8 @@ public record GroupCounters(
         new String(
             decoder.getBytes(WormholeCall.FailureReport.MAX_LOCATION_BYTES),
             StandardCharsets.US_ASCII),
-        hasOwnership ? decoder.getEnum(Ownership.State.values()) : Ownership.State.ABSENT,
-        hasOwnership && decoder.getBoolean());
+        decoder.getEnum(Ownership.State.values()),
+        decoder.getBoolean());
   }
 
   @Override

@@ -41,7 +41,9 @@ final class FleetUpgrade {
    * @return whether a bundle lacked an image
    */
   boolean convertBundles() throws IOException {
-    ReleasedRosters.writeRosters(deployment);
+    if (hasImageWithoutShards()) {
+      ReleasedRosters.writeRosters(deployment);
+    }
     for (Digest digest : store.listImages()) {
       Optional<ReleasedImage> image = ReleasedImage.findImage(store, digest);
       try {
@@ -73,6 +75,20 @@ final class FleetUpgrade {
       }
     }
     return hasChanged;
+  }
+
+  /** Returns whether a bundle has yet to get what the first release with shards requires. */
+  boolean hasImageWithoutShards() throws IOException {
+    for (HostBundle bundle : deployment.getHostBundles()) {
+      ImageStore bundleStore = bundle.getImageStore();
+      Digest image = ReleasedImage.resolveEarlierUpgrade(bundleStore, bundle.readConfiguredImage());
+      if (ReleasedImage.findImage(bundleStore, image)
+          .filter(found -> !found.release().hasShards())
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Names what the hosts will refuse, while their cells still run. */

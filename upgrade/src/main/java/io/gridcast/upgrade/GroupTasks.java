@@ -31,10 +31,11 @@ final class GroupTasks {
    * Returns each group's result, or throws the failure of the lowest group once the running tasks
    * have ended. No task of a higher group starts after a failure.
    *
-   * @param verb begins the line that {@code progress} gets for each finished task
+   * @param subject such as "replayed group", begins the line that {@code progress} gets for each
+   *     finished task
    */
   static <T> Map<Integer, T> runTasks(
-      Collection<Integer> groups, String verb, Consumer<String> progress, Task<T> task)
+      Collection<Integer> groups, String subject, Consumer<String> progress, Task<T> task)
       throws IOException, InterruptedException {
     List<Integer> sortedGroups = groups.stream().sorted().toList();
     AtomicInteger lowestFailedGroup = new AtomicInteger(Integer.MAX_VALUE);
@@ -50,8 +51,8 @@ final class GroupTasks {
               T result = task.processGroup(group);
               synchronized (calls) {
                 progress.accept(
-                    "%s group %d (%d of %d)"
-                        .formatted(verb, group, finishedCount.incrementAndGet(), groups.size()));
+                    "%s %d (%d of %d)"
+                        .formatted(subject, group, finishedCount.incrementAndGet(), groups.size()));
               }
               return result;
             } catch (IOException | RuntimeException e) {

@@ -44,7 +44,9 @@ final class GroupUpgrade implements Closeable {
 
   /** The replicas of a diverged group gave different answers, of which a replay would pick one. */
   static void checkDivergence(ReleasedLog.Group group, Release release, Consumer<String> progress) {
-    String alarm = "group=%d has the alarm diverged: %s".formatted(group.id(), group.divergence());
+    String alarm =
+        "%s=%d has the alarm diverged: %s"
+            .formatted(release.hasShards() ? "shard" : "group", group.id(), group.divergence());
     if (group.divergence().startsWith("confirmed_results_may_be_lost,")) {
       progress.accept("warning: " + alarm); // It concerns a checkpoint that has been committed.
     } else if (!group.divergence().isEmpty() && !group.divergence().startsWith("undecided,")) {

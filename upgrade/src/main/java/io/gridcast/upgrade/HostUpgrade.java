@@ -132,10 +132,58 @@ final class HostUpgrade {
         ReleasedImage.openImage(release, bundle.getImageStore(), selectBundleImage(localHost));
     ReleasedLog log;
     try (ReleasedLogReader reader = new ReleasedLogReader(bundleImage, bundle.getCellId())) {
-      log = reader.readLatestLog(hosts).withGroups(bundle.getGroups());
+      log =
+          reader
+              .readLatestLog(hosts)
+              .withGroups(
+                  release.hasShards()
+                      ? shards.stream().map(Placement.Shard::id).toList()
+                      : bundle.getGroups());
     }
     log.groups().forEach(group -> GroupUpgrade.checkDivergence(group, release, progress));
     ReleasedApplications applications = new ReleasedApplications(log, bundleImage, options);
+    List<InitialShard> initialShards =
+        release.hasShards()
+            ? convertShards(log, applications, bundleImage)
+            : convertGroups(log, applications, bundleImage);
+    Image image = applications.getConvertedImage();
+    String rolloutFailure = applications.describeUnfinishedRollout();
+    if (!rolloutFailure.isEmpty()) {
+      progress.accept("warning: " + rolloutFailure);
+    }
+    byte[] state = InitialShard.encodeCell(log.cellMicros(), initialShards, image, rolloutFailure);
+    localHost.installReplicas(shards);
+    // The bundle's own files stay valid for the release, in case a backup of its state is restored.
+    bundleImage.store().recordUpgrade(bundleImage.digest(), image.digest());
+    if (ReleasedImage.listEarlierUpgrades(bundleImage.store(), bundle.readConfiguredImage())
+        .contains(bundleImage.digest())) {
+      bundleImage.store().recordUpgrade(bundle.readConfiguredImage(), image.digest());
+    }
+    // A cell that has never started has no history to continue.
+    Genesis genesis =
+        log.cellMicros() == 0 ? null : new Genesis(log.historyId(), log.cellMicros(), state);
+    DataDirectories.initializeDataDirectory(
+        bundle.getWormholeDataDirectory(), bundle.getCellId(), bundle.getSlot(), genesis);
+    progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
+  }
+
+  private List<InitialShard> convertShards(
+      ReleasedLog log, ReleasedApplications applications, ReleasedImage bundleImage)
+      throws IOException, InterruptedException {
+    List<ReleasedHost> hosts = listHosts(bundleImage.release());
+    hosts.get(0).deleteStagedReplicas();
+    hosts.get(0).archiveLog(bundleImage.digest());
+    return new ShardUpgrade(bundle, hosts, log, applications).convertShards(progress);
+  }
+
+  /** Merges the groups of a release without shards. */
+  private List<InitialShard> convertGroups(
+      ReleasedLog log, ReleasedApplications applications, ReleasedImage bundleImage)
+      throws IOException, InterruptedException {
+    Release release = bundleImage.release();
+    List<Placement.Shard> shards = bundle.getPlacement().shards();
+    List<ReleasedHost> hosts = listHosts(release);
+    ReleasedHost localHost = hosts.get(0);
     shards.forEach(applications::checkCommonVersion);
     ReleasedJvm jvm = ReleasedJvm.readJvm(bundle, bundleImage, options.environment());
     progress.accept(
@@ -159,25 +207,7 @@ final class HostUpgrade {
               new Checkpoint(start.lastIndex(), Objects.requireNonNull(roots.get(shard.id()))),
               applications.getShardVersion(shard)));
     }
-    Image image = applications.getConvertedImage();
-    String rolloutFailure = applications.describeUnfinishedRollout();
-    if (!rolloutFailure.isEmpty()) {
-      progress.accept("warning: " + rolloutFailure);
-    }
-    byte[] state = InitialShard.encodeCell(log.cellMicros(), initialShards, image, rolloutFailure);
-    localHost.installReplicas(shards);
-    // The bundle's own files stay valid for the release, in case a backup of its state is restored.
-    bundleImage.store().recordUpgrade(bundleImage.digest(), image.digest());
-    if (ReleasedImage.resolveEarlierUpgrade(bundleImage.store(), bundle.readConfiguredImage())
-        .equals(bundleImage.digest())) {
-      bundleImage.store().recordUpgrade(bundle.readConfiguredImage(), image.digest());
-    }
-    // A cell that has never started has no history to continue.
-    Genesis genesis =
-        log.cellMicros() == 0 ? null : new Genesis(log.historyId(), log.cellMicros(), state);
-    DataDirectories.initializeDataDirectory(
-        bundle.getWormholeDataDirectory(), bundle.getCellId(), bundle.getSlot(), genesis);
-    progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
+    return initialShards;
   }
 
   /** The caller holds the host's lock. */
@@ -206,8 +236,7 @@ final class HostUpgrade {
   private Digest selectBundleImage(ReleasedHost localHost) throws IOException {
     Digest configuredImage = bundle.readConfiguredImage();
     ImageStore store = bundle.getImageStore();
-    for (Digest image :
-        List.of(configuredImage, ReleasedImage.resolveEarlierUpgrade(store, configuredImage))) {
+    for (Digest image : ReleasedImage.listEarlierUpgrades(store, configuredImage)) {
       if (ReleasedImage.isOfRelease(localHost.release(), store, image)) {
         return image;
       }

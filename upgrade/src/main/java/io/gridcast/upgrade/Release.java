@@ -4,7 +4,9 @@ package io.gridcast.upgrade;
 enum Release {
   V0_1_0("0.1.0", 2, 512 << 10),
   V0_2_0("0.2.0", 3, 64 << 20),
-  V0_3_0("0.3.0", 4, 64 << 20);
+  V0_3_0("0.3.0", 4, 64 << 20),
+  /** Also commit 165f9e50, which has the same formats and version number. */
+  V0_4_0("0.4.0", 5, 8 << 20);
 
   /** The version of both its cell log and its replicated state. */
   final int formatVersion;
@@ -18,6 +20,11 @@ enum Release {
     this.number = number;
     this.formatVersion = formatVersion;
     this.stackBytes = stackBytes;
+  }
+
+  /** Returns whether its logs and replicas are those of shards, and not of single groups. */
+  boolean hasShards() {
+    return compareTo(V0_4_0) >= 0;
   }
 
   @Override

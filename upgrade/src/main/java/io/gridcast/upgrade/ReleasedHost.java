@@ -29,9 +29,14 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private static final String CLOCK_FILE = "clock-v1";
   private static final String IMAGE_FILE = "image";
   private static final String MOVED_PREFIX = "moved";
+
+  /** Tells a staged directory from one of release 0.4.0, which has the same name. */
+  private static final String STAGING_MARKER = "upgraded";
+
   private static final String ROSTER_FILE = "applied.roster";
   private static final String REPLICA_DIRECTORIES = "(group|shard)-\\d+(_1)?|previous";
-  private static final String STAGED_FILES = "state-[0-9a-z]+-\\p{XDigit}+|applied-\\d+\\.roster";
+  private static final String STAGED_FILES =
+      "state-[0-9a-z]+-\\p{XDigit}+|applied-\\d+\\.roster|newest\\.placement|" + STAGING_MARKER;
 
   /** Without its clock file the cell begins an epoch, which expires the pending commands. */
   private static final List<String> LOG_FILES =
@@ -67,7 +72,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   boolean isSuperseded() throws IOException {
     return getLiveFile("segment-0").toFile().length() > 0
         || getLiveFile("segment-1").toFile().length() > 0
-        || (isArchived() && differsFromArchive(WATERMARK_FILE));
+        || (isArchived() && hasLaterRecord());
   }
 
   boolean isArchived() {
@@ -80,14 +85,19 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   }
 
   /**
-   * Returns the files of the group's replicas and of their predecessors. A replica may have planted
-   * links.
+   * Returns the files of the replicas of a group or, from release 0.4.0, of a shard, and of their
+   * predecessors. A replica may have planted links.
    */
   List<Path> listReplicaFiles(int group, String namePrefix) throws IOException {
     Pattern pattern =
         Pattern.compile(
-            "(%s/(%s\\d+/)?)?(group-%d(_1)?|previous/group-%<d-\\d+)/%s[^/]*"
-                .formatted(release, MOVED_PREFIX, group, namePrefix));
+            "(%s/(%s\\d+/)?)?(%s-%d(_1)?|previous/group-%<d-\\d+)/%s[^/]*"
+                .formatted(
+                    release,
+                    MOVED_PREFIX,
+                    release.hasShards() ? "shard" : "group",
+                    group,
+                    namePrefix));
     if (!Files.exists(getReplicasDirectory())) {
       return List.of();
     }
@@ -154,6 +164,25 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
     return directory;
   }
 
+  /**
+   * Returns a new directory for a shard of release 0.4.0, with links to this host's files of it.
+   * They are immutable, so the release can still start.
+   */
+  Path stageShard(Placement.Shard shard) throws IOException {
+    Path directory = Files.createDirectories(getStagedDirectory(shard));
+    Files.createFile(directory.resolve(STAGING_MARKER));
+    List<Path> files = new ArrayList<>(listReplicaFiles(shard.id(), ""));
+    files.sort(Comparator.comparingLong(file -> -file.toFile().lastModified()));
+    for (Path file : files) {
+      Path link = directory.resolve(file.getFileName());
+      if (file.getFileName().toString().matches(STAGED_FILES) && !Files.exists(link)) {
+        Files.createLink(link, file);
+      }
+    }
+    FileTrees.syncPath(directory);
+    return directory;
+  }
+
   /** Also frees the space of those that an interrupted upgrade has installed. */
   void deleteStagedReplicas() throws IOException {
     FileTrees.deleteTree(getStagingDirectory());
@@ -191,7 +220,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   boolean canUndoUpgrade() throws IOException {
     return isArchived()
         && !hasUnarchivedLog()
-        && !differsFromArchive(WATERMARK_FILE)
+        && !hasLaterRecord()
         && !differsFromArchive(CLOCK_FILE);
   }
 
@@ -219,13 +248,18 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   }
 
   /** A replica that has run has further files. */
-  private static boolean isStagedReplica(Path directory) throws IOException {
+  private boolean isStagedReplica(Path directory) throws IOException {
     return directory.getFileName().toString().startsWith("shard-")
+        && (!release.hasShards() || Files.exists(directory.resolve(STAGING_MARKER)))
         && FileTrees.listDirectory(directory).stream()
             .allMatch(file -> file.getFileName().toString().matches(STAGED_FILES));
   }
 
   private void deleteLiveLog() throws IOException {
+    for (Path file : FileTrees.listDirectory(getWatermarkDirectory())) {
+      Files.delete(file);
+      FileTrees.syncPath(getWatermarkDirectory());
+    }
     for (String name : LOG_FILES) {
       Files.deleteIfExists(getLiveFile(name));
     }
@@ -236,6 +270,17 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   private boolean hasUnarchivedLog() throws IOException {
     return hasLiveLog()
         && (!isArchived() || differsFromArchive("segment-0") || differsFromArchive("segment-1"));
+  }
+
+  /** Returns whether the replicas' disk shows a record that the archived log lacks. */
+  private boolean hasLaterRecord() throws IOException {
+    return differsFromArchive(WATERMARK_FILE)
+        || !FileTrees.listDirectory(getWatermarkDirectory()).isEmpty();
+  }
+
+  /** Where the running release keeps what replaces the watermark. */
+  private Path getWatermarkDirectory() {
+    return getReplicasDirectory().resolve("wormhole");
   }
 
   private boolean differsFromArchive(String name) throws IOException {

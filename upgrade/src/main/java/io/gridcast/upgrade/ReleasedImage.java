@@ -1,14 +1,18 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.ExtensionJars;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.upgrade.jar.ReleasedJars;
+import io.gridcast.worker.CodeVersion;
+import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,11 +44,26 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     return findImage(store, digest).filter(image -> image.release == release).isPresent();
   }
 
-  /** Returns the image that release 0.3.0 ran where a bundle names {@code configuredImage}. */
+  /**
+   * Returns the image that the latest earlier release ran where a bundle names {@code
+   * configuredImage}.
+   */
   static Digest resolveEarlierUpgrade(ImageStore store, Digest configuredImage) throws IOException {
-    Path file =
-        store.directory().resolve(configuredImage + ".state-" + Release.V0_3_0.formatVersion);
-    return Files.exists(file) ? Digest.parseHex(Files.readString(file).strip()) : configuredImage;
+    List<Digest> images = listEarlierUpgrades(store, configuredImage);
+    return images.get(images.size() - 1);
+  }
+
+  /** Returns {@code configuredImage}, and the images by which earlier releases have replaced it. */
+  static List<Digest> listEarlierUpgrades(ImageStore store, Digest configuredImage)
+      throws IOException {
+    List<Digest> images = new ArrayList<>(List.of(configuredImage));
+    for (Release release : Release.values()) {
+      Path file = store.directory().resolve(configuredImage + ".state-" + release.formatVersion);
+      if (Files.exists(file)) {
+        images.add(Digest.parseHex(Files.readString(file).strip()));
+      }
+    }
+    return images;
   }
 
   /** Returns the image, which must be intact and of {@code release}. */
@@ -83,7 +102,14 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     return Files.exists(jar) ? jar : getDirectory().resolve(GRID_JAR);
   }
 
+  Path getApplicationJar(Digest version) {
+    return ImageManifest.getApplicationJar(getDirectory(), version);
+  }
+
   boolean isBundledGrid(Digest version) throws IOException {
+    if (release.hasShards()) {
+      return ExecutionMode.readMode(getApplicationJar(version)) == ExecutionMode.DIRECT;
+    }
     return release == Release.V0_1_0
         ? version.equals(Digest.ZERO)
         : BundledGridJar.matchesEntries(release, readEntries(version));
@@ -101,6 +127,14 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     if (isBundledGrid(version)) {
       return store.listApplications(store.buildImage(null)).get(0);
     }
+    if (release.hasShards()
+        && ExecutionMode.readMode(getApplicationJar(version)) == ExecutionMode.EXTENDED) {
+      return storeVersion(
+          version,
+          target ->
+              ExtensionJars.replaceGridClasses(
+                  getApplicationJar(version), BundledGridJar.locatePresentJar(), target));
+    }
     Path replacement = options.gridApplication();
     if (containsGridClasses(version)) {
       if (replacement != null) {
@@ -113,6 +147,9 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
                       + " jar, so it is kept. It refuses messages of the new grid clients; build it with the new"
                       + " gridcast-grid-application.jar, and name the result with --application or roll it out")
                   .formatted(version, release));
+    }
+    if (release.hasShards()) { // Its instrumentation is the present one.
+      return storeVersion(version, target -> Files.copy(getApplicationJar(version), target));
     }
     Map<String, byte[]> entries = readEntries(version);
     return storeApplication(
@@ -131,6 +168,21 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     return entries;
   }
 
+  private interface JarConverter {
+    void writeJar(Path target) throws IOException;
+  }
+
+  /** The result keeps the digest by which backups name the code of {@code version}. */
+  private Digest storeVersion(Digest version, JarConverter converter) throws IOException {
+    Digest image =
+        store.buildImageOfJar(
+            target -> {
+              converter.writeJar(target);
+              return CodeVersion.read(getApplicationJar(version), version);
+            });
+    return store.listApplications(image).get(0);
+  }
+
   private Digest storeApplication(Map<String, byte[]> entries) throws IOException {
     Path jar = Files.createTempFile("gridcast-application", ".jar");
     try {
@@ -143,8 +195,6 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
 
   private Map<String, byte[]> readEntries(Digest version) throws IOException {
     return Jars.readEntries(
-        release == Release.V0_1_0
-            ? selectFirstReleaseJar()
-            : ImageManifest.getApplicationJar(getDirectory(), version));
+        release == Release.V0_1_0 ? selectFirstReleaseJar() : getApplicationJar(version));
   }
 }

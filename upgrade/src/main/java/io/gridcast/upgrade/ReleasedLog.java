@@ -26,8 +26,15 @@ import org.jspecify.annotations.Nullable;
  * commit those of the most recent log.
  *
  * @param pinnedImage zero stands for the bundle's image
+ * @param groups from release 0.4.0, the shards
+ * @param epochMicros from release 0.4.0, the cell's epoch
  */
-record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, List<Group> groups) {
+record ReleasedLog(
+    HistoryId historyId,
+    long cellMicros,
+    Digest pinnedImage,
+    List<Group> groups,
+    long epochMicros) {
   /**
    * @param batch the digest of the entry's batch, if it has one
    */
@@ -63,6 +70,7 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
    * @param applications from release 0.2.0, the versions that were active in {@code tail}
    * @param divergence from release 0.2.0, how the replicas' results differed, or empty
    * @param forks from release 0.3.0, what tells a client that its position was withdrawn
+   * @param truncatedAtMicros from release 0.4.0, the time of the last truncation, or 0
    */
   record Group(
       int id,
@@ -72,7 +80,8 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
       List<Digest> slotImages,
       List<Digest> applications,
       String divergence,
-      List<Fork> forks) {}
+      List<Fork> forks,
+      long truncatedAtMicros) {}
 
   Group getGroup(int id) {
     return groups.stream().filter(group -> group.id == id).findAny().orElseThrow();
@@ -84,7 +93,8 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
     Range emptyRange = new Range(Checkpoint.INITIAL, List.of());
     for (int id : groupIds) {
       allGroups.put(
-          id, new Group(id, View.INITIAL, emptyRange, null, List.of(), List.of(), "", List.of()));
+          id,
+          new Group(id, View.INITIAL, emptyRange, null, List.of(), List.of(), "", List.of(), 0));
     }
     for (Group group : groups) {
       if (allGroups.put(group.id, group) == null) {
@@ -93,7 +103,8 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
                 .formatted(group.id, groupIds));
       }
     }
-    return new ReleasedLog(historyId, cellMicros, pinnedImage, List.copyOf(allGroups.values()));
+    return new ReleasedLog(
+        historyId, cellMicros, pinnedImage, List.copyOf(allGroups.values()), epochMicros);
   }
 
   /** Takes the release's {@code CellState}, and the {@code LogPosition} that it has reached. */
@@ -108,14 +119,21 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
             isFirstRelease
                 ? state.getField("pinnedImage")
                 : state.getField("rollout").getField("pinnedImage").getField("digest")),
-        state.getField("groups").listElements().stream()
+        state.getField(release.hasShards() ? "shards" : "groups").listElements().stream()
             .map(group -> extractGroup(release, group))
-            .toList());
+            .toList(),
+        release.hasShards() ? state.getLong("epochMicros") : 0);
   }
 
   private static Group extractGroup(Release release, ReleasedObject group) {
     boolean isFirstRelease = release == Release.V0_1_0;
     Checkpoint checkpoint = toCheckpoint(group.getField("checkpoint"));
+    if (release.hasShards()
+        && !toCheckpoint(group.callMethod("getJoinCheckpoint")).equals(checkpoint)) {
+      throw new ConfigurationException(
+          "shard=%d is recovering from an older checkpoint; start release %s again, and let that finish"
+              .formatted(group.getLong("id"), release));
+    }
     List<ReleasedObject> slots = group.getField("slots").listElements();
     List<Member> members =
         slots.stream()
@@ -144,7 +162,8 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
             ? List.of()
             : group.getField("forks").listElements().stream()
                 .map(fork -> new Fork(fork.getLong("lastIndex"), fork.getLong("startMicros")))
-                .toList());
+                .toList(),
+        release.hasShards() ? group.getLong("truncatedAtMicros") : 0);
   }
 
   /** The retained entries follow that checkpoint, and one of them commits it. */
@@ -164,7 +183,7 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
 
   private static Range extractRange(ReleasedObject group, Checkpoint start) {
     ReleasedObject encoderClass =
-        ReleasedObject.loadClass(group.getType().getClassLoader(), "wormhole.api.Encoder");
+        ReleasedObject.loadCodec(group.getType().getClassLoader(), "Encoder");
     List<Entry> entries = new ArrayList<>();
     long nextIndex = (long) group.callMethod("getNextIndex").value();
     for (long index = start.index() + 1; index < nextIndex; index++) {

@@ -22,7 +22,10 @@ import java.util.function.Consumer;
 
 /** Reads the hosts' cell logs with their release's wormhole, and selects as a cold start would. */
 final class ReleasedLogReader implements Closeable {
-  /** Only the images of 0.1.0 hold the wormhole. These are the releases' reproducible jars. */
+  /**
+   * Only the images of 0.1.0 hold the wormhole. These are the releases' reproducible jars. That of
+   * 0.4.0 has the classes of the wormhole, its interface and {@code base} at commit 165f9e50.
+   */
   private static final String WORMHOLE_RESOURCE = "gridcast-wormhole-%s.jar";
 
   /** From release 0.3.0, the watermark file has a second record there. */
@@ -139,7 +142,11 @@ final class ReleasedLogReader implements Closeable {
   void applyRecords(List<ReleasedObject> records, ReleasedObject state) {
     ReleasedObject commandClass = loadClass("core.Command");
     for (ReleasedObject record : records) {
-      state.callMethod("beginRecord", record);
+      if (release.hasShards()) {
+        state.callMethod("beginRecord", 0L, record); // Only audit events use the index.
+      } else {
+        state.callMethod("beginRecord", record);
+      }
       for (ReleasedObject command :
           commandClass.callMethod("decodeAll", record.getField("payload")).listElements()) {
         state.callMethod("applyCommand", command);
@@ -217,7 +224,9 @@ final class ReleasedLogReader implements Closeable {
     List<ReleasedHost> rolledBackHosts = new ArrayList<>();
     for (ReleasedHost host : hosts) {
       byte[] file = host.readLogFile(ReleasedHost.WATERMARK_FILE);
-      if (isRecordBeyond(latest, "log.Watermark", file, 0, 2 * Long.BYTES)) {
+      if (release.hasShards()
+          ? isRecordBeyond(latest, "log.StoredPosition", file, 0, 3 * Long.BYTES)
+          : isRecordBeyond(latest, "log.Watermark", file, 0, 2 * Long.BYTES)) {
         throw createRollbackRefusal(host, latest);
       } else if (release.compareTo(Release.V0_3_0) >= 0
           && isRecordBeyond(
@@ -245,8 +254,14 @@ final class ReleasedLogReader implements Closeable {
     }
     byte[] fields = Arrays.copyOfRange(file, offset + 1, endOffset);
     byte[] checksum = Arrays.copyOfRange(file, endOffset, endOffset + Digest.BYTES);
-    return Arrays.equals(checksum, Digest.compute(fields).encode())
-        && loadClass(className).decodeValue(fields).callPredicate("isBeyond", latest.last);
+    if (!Arrays.equals(checksum, Digest.compute(fields).encode())) {
+      return false;
+    }
+    ReleasedObject position = loadClass(className).decodeValue(fields);
+    boolean isCommitted = offset != STORED_POSITION_OFFSET;
+    return release.hasShards()
+        ? position.callPredicate("isBeyond", latest.last, isCommitted)
+        : position.callPredicate("isBeyond", latest.last);
   }
 
   private ConfigurationException createRollbackRefusal(ReleasedHost host, HostLog latest) {

@@ -52,8 +52,13 @@ record ReleasedObject(Object value) {
   /** Calls this class's {@code readFrom}. */
   ReleasedObject decodeValue(byte[] bytes) {
     return callMethod(
-        "readFrom",
-        loadClass(getType().getClassLoader(), "wormhole.api.Decoder").createInstance(bytes));
+        "readFrom", loadCodec(getType().getClassLoader(), "Decoder").createInstance(bytes));
+  }
+
+  /** Returns the class {@code Encoder} or {@code Decoder}, which release 0.4.0 has moved. */
+  static ReleasedObject loadCodec(ClassLoader loader, String name) {
+    boolean hasBase = loader.getResource("io/gridcast/base/" + name + ".class") != null;
+    return loadClass(loader, (hasBase ? "base." : "wormhole.api.") + name);
   }
 
   ReleasedObject getField(String name) {

@@ -45,7 +45,7 @@ record ShardConverter(HostBundle bundle, List<ReleasedHost> hosts, UpgradeOption
       Map<Integer, MigratedRows> rows =
           GroupTasks.runTasks(
               upgrades.keySet(),
-              "replayed",
+              "replayed group",
               options.progress(),
               group ->
                   requireNonNull(upgrades.get(group))
@@ -100,7 +100,7 @@ record ShardConverter(HostBundle bundle, List<ReleasedHost> hosts, UpgradeOption
     Map<Integer, Digest> groupRoots =
         GroupTasks.runTasks(
             upgrades.keySet(),
-            "converted",
+            "converted group",
             options.progress(),
             group ->
                 requireNonNull(upgrades.get(group))

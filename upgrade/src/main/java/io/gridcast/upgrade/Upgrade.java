@@ -78,7 +78,7 @@ public final class Upgrade {
         new FleetUpgrade(PlacementUpgrade.writePlacements(deployment, options), options);
     boolean hasConverted =
         upgrade.convertBundles() || deployment.getInventory().placements().isEmpty();
-    if (hasConverted) {
+    if (hasConverted && upgrade.hasImageWithoutShards()) {
       upgrade.reportHostRequirements();
     }
     return hasConverted;

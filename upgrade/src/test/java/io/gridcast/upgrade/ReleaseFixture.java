@@ -45,7 +45,7 @@ public enum ReleaseFixture {
     return unpackRelease(getRelease().toString(), directory, names);
   }
 
-  /** The same for any release, also one whose data needs no conversion. */
+  /** The same for any directory of {@code upgrade/fixtures}. */
   public static Path unpackRelease(String release, Path directory, String... names)
       throws IOException, InterruptedException {
     String archive = "../upgrade/fixtures/" + release + "/data.tar.xz";

@@ -153,10 +153,11 @@ class ReleasedApplicationsTest {
               images,
               List.of(),
               "",
-              List.of()));
+              List.of(),
+              0));
     }
     return new ReleasedApplications(
-        new ReleasedLog(HistoryId.UPGRADED, 1, pinnedImage, groups),
+        new ReleasedLog(HistoryId.UPGRADED, 1, pinnedImage, groups, 0),
         bundleImage,
         OPTIONS.withProgress(notes::add));
   }

@@ -193,7 +193,7 @@ class ReplayTest {
     ReleasedLog.Range tail = new ReleasedLog.Range(Checkpoint.INITIAL, List.of());
     GroupUpgrade.checkDivergence(
         new ReleasedLog.Group(
-            0, View.INITIAL, tail, null, List.of(), List.of(), evidence, List.of()),
+            0, View.INITIAL, tail, null, List.of(), List.of(), evidence, List.of(), 0),
         Release.V0_3_0,
         notes::add);
   }
@@ -208,7 +208,8 @@ class ReplayTest {
   }
 
   private static ReleasedLog.Group createGroup(ReleasedLog.Range tail) {
-    return new ReleasedLog.Group(0, View.INITIAL, tail, null, List.of(), List.of(), "", List.of());
+    return new ReleasedLog.Group(
+        0, View.INITIAL, tail, null, List.of(), List.of(), "", List.of(), 0);
   }
 
   private ReleasedCell unpackProbeCell(ReleaseFixture fixture) throws Exception {

@@ -22,8 +22,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "upgrade",
     description = {
-      "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0, 0.2.0 or 0.3.0.",
-      "Convert the administrator's directory first: each host needs its placement.",
+      "Convert a stopped host, a dev directory or an administrator's directory from an earlier release.",
+      "Before release 0.4.0, convert the administrator's directory first: each host needs its placement.",
       "It can be repeated, and keeps the release's files in subdirectories that are named after it."
     })
 public final class UpgradeCommand extends OperatorCommand {
@@ -46,7 +46,7 @@ public final class UpgradeCommand extends OperatorCommand {
   @Option(
       names = "--accept-replay",
       description =
-          "Apply your own application's last messages again. Their results must depend on nothing of the host.")
+          "Before release 0.4.0: apply your own application's last messages again. Their results must depend on nothing of the host.")
   private boolean acceptsReplay;
 
   @Option(

@@ -20,12 +20,15 @@ import java.util.Optional;
 public record HostCounters(Map<ReplicaEndpoint, List<GroupCounters>> countersByEndpoint) {
   public static final HostCounters EMPTY = new HostCounters(Map.of());
 
+  private static final StatusFile<HostCounters> FILE =
+      new StatusFile<>("counters", HostCounters.class, EMPTY);
+
   public void publishCounters(HostBundle bundle) throws IOException {
-    HostCountersFile.writeCounters(bundle, this);
+    FILE.writeValue(bundle, this);
   }
 
   public static HostCounters readCounters(HostBundle bundle) {
-    return HostCountersFile.readCounters(bundle);
+    return FILE.readValue(bundle);
   }
 
   /** Returns the application alarms that {@code status} lacks, since it has one for each shard. */

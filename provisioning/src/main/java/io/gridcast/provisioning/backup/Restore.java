@@ -201,12 +201,7 @@ public final class Restore {
                   snapshot.group(),
                   snapshot.summary().formatApplication(),
                   target.formatApplication());
-      if (RestoreVersions.isDowngrade(snapshot, target)) {
-        throw new IOException(
-            "nothing was changed, because of "
-                + change
-                + ", which cannot read its rows; first roll out an image of this release");
-      } else if (!changesApplication && !versions.canRestore(snapshot, target)) {
+      if (!changesApplication && !versions.canRestore(snapshot, target)) {
         throw new IOException(
             "nothing was changed, because of "
                 + change

@@ -32,13 +32,6 @@ final class RestoreVersions {
     this.rowReader = rowReader;
   }
 
-  /** Returns whether {@code target} is the grid application of 0.4.0, and the rows are newer. */
-  static boolean isDowngrade(GroupSnapshot snapshot, StateSummary target) {
-    return target.application().equals(StateSummary.GRID_APPLICATION)
-        && snapshot.summary().isGridApplication()
-        && !snapshot.summary().application().equals(StateSummary.GRID_APPLICATION);
-  }
-
   /** Returns whether a group that has {@code target} may run the state of {@code snapshot}. */
   boolean canRestore(GroupSnapshot snapshot, StateSummary target) throws IOException {
     StateSummary offered = snapshot.summary();

@@ -16,10 +16,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.zip.ZipFile;
 
 /** Combines an extension's jar and the release's grid jar into an application version. */
-final class ExtensionJars {
+public final class ExtensionJars {
   private ExtensionJars() {}
 
   static boolean isExtension(Path jar) throws IOException {
@@ -54,21 +56,60 @@ final class ExtensionJars {
     Encoder content = new Encoder(1024);
     verifiedEntries.forEach(
         (name, bytes) -> content.putBytes(name.getBytes(UTF_8)).put(Digest.compute(bytes)));
+    verifiedEntries.put(ExtensionManifest.ENTRY, readManifest(extensionJar, verifiedEntries));
+    combineParts(extensionJar, verifiedEntries, Map.of(), gridJar, target);
+    return Digest.compute(content.toBytes());
+  }
+
+  /**
+   * Writes the version that has the extension of {@code versionJar}, and the classes of {@code
+   * gridJar}.
+   */
+  public static void replaceGridClasses(Path versionJar, Path gridJar, Path target)
+      throws IOException {
+    Map<String, byte[]> entries = Jars.readEntries(versionJar);
+    Map<String, byte[]> extensionEntries = new TreeMap<>();
+    entries.forEach(
+        (name, bytes) -> {
+          if (name.startsWith(ExecutionMode.VERIFIED_PREFIX)) {
+            extensionEntries.put(name.substring(ExecutionMode.VERIFIED_PREFIX.length()), bytes);
+          }
+        });
+    extensionEntries.keySet().removeAll(entries.keySet());
+    Map<String, byte[]> manifest = new TreeMap<>();
+    manifest.put(
+        ExtensionManifest.ENTRY, Objects.requireNonNull(entries.get(ExtensionManifest.ENTRY)));
+    combineParts(versionJar, manifest, extensionEntries, gridJar, target);
+  }
+
+  /**
+   * {@code verifiedEntries} have the manifest, and get the probes that {@code instrumentedEntries}
+   * have.
+   */
+  private static void combineParts(
+      Path extensionJar,
+      Map<String, byte[]> verifiedEntries,
+      Map<String, byte[]> instrumentedEntries,
+      Path gridJar,
+      Path target)
+      throws IOException {
     Map<String, byte[]> entries = Jars.readEntries(gridJar);
-    entries.put(ExtensionManifest.ENTRY, readManifest(extensionJar, verifiedEntries));
+    entries.put(
+        ExtensionManifest.ENTRY,
+        Objects.requireNonNull(verifiedEntries.get(ExtensionManifest.ENTRY)));
     verifiedEntries.putAll(entries);
     verifiedEntries.put(
         ExecutionMode.WARM_UP_ENTRY,
         new PointUpdate(PointId.ofNumber(0), 1).withAlarm(true).encode());
     registerService(verifiedEntries, ExtendedGridStateMachine.VerifiedPart.class);
     JarInstrumenter.instrumentEntries(extensionJar, verifiedEntries);
+    instrumentedEntries.forEach(verifiedEntries::putIfAbsent);
 
     registerService(entries, ExtendedGridStateMachine.DirectPart.class);
     entries.put(ExecutionMode.DIRECT_ENTRY, new byte[0]);
     verifiedEntries.forEach(
         (name, bytes) -> entries.put(ExecutionMode.VERIFIED_PREFIX + name, bytes));
     Jars.writeEntries(entries, target);
-    return Digest.compute(content.toBytes());
   }
 
   private static byte[] readManifest(Path jar, Map<String, byte[]> entries) {

@@ -55,7 +55,8 @@ public record ImageStore(Path directory) {
 
   private static final String GRID_CLASS = "io.gridcast.grid.application.GridStateMachine";
 
-  private interface JarWriter {
+  /** Writes the jar of an application version. */
+  public interface JarWriter {
     /** Returns the jar's {@link CodeVersion}. */
     Digest writeJar(Path target) throws IOException;
   }
@@ -102,6 +103,11 @@ public record ImageStore(Path directory) {
           return Digest.compute(Files.readAllBytes(target));
         },
         earlierVersions);
+  }
+
+  /** Adds an image of the running version with the instrumented jar that {@code source} writes. */
+  public Digest buildImageOfJar(JarWriter source) throws IOException {
+    return assembleImage(source, List.of());
   }
 
   /** Adds an image of the running version with {@code versions} from the store's other images. */

@@ -97,19 +97,6 @@ class RestoreVersionsTest implements RestoreVersions.RowReader, ApplyListener {
         .containsExactly(RELEASED_GRID, OLD_EXTENSION, NEW_EXTENSION);
   }
 
-  @Test
-  void releasedGridApplicationNeverTakesTheRowsOfALaterOne() {
-    addGroup(GRID, 0);
-    addGroup(NEW_EXTENSION, 0);
-    addGroup(RELEASED_GRID, 0);
-
-    assertThat(snapshots)
-        .map(snapshot -> RestoreVersions.isDowngrade(snapshot, createSummary(RELEASED_GRID)))
-        .containsExactly(true, true, false);
-    assertThat(snapshots)
-        .noneMatch(snapshot -> RestoreVersions.isDowngrade(snapshot, createSummary(GRID)));
-  }
-
   @Override
   public <T> T readRows(GroupSnapshot snapshot, Function<SnapshotValidator.Rows, T> reader) {
     return reader.apply(

@@ -47,8 +47,6 @@ public final class Executor {
   /** An estimate for the sessions, stored replies and outboxes, whose total nothing counts. */
   private static final long UNCOUNTED_ROW_BYTES = 8 << 20;
 
-  private static final int STATE_VERSION = Limits.STATE_VERSION;
-
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
@@ -120,11 +118,11 @@ public final class Executor {
     byte[] metadata = store.get(StateKeys.METADATA);
     if (metadata != null) {
       Decoder decoder = new Decoder(metadata);
-      if (metadata[0] < STATE_VERSION) {
+      if (metadata[0] < Limits.ROW_VERSION) {
         throw new IllegalStateException(
             "the replicated state has version=" + metadata[0] + ": run `gridcast upgrade`");
       }
-      decoder.expectVersion("replicated state", STATE_VERSION);
+      decoder.expectVersion("replicated state", Limits.ROW_VERSION);
       workQuota.restoreFrom(decoder);
       rounds.restoreState();
       timers.restoreState();
@@ -463,7 +461,7 @@ public final class Executor {
   }
 
   public static byte[] encodeMetadata(WorkQuota workQuota) {
-    return new Encoder(64).putByte(STATE_VERSION).put(workQuota).toBytes();
+    return new Encoder(64).putByte(Limits.ROW_VERSION).put(workQuota).toBytes();
   }
 
   /** Asks the direct application, for a subscription. */

@@ -40,7 +40,7 @@ public final class StateKeys {
   /** The group's first epoch that has ended. Absent until then. */
   public static final byte[] FIRST_EPOCH = {14, 3};
 
-  /** See {@link Truncations}. Absent until the first . */
+  /** See {@link Truncations}. Absent until the first. */
   public static final byte[] TRUNCATIONS = {14, 4};
 
   /** See {@link AdoptionState#recordFounding}. Absent if the group began without an assignment. */

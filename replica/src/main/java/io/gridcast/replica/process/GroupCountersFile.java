@@ -15,9 +15,6 @@ public final class GroupCountersFile {
 
   private static final int VERSION = 2;
 
-  /** That of 0.4.0, whose counters lack the ownership. */
-  private static final int FIRST_VERSION = 1;
-
   private GroupCountersFile() {}
 
   public static byte[] encodeCounters(List<GroupCounters> counters) {
@@ -29,10 +26,8 @@ public final class GroupCountersFile {
     return Decoder.decode(
         content,
         decoder -> {
-          boolean hasOwnership = content.length == 0 || content[0] != FIRST_VERSION;
-          decoder.expectVersion("counters file", hasOwnership ? VERSION : FIRST_VERSION);
-          return decoder.getList(
-              Placement.MAX_GROUPS, input -> GroupCounters.readFrom(input, hasOwnership));
+          decoder.expectVersion("counters file", VERSION);
+          return decoder.getList(Placement.MAX_GROUPS, GroupCounters::readFrom);
         });
   }
 }

@@ -213,7 +213,8 @@ public final class AdoptionState {
       return "the group is moving to another shard";
     } else if (hasData) {
       return "the group has data, and only an empty group can be restored";
-    } else if (offered.stateVersion() != own.stateVersion()) {
+    } else if (offered.stateVersion() < Limits.ROW_VERSION
+        || offered.stateVersion() > own.stateVersion()) {
       return "the backup has stateVersion=%s, expected %s"
           .formatted(offered.stateVersion(), own.stateVersion());
     } else if (!offered.application().equals(application)) {
