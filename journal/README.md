@@ -272,6 +272,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 
 ### Disks, restores and the cell log
 
+- [A follower never replaced its conflicting records](bugs/follower-never-replaces-conflicting-records.md)
 - [One unreadable sector ended a wormhole at every start](bugs/bad-sector-ends-wormhole.md)
 - [`cold-start` exited with 0, and nothing started](bugs/cold-start-succeeds-without-start.md)
 - [Three unplugged hosts made the other four drop frames to each other](bugs/dead-hosts-fill-control-socket.md)

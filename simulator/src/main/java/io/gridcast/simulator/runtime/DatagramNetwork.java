@@ -15,6 +15,10 @@ public final class DatagramNetwork {
   private final SeededRandom random;
   private final List<Machine> machines;
   private final @Nullable Binding[] bindings;
+
+  /** By source and destination. */
+  private final Burst[][] lastBursts;
+
   private double lossProbability;
   private double duplicationProbability;
   private long sentBytes;
@@ -26,6 +30,8 @@ public final class DatagramNetwork {
 
   private record Binding(SimulatedProcess process, Receiver receiver) {}
 
+  private record Burst(long sentAtNanos, long arrivalNanos) {}
+
   public DatagramNetwork(
       Scheduler scheduler,
       NetworkConditions conditions,
@@ -36,6 +42,7 @@ public final class DatagramNetwork {
     this.machines = machines;
     this.random = random;
     bindings = new Binding[machines.size()];
+    lastBursts = new Burst[machines.size()][machines.size()];
   }
 
   public NetworkConditions getConditions() {
@@ -68,7 +75,7 @@ public final class DatagramNetwork {
     if (!conditions.isReachable(source, destination) || random.nextBoolean(lossProbability)) {
       return;
     }
-    long arrivalNanos = sender.getSimulatedNanos() + conditions.drawDelayNanos(source, destination);
+    long arrivalNanos = drawArrivalNanos(source, destination, sender.getSimulatedNanos());
     Runnable delivery = () -> deliverDatagram(source.getIndex(), destinationIndex, datagram);
     scheduler.scheduleAt(arrivalNanos, delivery);
     if (random.nextBoolean(duplicationProbability)) {
@@ -76,6 +83,22 @@ public final class DatagramNetwork {
           arrivalNanos + random.nextLogUniform(Nanos.MICROSECOND, MAX_DUPLICATE_DELAY_NANOS),
           delivery);
     }
+  }
+
+  /**
+   * On an undisturbed path, the datagrams of one round arrive together and in order, so the
+   * receiver reads them all before it answers.
+   */
+  private long drawArrivalNanos(Machine source, Machine destination, long sentAtNanos) {
+    long arrivalNanos = sentAtNanos + conditions.drawDelayNanos(source, destination);
+    Burst last = lastBursts[source.getIndex()][destination.getIndex()];
+    if (last != null
+        && last.sentAtNanos == sentAtNanos
+        && !conditions.hasExtraDelay(source, destination)) {
+      return last.arrivalNanos;
+    }
+    lastBursts[source.getIndex()][destination.getIndex()] = new Burst(sentAtNanos, arrivalNanos);
+    return arrivalNanos;
   }
 
   private void deliverDatagram(int sourceIndex, int destinationIndex, byte[] datagram) {

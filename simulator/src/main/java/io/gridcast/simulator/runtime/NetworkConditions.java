@@ -28,6 +28,10 @@ public final class NetworkConditions {
     return destination.isPowered() && blockCounts[source.getIndex()][destination.getIndex()] == 0;
   }
 
+  boolean hasExtraDelay(Machine source, Machine destination) {
+    return extraDelayNanos[source.getIndex()] + extraDelayNanos[destination.getIndex()] > 0;
+  }
+
   long drawDelayNanos(Machine source, Machine destination) {
     long jitterNanos =
         baseDelayNanos

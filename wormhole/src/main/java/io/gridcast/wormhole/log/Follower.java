@@ -23,6 +23,10 @@ final class Follower {
   private long termStartIndex = Long.MAX_VALUE;
   private long admitIndex;
   private long requestedIndex;
+
+  /** The last local record that was seen to differ from the coordinator's. */
+  private @Nullable LogPosition conflict;
+
   private long snapshotIndex;
   private ByteBuffer snapshotBuffer = ByteBuffer.allocate(0);
   private @Nullable Snapshot snapshot;
@@ -55,8 +59,7 @@ final class Follower {
     termStartIndex = append.termStartIndex();
     admitIndex = Math.max(admitIndex, append.admitIndex());
     if (!store.contains(append.previousIndex(), append.previousHash())) {
-      long lastIndex = store.getLastIndex();
-      requestedIndex = 1 + (append.previousIndex() > lastIndex ? lastIndex : commitIndex);
+      requestedIndex = 1 + findResumeIndex(append.previousIndex(), commitIndex);
       return 0;
     }
     long index = append.previousIndex();
@@ -69,6 +72,19 @@ final class Follower {
     }
     isAckDue |= append.ackRequested();
     return Math.min(append.commitIndex(), matchIndex);
+  }
+
+  /**
+   * Returns the index after which records are needed, given a frame that does not fit at {@code
+   * previousIndex}. The frames behind a conflicting one show only a gap, so the conflict is kept.
+   */
+  private long findResumeIndex(long previousIndex, long commitIndex) {
+    long lastIndex = store.getLastIndex();
+    if (previousIndex > commitIndex && previousIndex <= lastIndex) {
+      conflict = store.getPosition(previousIndex);
+    }
+    boolean hasConflict = conflict != null && store.contains(conflict.index(), conflict.hash());
+    return hasConflict || previousIndex <= lastIndex ? commitIndex : lastIndex;
   }
 
   /** Returns the last local record of this term that a quorum of voters has synced, or 0. */
