@@ -1,6 +1,6 @@
 package io.gridcast.wormhole;
 
-import io.gridcast.wormhole.log.StoredPosition;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,18 +24,24 @@ public interface Storage {
    * Writes and syncs in the background, creating or extending the file as needed, then runs {@code
    * onDurable} as a separate event of the core. A write begins when all earlier ones are durable,
    * and a crash may lose any part of it.
-   *
-   * @param stored unless null, it is made durable beside the replicas' data, after {@code bytes}
-   *     and before {@code onDurable}
    */
-  void write(
-      String name, int offset, byte[] bytes, @Nullable StoredPosition stored, Runnable onDurable);
+  void write(String name, int offset, byte[] bytes, Runnable onDurable);
 
   /**
    * Replaces the file atomically in the background, where {@code content} may be computed as well.
-   * No write to that file is in progress. {@code stored} and {@code onDurable} are as in {@link
-   * #write}.
+   * No write to that file is in progress. {@code onDurable} is as in {@link #write}.
    */
-  void replace(
-      String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable);
+  void replace(String name, Supplier<byte[]> content, Runnable onDurable);
+
+  /**
+   * Like {@link #read} for the log copy, which is on another volume, so that a restore of the other
+   * files leaves it. Returns null if it is unreadable.
+   */
+  byte @Nullable [] readLogCopy();
+
+  /**
+   * Like {@link #write} for the log copy, and concurrently with those writes. A failure does not
+   * end the wormhole: {@code onFinished} gets whether {@code bytes} are durable.
+   */
+  void writeLogCopy(int offset, byte[] bytes, Consumer<Boolean> onFinished);
 }

@@ -13,6 +13,7 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The cell log's frames and files. */
@@ -30,12 +31,18 @@ public final class LogTargets {
     }
 
     @Override
-    public void write(
-        String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {}
+    public void write(String name, int offset, byte[] bytes, Runnable onDurable) {}
 
     @Override
-    public void replace(
-        String name, Supplier<byte[]> newContent, StoredPosition stored, Runnable onDurable) {}
+    public void replace(String name, Supplier<byte[]> newContent, Runnable onDurable) {}
+
+    @Override
+    public byte[] readLogCopy() {
+      return content;
+    }
+
+    @Override
+    public void writeLogCopy(int offset, byte[] bytes, Consumer<Boolean> onFinished) {}
   }
 
   public static List<FuzzTarget> listTargets() {
@@ -91,7 +98,8 @@ public final class LogTargets {
   private static void recoverSegment(byte[] content) {
     LogStore store =
         new LogStore(new SegmentStorage(content), OWNER, SEGMENT_BYTES, LogPosition.START);
-    store.files.writeItems(StoredPosition.NONE, () -> {});
+    store.repairLog(new LogCopy(new SegmentStorage(content)).lastSlot.items());
+    store.files.writeItems(() -> {});
   }
 
   /** Makes the input the items of a block, so that the fuzzer gets past the checksum. */

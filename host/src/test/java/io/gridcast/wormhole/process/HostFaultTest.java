@@ -42,9 +42,9 @@ class HostFaultTest {
 
   /** A read at offset 0 of {@code /proc/self/mem} fails with EIO. */
   @Test
-  void startsDespiteAnUnreadableWatermarkAndAuditLog() throws Exception {
+  void startsDespiteAnUnreadableLogCopyAndAuditLog() throws Exception {
     WormholeConfig config = cell.configs.get(0);
-    for (Path file : List.of(getWatermarkFile(config), config.getAuditFile())) {
+    for (Path file : List.of(LogCopyFile.getPath(config), config.getAuditFile())) {
       Files.createDirectories(file.getParent());
       Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
     }
@@ -55,10 +55,10 @@ class HostFaultTest {
   }
 
   @Test
-  void waitsWithFourUnreadableWatermarksUntilOneIsReadable() throws Exception {
+  void waitsWithFourUnreadableLogCopiesUntilOneIsReadable() throws Exception {
     for (WormholeConfig config : cell.configs.subList(0, Thresholds.QUORUM)) {
       Files.createDirectories(config.watermarkDirectory());
-      Files.createSymbolicLink(getWatermarkFile(config), Path.of("/proc/self/mem"));
+      Files.createSymbolicLink(LogCopyFile.getPath(config), Path.of("/proc/self/mem"));
     }
     startAllHosts();
     waitUntil(
@@ -68,14 +68,14 @@ class HostFaultTest {
                     && cell.getClient(0).getStatus().cell().log().reachableHosts().size() == 7));
     assertThat(hasCoordinator()).isFalse();
 
-    Path file = getWatermarkFile(cell.configs.get(0));
+    Path file = LogCopyFile.getPath(cell.configs.get(0));
     Files.delete(file);
     Files.write(file, new byte[1]);
     waitUntil(() -> !cell.processes[0].isAlive());
     cell.startHost(0, ProcessCell.getJavaCommand(WormholeMain.class));
 
     for (WormholeConfig config : cell.configs) {
-      waitUntil(() -> getWatermarkFile(config).toFile().length() > 1);
+      waitUntil(() -> LogCopyFile.getPath(config).toFile().length() > 1);
     }
     assertThat(cell.processes).allMatch(Process::isAlive);
   }
@@ -94,7 +94,7 @@ class HostFaultTest {
   }
 
   @Test
-  void recognizesRestoredLogsWithoutThePeriodicWatermark() throws Exception {
+  void recognizesRestoredLogs() throws Exception {
     startAllHosts();
     waitUntil(() -> cell.getClient(0).getStatus().cell().log().commitIndex() > 0);
     cell.close();
@@ -103,11 +103,6 @@ class HostFaultTest {
     waitUntil(() -> cell.getClient(0).getStatus().cell().log().commitIndex() > 0);
     cell.close();
     copySegments(".copy", "");
-    for (WormholeConfig config : cell.configs) {
-      byte[] content = Files.readAllBytes(getWatermarkFile(config));
-      content[0] = 0; // The version of the record that is written every 200 ms.
-      Files.write(getWatermarkFile(config), content);
-    }
     startAllHosts();
 
     waitUntil(
@@ -200,9 +195,5 @@ class HostFaultTest {
         }
       }
     }
-  }
-
-  private static Path getWatermarkFile(WormholeConfig config) {
-    return config.watermarkDirectory().resolve("watermark");
   }
 }

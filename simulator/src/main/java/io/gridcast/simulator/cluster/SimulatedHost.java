@@ -13,7 +13,6 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.LogFormatter;
-import io.gridcast.wormhole.log.StoredPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,8 +37,8 @@ public final class SimulatedHost {
   private SimulatedProcess process;
   private @Nullable SimulatedWormhole wormhole;
 
-  /** It is beside the replicas' data, so it outlasts the loss of the wormhole's directory. */
-  private StoredPosition storedPosition = StoredPosition.NONE;
+  /** It is on another volume, so it outlasts the loss of the wormhole's directory. */
+  private final SimulatedDirectory logCopyDirectory;
 
   private boolean isWormholeDiskLost;
   private int outageCount;
@@ -67,6 +66,7 @@ public final class SimulatedHost {
       replicaDirectories.add(List.of(new ReplicaDirectory(device), new ReplicaDirectory(device)));
     }
     wormholeDirectory = formatDirectory(Cell.ID, index);
+    logCopyDirectory = new SimulatedDirectory(device);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
     wormholeBackup = wormholeDirectory.copySyncedContent();
   }
@@ -114,6 +114,7 @@ public final class SimulatedHost {
     machine.powerOff();
     stopWormhole();
     wormholeDirectory.losePower(survivalProbability, environment.getRandom());
+    logCopyDirectory.losePower(survivalProbability, environment.getRandom());
     replicaDirectories.stream()
         .flatMap(List::stream)
         .forEach(
@@ -210,12 +211,8 @@ public final class SimulatedHost {
     extraFlushNanos = extraNanos;
   }
 
-  StoredPosition getStoredPosition() {
-    return storedPosition;
-  }
-
-  void setStoredPosition(StoredPosition position) {
-    storedPosition = position;
+  SimulatedDirectory getLogCopyDirectory() {
+    return logCopyDirectory;
   }
 
   long drawFlushNanos() {
@@ -294,7 +291,7 @@ public final class SimulatedHost {
   private SimulatedDirectory formatDirectory(CellId cellId, int host) {
     SimulatedDirectory directory = new SimulatedDirectory(DiskDevice.createFaultless());
     LogFormatter.initializeStorage(
-        new WormholeStorage(directory, (task, syncCount) -> task.run(), stored -> {}),
+        new WormholeStorage(directory, directory, (task, syncCount) -> task.run()),
         cellId,
         host,
         cell.findGenesis());

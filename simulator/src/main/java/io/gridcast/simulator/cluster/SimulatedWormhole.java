@@ -19,7 +19,6 @@ import io.gridcast.wormhole.core.WormholeCore;
 import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.HostLink;
 import io.gridcast.wormhole.link.LinkTransport;
-import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -71,11 +70,10 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
             link,
             new WormholeStorage(
                 directory,
+                host.getLogCopyDirectory(),
                 (task, syncCount) ->
-                    process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task),
-                host::setStoredPosition));
+                    process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task)));
     link.setCore(core);
-    core.getLog().restoreWatermark(StoredPosition.NONE, host.getStoredPosition());
     process.setPoller(nowNanos -> pollCore());
 
     process.addExitAction(

@@ -1,22 +1,23 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.wormhole.Storage;
-import io.gridcast.wormhole.log.StoredPosition;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** A wormhole's files in a simulated directory. */
+/** A wormhole's files in two simulated directories, whose writes take independent times. */
 final class WormholeStorage implements Storage {
+  private static final String LOG_COPY_NAME = "log-copy";
+
   private final SimulatedDirectory directory;
   private final ObjIntConsumer<Runnable> background;
 
-  private final Consumer<StoredPosition> storedPositionWriter;
+  private final SimulatedDirectory copyDirectory;
 
   /** The first is in progress. */
   private final Queue<Runnable> writes = new ArrayDeque<>();
@@ -24,9 +25,9 @@ final class WormholeStorage implements Storage {
   /** {@code background} runs a task as an event of the wormhole, after that many sync delays. */
   WormholeStorage(
       SimulatedDirectory directory,
-      ObjIntConsumer<Runnable> background,
-      Consumer<StoredPosition> storedPositionWriter) {
-    this.storedPositionWriter = storedPositionWriter;
+      SimulatedDirectory copyDirectory,
+      ObjIntConsumer<Runnable> background) {
+    this.copyDirectory = copyDirectory;
     this.directory = directory;
     this.background = background;
   }
@@ -39,14 +40,11 @@ final class WormholeStorage implements Storage {
     DiskFile file = directory.openFile(name);
     file.sync();
     directory.syncEntry(name);
-    byte[] content = new byte[Math.toIntExact(file.getSize())];
-    file.read(0, content, 0, content.length);
-    return content;
+    return readContent(file);
   }
 
   @Override
-  public void write(
-      String name, int offset, byte[] bytes, @Nullable StoredPosition stored, Runnable onDurable) {
+  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
     Runnable completeWrite =
         () -> {
           directory.completeBackgroundSync(name);
@@ -54,7 +52,7 @@ final class WormholeStorage implements Storage {
           if (!writes.isEmpty()) {
             writes.element().run();
           }
-          writeStoredPosition(stored, onDurable);
+          onDurable.run();
         };
     writes.add(
         () -> {
@@ -68,21 +66,51 @@ final class WormholeStorage implements Storage {
 
   /** The file is replaced some time before the core is told, so a crash can fall in between. */
   @Override
-  public void replace(
-      String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable) {
+  public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
     byte[] bytes = content.get();
     background.accept(
         () -> {
           directory.replaceFile(name, bytes);
-          background.accept(() -> writeStoredPosition(stored, onDurable), 1);
+          background.accept(onDurable, 1);
         },
         3);
   }
 
-  private void writeStoredPosition(@Nullable StoredPosition stored, Runnable onDurable) {
-    if (stored != null) {
-      storedPositionWriter.accept(stored);
+  @Override
+  public byte[] readLogCopy() {
+    if (!copyDirectory.listFiles().contains(LOG_COPY_NAME)) {
+      return new byte[0];
     }
-    onDurable.run();
+    DiskFile file = copyDirectory.openFile(LOG_COPY_NAME);
+    tryOperation(file::sync);
+    return readContent(file);
+  }
+
+  @Override
+  public void writeLogCopy(int offset, byte[] bytes, Consumer<Boolean> onFinished) {
+    boolean isWritten =
+        tryOperation(
+            () -> copyDirectory.openFile(LOG_COPY_NAME).write(offset, bytes, 0, bytes.length));
+    background.accept(
+        () ->
+            onFinished.accept(
+                isWritten
+                    && tryOperation(() -> copyDirectory.completeBackgroundSync(LOG_COPY_NAME))),
+        1);
+  }
+
+  private static byte[] readContent(DiskFile file) {
+    byte[] content = new byte[Math.toIntExact(file.getSize())];
+    file.read(0, content, 0, content.length);
+    return content;
+  }
+
+  private static boolean tryOperation(Runnable operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (DiskDevice.InjectedIoException e) {
+      return false;
+    }
   }
 }

@@ -24,10 +24,10 @@ public final class LogFormatter {
       throw new RefusedException("the data directory already holds a cell log");
     }
     if (genesis != null) {
-      storage.replace(Snapshot.FILE_NAME, snapshot::bytes, null, () -> {});
+      storage.replace(Snapshot.FILE_NAME, snapshot::bytes, () -> {});
     }
     LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, snapshot.position());
     store.writePromise(store.getTerm(), false);
-    store.files.writeItems(StoredPosition.NONE, () -> {});
+    store.files.writeItems(() -> {});
   }
 }

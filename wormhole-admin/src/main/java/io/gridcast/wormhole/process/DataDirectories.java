@@ -5,8 +5,8 @@ import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.log.LogFormatter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a wormhole's data directory before its first start. */
@@ -19,18 +19,15 @@ public final class DataDirectories {
    */
   public static void initializeDataDirectory(WormholeConfig config) throws IOException {
     initializeDataDirectory(config.dataDirectory(), config.cellId(), config.core().host(), null);
-    new WatermarkFile(config).deleteFile();
+    Files.deleteIfExists(LogCopyFile.getPath(config));
   }
 
   /** The same for a cell that starts from {@code genesis}, unless that is null. */
   public static void initializeDataDirectory(
       Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
-    BiConsumer<Runnable, Runnable> writer =
-        (task, onDone) -> {
-          task.run();
-          onDone.run();
-        };
-    try (FileStorage storage = new FileStorage(dataDirectory, writer, writer)) {
+    Path unusedLogCopy = dataDirectory.resolve("log-copy");
+    try (FileStorage storage =
+        new FileStorage(dataDirectory, unusedLogCopy, FileStorage.Writers.createSynchronous())) {
       LogFormatter.initializeStorage(storage, cellId, host, genesis);
     }
   }

@@ -111,7 +111,7 @@ final class AgreedClock {
       savedEpochMicros = epochMicros;
       savedOffsetMicros = offsetMicros;
       // A partial write would have to read the block, which may be unreadable.
-      storage.write(FILE_NAME, 0, Arrays.copyOf(encodeFile(), Storage.BLOCK_BYTES), null, () -> {});
+      storage.write(FILE_NAME, 0, Arrays.copyOf(encodeFile(), Storage.BLOCK_BYTES), () -> {});
     }
   }
 

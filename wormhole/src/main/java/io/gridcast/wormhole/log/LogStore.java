@@ -21,6 +21,10 @@ final class LogStore {
   @Nullable DiskOwner foreignOwner;
 
   private final List<Entry> records = new ArrayList<>();
+
+  /** The items since the last write, or null if they do more than extend the log in its term. */
+  private @Nullable Encoder appendedItems;
+
   private LogPosition base;
   private long term;
   private boolean diskEmpty = true;
@@ -95,6 +99,7 @@ final class LogStore {
   void writePromise(long newTerm, boolean newDiskEmpty) {
     term = newTerm;
     diskEmpty = newDiskEmpty;
+    appendedItems = null;
     Encoder item = new Encoder(32).putByte(PROMISE_ITEM).putLong(term).putBoolean(diskEmpty);
     files.appendItem(item.putLong(getLast().term()).putLong(getLastIndex()).toBytes());
   }
@@ -104,10 +109,37 @@ final class LogStore {
     LogPosition previous = getPosition(index - 1);
     LogPosition position = previous.appendRecord(record);
     if (!contains(index, position.hash())) {
+      Encoder encoder = new Encoder(1 + Long.BYTES + Digest.BYTES + record.getEncodedSize());
+      byte[] item =
+          encoder.putByte(RECORD_ITEM).putLong(index).put(previous.hash()).put(record).toBytes();
+      appendedItems =
+          appendedItems != null
+                  && extendsLastTerm(index, previous.hash(), record)
+                  && appendedItems.getSize() + item.length <= LogCopy.MAX_ITEM_BYTES
+              ? appendedItems.putFixedBytes(item)
+              : null;
       putRecord(record, position);
-      Encoder item = new Encoder(1 + Long.BYTES + Digest.BYTES + record.getEncodedSize());
-      item.putByte(RECORD_ITEM).putLong(index).put(previous.hash()).put(record);
-      files.appendItem(item.toBytes());
+      files.appendItem(item);
+    }
+  }
+
+  /** Returns the items since the last call, or null unless {@link #repairLog} could repeat them. */
+  byte @Nullable [] takeAppendedItems() {
+    byte[] items = appendedItems == null ? null : appendedItems.toBytes();
+    appendedItems = new Encoder(256);
+    return items;
+  }
+
+  /** Appends those records of the log copy's {@code items} that continue the log. */
+  void repairLog(byte[] items) {
+    for (Decoder item = new Decoder(items); item.getRemaining() > 0; ) {
+      item.getByte();
+      long index = item.getCounter();
+      Digest previousHash = Digest.readFrom(item);
+      LogRecord record = LogRecord.readFrom(item);
+      if (extendsLastTerm(index, previousHash, record)) {
+        appendRecord(index, record);
+      }
     }
   }
 
@@ -118,6 +150,13 @@ final class LogStore {
         .subList(0, contained ? (int) (position.index() - base.index()) : records.size())
         .clear();
     base = position;
+  }
+
+  private boolean extendsLastTerm(long index, Digest previousHash, LogRecord record) {
+    LogPosition last = getLast();
+    return index == last.index() + 1
+        && previousHash.equals(last.hash())
+        && record.term() == last.term();
   }
 
   private Entry getEntry(long index) {

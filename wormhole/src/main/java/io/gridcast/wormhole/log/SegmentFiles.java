@@ -90,22 +90,19 @@ final class SegmentFiles {
    * <p>The first write copies the segment to a new file. After a failed sync the page cache shows
    * blocks that no later sync stores, and writing them again in place could tear them.
    */
-  void writeItems(StoredPosition stored, Runnable onSynced) {
+  void writeItems(Runnable onSynced) {
     closeBlock();
     int startOffset = recovered == null ? size : 0;
     byte[] bytes = encodeBlocks(startOffset);
     Runnable onDurable = startOffset > 0 ? onSynced : createGenerationWriter(onSynced);
     if (recovered == null) {
-      storage.write(NAMES.get(fileIndex), startOffset, bytes, stored, onDurable);
+      storage.write(NAMES.get(fileIndex), startOffset, bytes, onDurable);
     } else {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
       String olderName = NAMES.get(1 - fileIndex); // A rotation can precede the callback.
       storage.replace(
-          NAMES.get(fileIndex),
-          () -> bytes,
-          stored,
-          () -> repairOlderSegment(olderName, onDurable));
+          NAMES.get(fileIndex), () -> bytes, () -> repairOlderSegment(olderName, onDurable));
     }
   }
 
@@ -120,7 +117,7 @@ final class SegmentFiles {
       onDurable.run();
     } else {
       Arrays.fill(older.content, older.getSize(), older.content.length, (byte) 0);
-      storage.replace(name, () -> older.content, null, onDurable);
+      storage.replace(name, () -> older.content, onDurable);
     }
   }
 
@@ -132,7 +129,7 @@ final class SegmentFiles {
   private Runnable createGenerationWriter(Runnable next) {
     byte[] bytes = StoredFormat.startEncoding(16).putLong(generation).toBytes();
     return () -> {
-      storage.replace(GENERATION_FILE_NAME, () -> StoredFormat.addChecksum(bytes), null, () -> {});
+      storage.replace(GENERATION_FILE_NAME, () -> StoredFormat.addChecksum(bytes), () -> {});
       next.run();
     };
   }

@@ -5,15 +5,12 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 
-/**
- * A record that a host has synced, or knows to be committed. It is kept beside the replicas' data,
- * and so reveals a rollback of the log.
- */
-public record StoredPosition(HistoryId historyId, long term, long index) implements Encodable {
-  public static final StoredPosition NONE = new StoredPosition(Branch.NONE.historyId(), 0, 0);
+/** A record that a host has synced, or knows to be committed. The {@link LogCopy} keeps it. */
+record StoredPosition(HistoryId historyId, long term, long index) implements Encodable {
+  static final StoredPosition NONE = new StoredPosition(Branch.NONE.historyId(), 0, 0);
 
   /** Stands for a position that cannot be read. No log has its history, so every log lacks it. */
-  public static final StoredPosition UNREADABLE = new StoredPosition(new HistoryId(-2), 0, 1);
+  static final StoredPosition UNREADABLE = new StoredPosition(new HistoryId(-2), 0, 1);
 
   StoredPosition(LogPosition position) {
     this(position.getHistoryId(), position.term(), position.index());
@@ -29,7 +26,7 @@ public record StoredPosition(HistoryId historyId, long term, long index) impleme
         : index > 0 && !last.replaces(historyId);
   }
 
-  public static StoredPosition readFrom(Decoder decoder) {
+  static StoredPosition readFrom(Decoder decoder) {
     return new StoredPosition(
         HistoryId.readFrom(decoder), decoder.getCounter(), decoder.getCounter());
   }

@@ -8,22 +8,17 @@ import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
- * Serializes all events of the core and its sockets under one lock.
- *
- * <p>Two threads share the work. The one that selects also runs the log's syncs, since a hand-off
- * costs about as much as a fast sync. The other stands by, and selects while a sync is slow.
+ * Serializes all events of the core and its sockets under one lock. One thread selects, and never
+ * waits for a disk. A writer thread runs its own completion, which saves a wake-up.
  *
  * <p>An exception leaves the lock held, so no thread uses the core again before the process exits.
  */
@@ -32,11 +27,6 @@ final class EventLoop implements Executor {
   private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A shorter sync keeps the sockets waiting, which also lets their events share a wake-up. */
-  private static final long SLOW_SYNC_NANOS = 5 * MILLISECOND_NANOS;
-
-  /** Bounds how long a sudden stall delays a heartbeat, so that it causes no election. */
-  private static final long STANDBY_NANOS = 20 * MILLISECOND_NANOS;
 
   /**
    * Beyond this rate the replicas' calls wait up to a millisecond, and share a wake-up and a frame.
@@ -50,8 +40,6 @@ final class EventLoop implements Executor {
     void onReady(SelectionKey key) throws IOException;
   }
 
-  private record Sync(Runnable blockingTask, Runnable onDone) {}
-
   private final Selector selector = Selector.open();
 
   /** Has only the channels that are served at once at any rate. */
@@ -60,19 +48,10 @@ final class EventLoop implements Executor {
   private final TokenBucket selectBudget =
       new TokenBucket(PACED_SELECTS_PER_SECOND, PACED_SELECT_BURST, BootClock.getNanos());
   private final Lock lock = new ReentrantLock();
-  private final Condition standby = lock.newCondition();
-  private final Queue<Sync> syncs = new ArrayDeque<>();
   private LongSupplier poller = () -> Long.MAX_VALUE;
   private boolean selecting;
-  private boolean syncing;
   private boolean servedPacedChannel;
-
   private long deadlineNanos = Long.MAX_VALUE;
-
-  /** When the sync in progress counts as slow: at once, if the last one was slow. */
-  private long takeoverAtNanos;
-
-  private boolean lastSyncSlow;
   private long maxSyncNanos;
   private long maxLatenessNanos;
   private long lateCount;
@@ -113,17 +92,25 @@ final class EventLoop implements Executor {
     lock.lock();
     task.run();
     runPoller();
-    if (!syncs.isEmpty() && !syncing) {
-      standby.signal();
-    }
+
     lock.unlock();
   }
 
-  /**
-   * Runs {@code blockingTask} outside the lock, after all earlier ones, and then {@code onDone}.
-   */
-  void submitSync(Runnable blockingTask, Runnable onDone) {
-    syncs.add(new Sync(blockingTask, onDone));
+  /** Returns a writer that commits wait for, so its longest write is part of the status. */
+  FileStorage.Writer startSyncWriter(String name) {
+    Executor worker = startWorker(name);
+    return (task, onDone) ->
+        worker.execute(
+            () -> {
+              long startNanos = BootClock.getNanos();
+              task.run();
+              long syncNanos = BootClock.getNanos() - startNanos;
+              execute(
+                  () -> {
+                    maxSyncNanos = Math.max(maxSyncNanos, syncNanos);
+                    onDone.run();
+                  });
+            });
   }
 
   /**
@@ -131,53 +118,16 @@ final class EventLoop implements Executor {
    *
    * @param poller called after each batch of events, and at the time that it returns
    */
-  void run(LongSupplier poller) {
+  void run(LongSupplier poller) throws IOException {
     this.poller = poller;
     runPoller();
-    createThread("loop", this::runEvents).start();
-    lock.unlock();
-    runEvents();
+    while (true) {
+      selectEvents();
+    }
   }
 
   WormholeStatus.Lateness getLateness() {
     return new WormholeStatus.Lateness(maxLatenessNanos / 1000, lateCount, maxSyncNanos / 1000);
-  }
-
-  private void runEvents() {
-    lock.lock();
-    try {
-      while (true) {
-        long nowNanos = BootClock.getNanos();
-        if (!syncs.isEmpty() && !syncing) {
-          runSync(syncs.remove());
-        } else if (selecting || (syncing && nowNanos < takeoverAtNanos)) {
-          standby.awaitNanos(
-              selecting ? STANDBY_NANOS : Math.min(STANDBY_NANOS, takeoverAtNanos - nowNanos));
-        } else {
-          selectEvents();
-        }
-      }
-    } catch (IOException | InterruptedException e) {
-      throw new IllegalStateException("the event loop failed", e);
-    }
-  }
-
-  private void runSync(Sync sync) {
-    long startNanos = BootClock.getNanos();
-    takeoverAtNanos = startNanos + (lastSyncSlow ? 0 : SLOW_SYNC_NANOS);
-    if (lastSyncSlow && !selecting) {
-      standby.signal();
-    }
-    syncing = true;
-    lock.unlock();
-    sync.blockingTask().run();
-    long syncNanos = BootClock.getNanos() - startNanos;
-    lock.lock();
-    syncing = false;
-    lastSyncSlow = syncNanos > SLOW_SYNC_NANOS;
-    maxSyncNanos = Math.max(maxSyncNanos, syncNanos);
-    sync.onDone().run();
-    runPoller();
   }
 
   private void selectEvents() throws IOException {

@@ -4,7 +4,6 @@ import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.log.CellLog;
-import io.gridcast.wormhole.log.StoredPosition;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,8 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -34,25 +32,33 @@ final class FileStorage implements Storage, AutoCloseable {
 
   final ReadErrorMonitor readErrorMonitor = new ReadErrorMonitor();
 
-  /** Makes a position durable, on the thread that has just synced the segment. */
-  volatile Consumer<StoredPosition> storedPositionWriter = stored -> {};
+  /** Runs {@code task} in the background, and then {@code onDone} as an event. */
+  interface Writer {
+    void submitWrite(Runnable task, Runnable onDone);
+  }
+
+  /** Each has a thread of its own, so that none waits for another. */
+  record Writers(Writer log, Writer logCopy, Writer snapshot) {
+    static Writers createSynchronous() {
+      Writer writer =
+          (task, onDone) -> {
+            task.run();
+            onDone.run();
+          };
+      return new Writers(writer, writer, writer);
+    }
+  }
 
   private final Path directory;
-  private final BiConsumer<Runnable, Runnable> logWriter;
-  private final BiConsumer<Runnable, Runnable> snapshotWriter;
-
+  private final LogCopyFile logCopy;
+  private final Writers writers;
   private final FileChannel lockChannel;
   private final Map<String, DataFile> files = new HashMap<>();
 
-  /** Each writer runs its first argument in the background, and then its second as an event. */
-  FileStorage(
-      Path directory,
-      BiConsumer<Runnable, Runnable> logWriter,
-      BiConsumer<Runnable, Runnable> snapshotWriter)
-      throws IOException {
+  FileStorage(Path directory, Path logCopyPath, Writers writers) throws IOException {
     this.directory = createPrivateDirectory(directory);
-    this.logWriter = logWriter;
-    this.snapshotWriter = snapshotWriter;
+    this.writers = writers;
+    logCopy = new LogCopyFile(logCopyPath);
     DataFile.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
     DataFile.syncDirectory(directory.resolveSibling("."));
     lockChannel =
@@ -94,26 +100,29 @@ final class FileStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public void write(
-      String name, int offset, byte[] bytes, @Nullable StoredPosition stored, Runnable onDurable) {
-    logWriter.accept(
-        () -> {
-          writeFile(name, offset, bytes);
-          Optional.ofNullable(stored).ifPresent(storedPositionWriter);
-        },
-        onDurable);
+  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+    writers.log().submitWrite(() -> writeFile(name, offset, bytes), onDurable);
   }
 
   @Override
-  public void replace(
-      String name, Supplier<byte[]> content, @Nullable StoredPosition stored, Runnable onDurable) {
+  public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
     readErrorMonitor.clearBlocks(); // A boot's first write to the log replaces a file.
-    snapshotWriter.accept(
-        () -> {
-          replaceFile(name, content.get());
-          Optional.ofNullable(stored).ifPresent(storedPositionWriter);
-        },
-        onDurable);
+    writers.snapshot().submitWrite(() -> replaceFile(name, content.get()), onDurable);
+  }
+
+  @Override
+  public byte @Nullable [] readLogCopy() {
+    return logCopy.readContent(readErrorMonitor);
+  }
+
+  @Override
+  public void writeLogCopy(int offset, byte[] bytes, Consumer<Boolean> onFinished) {
+    AtomicBoolean isDurable = new AtomicBoolean();
+    writers
+        .logCopy()
+        .submitWrite(
+            () -> isDurable.set(logCopy.tryWrite(offset, bytes)),
+            () -> onFinished.accept(isDurable.get()));
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.Storage;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,10 +19,10 @@ import java.util.concurrent.locks.LockSupport;
 final class ReadErrorMonitor implements Runnable {
   private static final long READ_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  record Block(Path file, int offset) {
+  record Block(Path file, int offset, int length) {
     private boolean isReadable() {
       try (FileChannel channel = FileChannel.open(file)) {
-        return channel.read(ByteBuffer.allocate(Storage.BLOCK_BYTES), offset) > 0;
+        return Channels.newInputStream(channel.position(offset)).readNBytes(length).length > 0;
       } catch (IOException e) {
         return false;
       }
@@ -32,7 +32,12 @@ final class ReadErrorMonitor implements Runnable {
   private final List<Block> blocks = new CopyOnWriteArrayList<>();
 
   void addBlock(Path file, int offset) {
-    blocks.add(new Block(file, offset));
+    addRange(file, offset, Storage.BLOCK_BYTES);
+  }
+
+  /** The range counts as readable only when all of it is, as far as the file reaches. */
+  void addRange(Path file, int offset, int length) {
+    blocks.add(new Block(file, offset, length));
   }
 
   /** Call it before the log's first write, which replaces the blocks. */

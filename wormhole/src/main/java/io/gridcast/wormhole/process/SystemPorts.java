@@ -41,6 +41,7 @@ final class SystemPorts implements WormholePorts {
   volatile Signer signer;
   private final SyncMarker syncMarker;
   private final Executor signingWorker;
+  private final FileStorage.Writer flushWriter;
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
 
@@ -60,6 +61,7 @@ final class SystemPorts implements WormholePorts {
     this.auditLog = auditLog;
     this.signer = signer;
     signingWorker = EventLoop.startWorker("signer");
+    flushWriter = loop.startSyncWriter("flush");
   }
 
   @Override
@@ -117,7 +119,7 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public void flushReplicaDevice(Runnable onFlushed) {
-    loop.submitSync(flushFile::flushDevice, onFlushed);
+    flushWriter.submitWrite(flushFile::flushDevice, onFlushed);
   }
 
   @Override

@@ -70,13 +70,16 @@ public final class Wormhole {
     storage =
         new FileStorage(
             config.dataDirectory(),
-            loop::submitSync,
-            (task, onDone) ->
-                diskWorker.execute(
-                    () -> {
-                      task.run();
-                      loop.execute(onDone);
-                    }));
+            LogCopyFile.getPath(config),
+            new FileStorage.Writers(
+                loop.startSyncWriter("segment"),
+                loop.startSyncWriter("log-copy"),
+                (task, onDone) ->
+                    diskWorker.execute(
+                        () -> {
+                          task.run();
+                          loop.execute(onDone);
+                        })));
     agentSocket = new AgentSocket(config.sockets(), loop, sockets);
     link =
         new HostLink(config.core(), config.cellId(), config.image(), ports::getNanos, agentSocket);
@@ -90,12 +93,6 @@ public final class Wormhole {
                 "directory=%s is marked for another cell's replicas, not those of cellId=%s"
                     .formatted(config.watermarkDirectory(), config.cellId()));
       }
-    }
-    if (!core.getStatus().log().halted()) {
-      WatermarkFile watermarkFile = new WatermarkFile(config);
-      watermarkFile.restorePositions(core.getLog(), storage.readErrorMonitor);
-      storage.storedPositionWriter = watermarkFile::writeStoredPosition;
-      watermarkFile.startWriting(core.getLog()::getWatermark);
     }
   }
 

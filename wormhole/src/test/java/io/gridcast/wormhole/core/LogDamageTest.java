@@ -6,7 +6,7 @@ import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.log.CellLog;
-import io.gridcast.wormhole.log.StoredPosition;
+import io.gridcast.wormhole.log.TestLogs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -116,10 +116,10 @@ class LogDamageTest {
     SimulatedCell cell = startCellWithLargeSegments();
     List<MemoryStorage> copies =
         cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
-    cell.runTraffic(0, 5);
+    cell.runTraffic(0, 10); // The log copy holds the second record alone.
     long committedIndex = cell.getShard(0).lastIndex();
     for (SimulatedHost host : cell.hosts.subList(0, restoredCount)) {
-      copies.get(host.index).storedPosition = host.storage.storedPosition;
+      copies.get(host.index).logCopy = host.storage.logCopy;
       host.storage = copies.get(host.index);
     }
     cell.restartOnly(0, 7);
@@ -139,12 +139,30 @@ class LogDamageTest {
   }
 
   @Test
-  void waitsIfTheLastWriteOfACommitIsDestroyedOnEveryHostThatHadIt() {
+  void keepsACommitWhoseOnlyWriteIsDestroyedOnEveryHostThatHadIt() {
     SimulatedCell cell = startCellWithLargeSegments();
     cell.linkFilter = (sender, receiver) -> sender < 4 && receiver < 4;
     cell.runTraffic(0, 5);
-    assertThat(cell.countBatches(0)).isOne();
+    long committedIndex = cell.getShard(0).lastIndex();
     cell.hosts.subList(0, 4).forEach(host -> fillLastWrite(host, (byte) 0));
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.restartOnly(0, 7);
+    cell.startAllHosts();
+
+    assertThat(cell.countBatches(0)).isOne();
+    assertThat(cell.getShard(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+  }
+
+  @Test
+  void waitsIfTheLastTwoWritesAreDestroyedOnEveryHostThatHadThem() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    cell.linkFilter = (sender, receiver) -> sender < 4 && receiver < 4;
+    cell.runTraffic(0, 10);
+    assertThat(cell.countBatches(0)).isEqualTo(2);
+    for (SimulatedHost host : cell.hosts.subList(0, 4)) {
+      fillLastWrite(host, (byte) 0);
+      fillLastWrite(host, (byte) 0);
+    }
     cell.linkFilter = (sender, receiver) -> true;
     cell.restartOnly(0, 7);
     cell.runFor(35_000);
@@ -189,11 +207,11 @@ class LogDamageTest {
 
   @ParameterizedTest
   @CsvSource({"3, true", "4, false"})
-  void startsOnlyWithAQuorumOfReadableWatermarks(int unreadableCount, boolean expectedToStart) {
+  void startsOnlyWithAQuorumOfReadableLogCopies(int unreadableCount, boolean expectedToStart) {
     SimulatedCell cell = startCellWithLargeSegments();
     for (SimulatedHost host : cell.hosts.subList(0, unreadableCount)) {
       host.crash();
-      host.storage.storedPosition = StoredPosition.UNREADABLE;
+      host.storage.logCopy = null;
     }
     cell.restartOnly(0, 7);
     cell.runFor(35_000);
@@ -205,8 +223,7 @@ class LogDamageTest {
     }
     cell.waitUntil(3000, cell::isComplete);
     cell.runTraffic(0, 5);
-    assertThat(cell.hosts)
-        .noneMatch(host -> host.storage.storedPosition.equals(StoredPosition.UNREADABLE));
+    assertThat(cell.hosts).noneMatch(host -> TestLogs.hasUnreadablePosition(host.storage));
   }
 
   @Test

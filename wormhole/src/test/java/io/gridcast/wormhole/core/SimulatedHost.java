@@ -16,7 +16,6 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
-import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.log.TestLogs;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -78,7 +77,7 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
   void start() {
     storage.setBackground(task -> scheduleEvent(syncNanos, task));
     core = new WormholeCore(settings, cell.cellId, this, this, storage);
-    core.getLog().restoreWatermark(StoredPosition.NONE, storage.storedPosition);
+
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});
   }

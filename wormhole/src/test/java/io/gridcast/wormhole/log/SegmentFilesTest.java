@@ -20,7 +20,7 @@ class SegmentFilesTest {
   void rotationDuringTheFirstWriteDoesNotRedirectTheRepair() {
     byte[] unreadable = new byte[Storage.BLOCK_BYTES];
     Arrays.fill(unreadable, Storage.UNREADABLE_BYTE);
-    storage.replace("segment-1", () -> unreadable, null, () -> {});
+    storage.replace("segment-1", () -> unreadable, () -> {});
     Queue<Runnable> tasks = new ArrayDeque<>();
     storage.setBackground(tasks::add);
     SegmentFiles files = new SegmentFiles(storage, OWNER, 1);
@@ -41,7 +41,7 @@ class SegmentFilesTest {
 
   private static void writeItem(SegmentFiles files, int value) {
     files.appendItem(new byte[] {(byte) value});
-    files.writeItems(StoredPosition.NONE, () -> {});
+    files.writeItems(() -> {});
   }
 
   private static void runTasks(Queue<Runnable> tasks) {

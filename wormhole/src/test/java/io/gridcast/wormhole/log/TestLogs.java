@@ -11,6 +11,10 @@ public final class TestLogs {
   public static void writeEmptyLog(Storage storage, CellId cellId, int host) {
     LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, LogPosition.START);
     store.writePromise(0, false);
-    store.files.writeItems(StoredPosition.NONE, () -> {});
+    store.files.writeItems(() -> {});
+  }
+
+  public static boolean hasUnreadablePosition(Storage storage) {
+    return new LogCopy(storage).lastSlot.stored().equals(StoredPosition.UNREADABLE);
   }
 }

@@ -30,13 +30,14 @@ class EventLoopTest {
                   pipe.source().read(ByteBuffer.allocate(1));
                   events.add("read");
                 });
-            loop.submitSync(
+            FileStorage.Writer writer = loop.startSyncWriter("segment");
+            writer.submitWrite(
                 () -> {
                   events.add("stalled");
                   disk.acquireUninterruptibly();
                 },
                 () -> events.add("first done"));
-            loop.submitSync(() -> {}, () -> events.add("second done"));
+            writer.submitWrite(() -> {}, () -> events.add("second done"));
             loop.run(() -> Long.MAX_VALUE);
           } catch (IOException e) {
             throw new UncheckedIOException(e);

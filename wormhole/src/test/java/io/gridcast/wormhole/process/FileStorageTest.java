@@ -3,8 +3,6 @@ package io.gridcast.wormhole.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.Storage;
-import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.log.StoredPosition;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.channels.SeekableByteChannel;
@@ -14,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,14 +25,14 @@ class FileStorageTest {
   /** Replaces the file "snapshot" in the directory {@code args[0]}. */
   public static void main(String[] args) throws IOException {
     try (FileStorage storage = openStorage(Path.of(args[0]))) {
-      storage.replace("snapshot", () -> new byte[CONTENT_BYTES], null, () -> {});
+      storage.replace("snapshot", () -> new byte[CONTENT_BYTES], () -> {});
     }
   }
 
   @Test
   void recognizesACopyThatPreservesTheModificationTime() throws Exception {
     try (FileStorage storage = openStorage(directory)) {
-      storage.write("original", 0, new byte[1], null, () -> {});
+      storage.write("original", 0, new byte[1], () -> {});
       Thread.sleep(50); // File times advance by the kernel's tick.
       Process copier =
           new ProcessBuilder("cp", "-a", "original", "copy").directory(directory.toFile()).start();
@@ -43,7 +40,7 @@ class FileStorageTest {
 
       assertThat(storage.isCopy("original")).isFalse();
       assertThat(storage.isCopy("copy")).isTrue();
-      storage.write("copy", 0, new byte[1], null, () -> {});
+      storage.write("copy", 0, new byte[1], () -> {});
       assertThat(storage.isCopy("copy")).isFalse();
     }
   }
@@ -95,26 +92,26 @@ class FileStorageTest {
       assertThat(storage.readErrorMonitor.findReadableBlock()).isEmpty();
 
       Files.write(file, new byte[1]);
-      storage.write("clock", 0, new byte[1], null, () -> {});
+      storage.write("clock", 0, new byte[1], () -> {});
       assertThat(storage.readErrorMonitor.findReadableBlock()).isPresent();
 
-      storage.replace("segment-0", () -> new byte[1], StoredPosition.NONE, () -> {});
+      storage.replace("segment-0", () -> new byte[1], () -> {});
       assertThat(storage.readErrorMonitor.findReadableBlock()).isEmpty();
     }
   }
 
   @Test
-  void recordsStoredPositionAfterTheSegmentAndBeforeTheCallback() throws IOException {
-    List<String> events = new ArrayList<>();
+  void reportsWhetherTheLogCopyIsDurable() throws IOException {
+    List<Boolean> outcomes = new ArrayList<>();
     try (FileStorage storage = openStorage(directory)) {
-      storage.storedPositionWriter =
-          stored -> events.add(stored.index() + " after bytes=" + storage.read("segment-0").length);
-      HistoryId history = new HistoryId(1);
-      Runnable onDurable = () -> events.add("durable");
-      storage.replace("segment-0", () -> new byte[3], new StoredPosition(history, 1, 1), onDurable);
-      storage.write("segment-0", 3, new byte[4], new StoredPosition(history, 1, 2), onDurable);
+      assertThat(storage.readLogCopy()).isEmpty();
+      storage.writeLogCopy(1, new byte[] {7}, outcomes::add);
+      Files.createDirectory(directory.resolve("replicas"));
+      storage.writeLogCopy(1, new byte[] {7}, outcomes::add);
+
+      assertThat(outcomes).containsExactly(false, true);
+      assertThat(storage.readLogCopy()).containsExactly(0, 7);
     }
-    assertThat(events).containsExactly("1 after bytes=3", "durable", "2 after bytes=7", "durable");
   }
 
   private static SeekableByteChannel failSecondBlock(SeekableByteChannel channel) {
@@ -132,11 +129,7 @@ class FileStorageTest {
   }
 
   private static FileStorage openStorage(Path directory) throws IOException {
-    BiConsumer<Runnable, Runnable> writer =
-        (task, onDone) -> {
-          task.run();
-          onDone.run();
-        };
-    return new FileStorage(directory, writer, writer);
+    return new FileStorage(
+        directory, directory.resolve("replicas/log-copy"), FileStorage.Writers.createSynchronous());
   }
 }
