@@ -8,8 +8,11 @@ import io.gridcast.wormhole.api.WormholeNotice;
  * The clocks, the control channel and the replicas' sockets. No method may call back into the core.
  */
 public interface WormholePorts {
-  /** The longest frame passed to {@link #sendControl}; with its headers it fits an MTU of 1500. */
-  int MAX_FRAME_BYTES = 1380;
+  /**
+   * The longest frame passed to {@link #sendControl}. With its headers and 3 tags it fits 1,280
+   * bytes, the least MTU of IPv6, so it needs neither fragments nor path MTU discovery.
+   */
+  int MAX_FRAME_BYTES = 1140;
 
   /** Returns the monotonic clock, which is the same for all processes until the machine reboots. */
   long getNanos();

@@ -28,7 +28,7 @@ record LogPosition(
       new LogPosition(0, 0, 0, 0, Digest.ZERO, 0, List.of(Branch.NONE));
 
   /** As many as fit a probe. */
-  private static final int MAX_BRANCHES = 32;
+  private static final int MAX_BRANCHES = 28;
 
   /** Returns the position of {@code record}, which follows this one. */
   LogPosition appendRecord(LogRecord record) {

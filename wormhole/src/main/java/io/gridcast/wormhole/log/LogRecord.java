@@ -25,7 +25,7 @@ public record LogRecord(
     byte[] payload)
     implements Encodable {
   /** The longest payload; a record with it still fits one control frame. */
-  public static final int MAX_PAYLOAD_BYTES = 1180;
+  public static final int MAX_PAYLOAD_BYTES = 932;
 
   private static final int HEADER_BYTES = 3 * Long.BYTES + 2 + 2 * Integer.BYTES;
 

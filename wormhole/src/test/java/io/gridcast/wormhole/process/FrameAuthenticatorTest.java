@@ -3,7 +3,9 @@ package io.gridcast.wormhole.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.WormholePorts;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,5 +96,14 @@ class FrameAuthenticatorTest {
     assertThat(to.openDatagram(from.sealFrame(1, FRAME)).fresh()).isFalse();
     assertThat(from.openDatagram(to.sealFrame(0, new byte[0])).fresh()).isTrue();
     assertThat(to.openDatagram(from.sealFrame(1, FRAME)).fresh()).isTrue();
+  }
+
+  @Test
+  void longestDatagramFitsTheLeastMtuOfIpv6() {
+    FrameAuthenticator sender = new FrameAuthenticator(0, Collections.nCopies(3, new byte[32]));
+    int ipv6AndUdpHeaderBytes = 48;
+
+    assertThat(sender.sealFrame(1, new byte[WormholePorts.MAX_FRAME_BYTES]).length)
+        .isLessThanOrEqualTo(1280 - ipv6AndUdpHeaderBytes);
   }
 }
