@@ -118,6 +118,14 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
+  /** A voter has synced the log of its term through {@code syncedIndex}. See {@link AckSources}. */
+  record PeerAck(long syncedIndex) implements ControlMessage {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(6).putLong(syncedIndex);
+    }
+  }
+
   record SnapshotChunk(long index, int totalBytes, int offset, byte[] bytes)
       implements ControlMessage {
     @Override
@@ -150,13 +158,22 @@ sealed interface ControlMessage extends Encodable {
    *
    * @param echoNanos the last {@code sentAtNanos} from the receiver plus the time since it arrived,
    *     or 0
+   * @param coordinatorRoundTripNanos the sender's, or {@link AckSources#UNKNOWN_NANOS}
+   * @param requestsAcks whether the receiver should send a {@link PeerAck} after each sync
    */
-  record Ping(long sentAtNanos, long echoNanos, long quorumDelayNanos, int linkCount)
+  record Ping(
+      long sentAtNanos,
+      long echoNanos,
+      long quorumDelayNanos,
+      int linkCount,
+      long coordinatorRoundTripNanos,
+      boolean requestsAcks)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(8).putLong(sentAtNanos).putLong(echoNanos);
       encoder.putLong(quorumDelayNanos).putByte(linkCount);
+      encoder.putLong(coordinatorRoundTripNanos).putBoolean(requestsAcks);
     }
   }
 
@@ -207,10 +224,17 @@ sealed interface ControlMessage extends Encodable {
               decoder.getInt(),
               decoder.getInt(),
               decoder.getBytes(MAX_BODY_BYTES));
+      case 6 -> new PeerAck(decoder.getCounter());
       case 7 ->
           new Reports(decoder.getCounter(), decoder.getCounter(), decoder.getBytes(MAX_BODY_BYTES));
       case 8 ->
-          new Ping(decoder.getLong(), decoder.getLong(), decoder.getCounter(), decoder.getByte());
+          new Ping(
+              decoder.getLong(),
+              decoder.getLong(),
+              decoder.getCounter(),
+              decoder.getByte(),
+              decoder.getCounter(),
+              decoder.getBoolean());
       case 10 ->
           new Suspicion(decoder.getCounter(), decoder.getBoolean(), LogPosition.readFrom(decoder));
       case 11 -> new ReportsLost(decoder.getCounter(), decoder.getCounter());

@@ -71,7 +71,7 @@ final class Follower {
       requestedIndex = 0;
     }
     isAckDue |= append.ackRequested();
-    return Math.min(append.commitIndex(), matchIndex);
+    return Math.max(Math.min(append.commitIndex(), matchIndex), getQuorumIndex());
   }
 
   /**
@@ -87,9 +87,14 @@ final class Follower {
     return hasConflict || previousIndex <= lastIndex ? commitIndex : lastIndex;
   }
 
-  /** Returns the last local record of this term that a quorum of voters has synced, or 0. */
+  /** Returns {@link #getQuorumIndex}. */
   long addPeerAck(int host, long index) {
     peerAckIndexes[host] = Math.max(peerAckIndexes[host], index);
+    return getQuorumIndex();
+  }
+
+  /** Returns the last local record of this term that a quorum of voters has synced, or 0. */
+  private long getQuorumIndex() {
     long quorumIndex = Math.min(Coordinator.selectQuorumValue(peerAckIndexes.clone()), matchIndex);
     return quorumIndex >= termStartIndex ? quorumIndex : 0;
   }

@@ -55,6 +55,10 @@ final class LinkMonitor {
     long lossNanos = Math.min(peer.lossCount * timeoutNanos / LOSS_COST_DIVISOR, timeoutNanos / 2);
     long delayNanos = Math.max(0, Math.min(nowNanos - ping.echoNanos(), 2 * timeoutNanos));
     peer.roundTripNanos = delayNanos + lossNanos;
+    if (ping.echoNanos() != 0) { // It may grow by a quarter with each ping.
+      long maxNanos = peer.baseRoundTripNanos == 0 ? delayNanos : peer.baseRoundTripNanos * 5 / 4;
+      peer.baseRoundTripNanos = Math.min(delayNanos, maxNanos);
+    }
     peer.ping = ping;
     peer.pingedAtNanos = nowNanos;
     peer.lossCount = 0;
@@ -77,11 +81,22 @@ final class LinkMonitor {
     return ping != null && ping.echoNanos() != 0 ? ping : null;
   }
 
-  Ping createPing(int host, long nowNanos) {
+  boolean requestsAcks(int host, long nowNanos) {
+    Ping ping = findLastPing(host, nowNanos);
+    return ping != null && ping.requestsAcks();
+  }
+
+  Ping createPing(int host, AckSources sources, long nowNanos) {
     Ping ping = findLastPing(host, nowNanos);
     long echoNanos =
         ping == null ? 0 : ping.sentAtNanos() + nowNanos - peers.get(host).pingedAtNanos;
-    return new Ping(nowNanos, echoNanos, quorumDelayNanos, linkCount);
+    return new Ping(
+        nowNanos,
+        echoNanos,
+        quorumDelayNanos,
+        linkCount,
+        sources.coordinatorRoundTripNanos(),
+        sources.contains(host));
   }
 
   /** Updates the measurements before a round of pings. */

@@ -24,6 +24,9 @@ final class Peers {
 
     long roundTripNanos;
 
+    /** The least of the recent round trips, which leaves out pauses, or 0 before the first. */
+    long baseRoundTripNanos;
+
     /** The requests to repeat lost records or reports since the last ping. */
     int lossCount;
 

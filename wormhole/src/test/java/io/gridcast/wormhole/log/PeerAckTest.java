@@ -9,6 +9,8 @@ import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.core.MemoryStorage;
 import io.gridcast.wormhole.log.ControlMessage.Append;
+import io.gridcast.wormhole.log.ControlMessage.PeerAck;
+import io.gridcast.wormhole.log.ControlMessage.Ping;
 import io.gridcast.wormhole.log.ControlMessage.Suspicion;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -66,10 +68,51 @@ class PeerAckTest {
     assertThat(log.getStatus().commitIndex()).isEqualTo(expectedCommitIndex);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 0, 1", "1, 0, 0", "3, 0, 0", "2, 9, 0"})
+  void commitsByItsOwnSyncAndThreeAcksOfItsTermAndBranch(
+      long term, long branchId, long expectedCommitIndex) {
+    receiveRecord(LogPosition.START, 2, 1, 1);
+    for (int host = 1; host <= 3; host++) {
+      assertThat(log.getStatus().commitIndex()).isZero();
+      log.onFrame(
+          host, new ControlFrame(BOOT_ID, BOOT_ID, term, branchId, new PeerAck(1)).encode());
+    }
+    assertThat(log.getStatus().commitIndex()).isEqualTo(expectedCommitIndex);
+    assertThat(log.getStatus().term()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void countsAndSendsNoOwnAckBeforeItsAdmissionAndSync(long admitIndex, boolean isSynced) {
+    receiveMessage(1, 0, new Ping(1, 0, 0, 0, 0, true));
+    if (!isSynced) {
+      storage.setBackground(sync -> {});
+    }
+    receiveRecord(LogPosition.START, 1, 1, admitIndex);
+    for (int host = 1; host <= 3; host++) {
+      receiveMessage(host, 1, new PeerAck(1));
+    }
+    assertThat(log.getStatus().commitIndex()).isZero();
+    assertThat(listSentMessages()).noneMatch(PeerAck.class::isInstance);
+  }
+
+  @Test
+  void sendsAcksOnlyWhileAHostRequestsThem() {
+    receiveMessage(1, 0, new Ping(1, 0, 0, 0, 0, true));
+    LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
+    receiveMessage(1, 1, new Ping(2, 0, 0, 0, 0, false));
+    receiveRecord(first, 1, 1, 1);
+
+    assertThat(listSentMessages())
+        .filteredOn(PeerAck.class::isInstance)
+        .containsExactly(new PeerAck(1));
+  }
+
   @Test
   void countsTwoBootsOfOneHostOnce() {
     receiveRecord(LogPosition.START, 1, 1, 1);
-    for (int host = 1; host <= 3; host++) {
+    for (int host = 1; host <= 2; host++) { // Its own sync is the third.
       receiveMessage(host, 1, createAck(1));
       log.onFrame(host, new ControlFrame(BOOT_ID + 2, BOOT_ID, 1, 0, createAck(1)).encode());
     }
@@ -176,10 +219,15 @@ class PeerAckTest {
   private List<Long> collectAcksAfterSilence() {
     nowNanos += Duration.ofMillis(30).toNanos();
     log.poll();
-    return sentFrames.stream()
-        .map(frame -> Decoder.decode(frame, ControlFrame::readFrom).message())
+    return listSentMessages().stream()
         .map(message -> message instanceof Suspicion suspicion ? suspicion.syncedIndex() : 0L)
         .filter(index -> index > 0)
+        .toList();
+  }
+
+  private List<ControlMessage> listSentMessages() {
+    return sentFrames.stream()
+        .map(frame -> Decoder.decode(frame, ControlFrame::readFrom).message())
         .toList();
   }
 
