@@ -11,7 +11,6 @@ import io.gridcast.replica.process.HostFiles;
 import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.worker.WorkerPool;
-import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the configuration of a host's wormhole and replicas from its bundle. */
@@ -142,22 +140,7 @@ final class HostConfigurator {
     command.addAll(
         JavaCommands.createReplicaCommand(
             options, List.of("@" + replicaConfigs.resolve(SIZING_FILE_NAME)), replicaConfigs));
-    command.addAll(listSharedFlushOptions(bundle, options));
     return command;
-  }
-
-  private static List<String> listSharedFlushOptions(HostBundle bundle, LaunchOptions options)
-      throws IOException {
-    Path directory = FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
-    Optional<String> failure =
-        bundle.inventory().recovery().replicaWrapper().isEmpty()
-            ? SharedFlushProbe.findFailure(directory)
-            : Optional.of("replica_wrapper may put a cache between a replica and the device");
-    if (failure.isPresent()) {
-      options.log().accept("each replica syncs for itself, which costs more CPU: " + failure.get());
-      return List.of();
-    }
-    return List.of("--flushed-device", Long.toString(FileSystemDisk.getDeviceNumber(directory)));
   }
 
   /** Returns the mean number of substations in a shard of the host's largest size. */

@@ -164,8 +164,6 @@ public final class ReplicaCore implements ReplicaHandler {
       context.getAgreedTime().addSample(entry.timestampMicros(), nowNanos);
       handleEntry(
           Objects.requireNonNull(delivery, "an entry came before the welcome"), entry, nowNanos);
-    } else if (notice instanceof WormholeNotice.Flushed flushed) {
-      ports.batchLog().onFlushed(flushed.writeNumber());
     } else if (notice instanceof WormholeCall.FirstPlacement first) {
       placements.getFirstPlacementVoter().handleDecision(first);
     } else if (notice instanceof WormholeNotice.BranchBegun branch) {

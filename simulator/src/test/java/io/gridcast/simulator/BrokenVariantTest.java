@@ -51,27 +51,7 @@ class BrokenVariantTest {
   @Test
   void randomSeedsCatchVoteWithoutSync() throws IOException {
     assertSeedsCatch(
-        "DURABILITY",
-        "io.gridcast.replica.ordering.Voter",
-        "ports.batchLog().writeBeforeVotes();",
-        "null;");
-  }
-
-  @Test
-  void scenarioCatchesVoteReleasedByAFlushThatStartedEarlier() throws IOException {
-    BrokenVariant variant =
-        new BrokenVariant(
-            outputDirectory,
-            "io.gridcast.wormhole.core.SharedFlush",
-            "return startedNumber + 1;",
-            "return finishedNumber + 1;");
-
-    assertThatThrownBy(
-            () ->
-                variant.runTest(
-                    PowerFailureScenarioTest.class,
-                    "acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSharedFlushes"))
-        .hasMessageStartingWith("QUORUM");
+        "DURABILITY", "io.gridcast.replica.ordering.Voter", "ports.batchLog().sync();", "");
   }
 
   @ParameterizedTest
@@ -79,20 +59,16 @@ class BrokenVariantTest {
       delimiter = ';',
       value = {
         "SegmentWriter; oldest.writeNumber <= durableWriteNumber; true",
-        "Segment; end > allocatedBytes; false",
-        "Segment; return needsFileSync; return false",
         "SegmentedBatchLog; isDirectorySynced &= !spareSegments.isEmpty(); isDirectorySynced &= true"
       })
-  void powerFailuresCatchUnsafeUseOfTheSharedFlush(
+  void powerFailuresCatchUnsafeWritesOfTheBatchLog(
       String className, String original, String replacement) throws IOException {
     BrokenVariant variant =
         new BrokenVariant(
             outputDirectory, "io.gridcast.replica.batchlog." + className, original, replacement);
 
     assertThatThrownBy(
-            () ->
-                variant.runTest(
-                    DiskFaultTest.class, "powerFailureLosesNoBatchOfAFinishedSharedFlush"))
+            () -> variant.runTest(DiskFaultTest.class, "powerFailureDuringASyncLosesNoSyncedBatch"))
         .hasMessageContaining("durable batches");
   }
 

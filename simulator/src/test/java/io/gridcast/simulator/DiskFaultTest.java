@@ -8,6 +8,7 @@ import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Machine;
+import io.gridcast.simulator.runtime.ProcessAbort;
 import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
@@ -19,13 +20,10 @@ import io.gridcast.storage.blockfile.BlockFileWriter;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.BulkLoader;
 import io.gridcast.storage.lsm.OfflineCheckpoint;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -60,73 +58,66 @@ class DiskFaultTest {
       log.sync();
       for (int count = 0; count < 3; count++) {
         appendBatch(log);
-        log.writeBeforeVotes();
       }
+      interruptSync(log);
       disk.losePower(1, random);
     }
   }
 
-  /** Flushes finish late, and power fails between any two steps, over reused segments. */
+  /** Power fails between a write and its sync, over reused segments. */
   @Test
-  void powerFailureLosesNoBatchOfAFinishedSharedFlush() {
+  void powerFailureDuringASyncLosesNoSyncedBatch() {
     Set<Digest> durableDigests = new HashSet<>();
-    int flushCount = 0;
+    int syncCount = 0;
     for (int round = 0; round < 300; round++) {
       BatchLog log = openLog();
       assertThat(durableDigests).as("durable batches").allMatch(log::contains);
       Set<Digest> neededDigests = new HashSet<>(durableDigests);
-      Queue<Runnable> flushes = new ArrayDeque<>();
       for (int step = random.nextInt(60); step > 0; step--) {
         if (random.nextBoolean(0.005)) {
           neededDigests.removeAll(durableDigests);
           durableDigests.clear();
           log.truncate(neededDigests::contains, Integer.MAX_VALUE);
-        } else if (!flushes.isEmpty() && random.nextBoolean(0.45)) {
-          flushes.remove().run();
-          flushCount++;
+        } else if (random.nextBoolean(0.45)) {
+          log.sync();
+          durableDigests.addAll(neededDigests);
+          syncCount++;
         } else {
           byte[] batch = random.nextBytes(16 + (int) random.nextLogUniform(1, 8000));
-          Digest digest = Digest.compute(batch);
-          neededDigests.add(digest);
-          log.append(digest, batch);
-          startVote(log, () -> durableDigests.add(digest), flushes);
+          neededDigests.add(Digest.compute(batch));
+          log.append(Digest.compute(batch), batch);
         }
       }
+      interruptSync(log);
       disk.losePower(0.5, random);
     }
-    assertThat(flushCount).isGreaterThan(1000);
+    assertThat(syncCount).isGreaterThan(1000);
   }
 
   @Test
-  void answeredFlushRequestsLetSmallBatchesShareBlocks() {
+  void syncedSmallBatchesShareBlocks() {
     BatchLog log = openLog();
-    Queue<Runnable> flushes = new ArrayDeque<>();
     for (int count = 0; count < 800; count++) {
       byte[] batch = random.nextBytes(400);
       log.append(Digest.compute(batch), batch);
-      startVote(log, () -> {}, flushes);
-      while (flushes.size() > 2) {
-        flushes.remove().run();
-      }
+      log.sync();
     }
 
     assertThat(disk.getTotalBytes()).isLessThan(800L * DiskFile.BLOCK_BYTES / 4);
   }
 
-  /** Runs {@code onCounted} when a wormhole may count a vote: now, or at the end of a flush. */
-  private void startVote(BatchLog log, Runnable onCounted, Queue<Runnable> flushes) {
-    WormholeCall.FlushRequest request = log.writeBeforeVotes();
-    if (request == null) {
-      onCounted.run();
-      return;
-    }
-    Runnable finishFlush = device.startFlush();
-    flushes.add(
+  /** Writes the appended batches, and leaves them unsynced. */
+  private void interruptSync(BatchLog log) {
+    device.armSyncFault(
         () -> {
-          finishFlush.run();
-          log.onFlushed(request.writeNumber());
-          onCounted.run();
+          throw new ProcessAbort();
         });
+    try {
+      log.sync();
+    } catch (ProcessAbort expected) {
+      // The power fails next.
+    }
+    device.armSyncFault(null);
   }
 
   @Test

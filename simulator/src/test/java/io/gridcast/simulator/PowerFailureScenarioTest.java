@@ -25,9 +25,12 @@ class PowerFailureScenarioTest {
   }
 
   @Test
-  void acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSharedFlushes() {
+  void acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSlowSyncs() {
     Scenario scenario = new Scenario(CellSettings.DEFAULT.withShardCount(2));
-    scenario.cell.getHosts().forEach(host -> host.delayFlushes(20 * Nanos.MILLISECOND));
+    scenario
+        .cell
+        .getHosts()
+        .forEach(host -> host.getDevice().changeExtraSyncDelay(20 * Nanos.MILLISECOND));
 
     for (int round = 0; round < 4; round++) {
       scenario.runTraffic(200, (300 + 5L * round) * Nanos.MILLISECOND);
@@ -36,22 +39,19 @@ class PowerFailureScenarioTest {
       scenario.waitForConvergence();
     }
 
-    assertThat(scenario.getCoverage("SHARED_FLUSH")).isGreaterThan(100);
     assertThat(scenario.getCoverage("HISTORY_CHANGE")).isZero();
   }
 
   @Test
-  void failedSharedFlushReleasesNoVote() {
+  void failedSyncReleasesNoVote() {
     Scenario scenario = new Scenario();
     scenario.sendMessages(5);
-    scenario.cell.getHosts().forEach(host -> host.getDevice().setFlushFailing(true));
+    scenario.cell.getHosts().forEach(host -> host.getDevice().changeSyncFaultCount(1));
 
+    int entryCount = scenario.shard.getLog().getEntries().size();
     scenario.runTraffic(200, 200 * Nanos.MILLISECOND);
-
-    assertThat(scenario.cell.getHosts())
-        .filteredOn(host -> host.getWormhole().isEmpty())
-        .hasSizeGreaterThan(3);
-    scenario.cell.getHosts().forEach(host -> host.getDevice().setFlushFailing(false));
+    assertThat(scenario.shard.getLog().getEntries()).hasSize(entryCount);
+    scenario.cell.getHosts().forEach(host -> host.getDevice().changeSyncFaultCount(-1));
     cutPower(scenario, Faults.ALL_HOSTS).forEach(Fault::end);
     scenario.sendMessages(10);
     scenario.waitForConvergence();

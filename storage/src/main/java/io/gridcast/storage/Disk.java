@@ -27,9 +27,4 @@ public interface Disk {
 
   /** Blocks until all creations, renamings and deletions are durable. */
   void syncDirectory();
-
-  /** Returns whether the wormhole's flush makes a direct overwrite of synced blocks durable. */
-  default boolean hasSharedFlush() {
-    return false;
-  }
 }

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * symbolic links are never followed and special files are never opened.
  */
 public final class FileSystemDisk implements Disk {
-  /** No file system has this device number. */
-  public static final long NO_DEVICE = 0;
 
   /** The sandbox mounts a new directory in place of a deleted one well within this time. */
   private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -43,12 +41,9 @@ public final class FileSystemDisk implements Disk {
   /** Null for a read-only disk. */
   private final @Nullable DataFileWatcher watcher;
 
-  private final boolean hasSharedFlush;
   private final SpaceReclaimer reclaimer = new SpaceReclaimer();
 
-  private FileSystemDisk(
-      Path directory, @Nullable DataFileWatcher watcher, boolean hasSharedFlush) {
-    this.hasSharedFlush = hasSharedFlush;
+  private FileSystemDisk(Path directory, @Nullable DataFileWatcher watcher) {
     this.directory = directory;
     this.watcher = watcher;
   }
@@ -60,16 +55,10 @@ public final class FileSystemDisk implements Disk {
 
   /** Like {@link #openWritable(Path)}, and adds each open file to {@code watcher}. */
   public static Disk openWritable(Path directory, DataFileWatcher watcher) {
-    return openWritable(directory, watcher, NO_DEVICE);
-  }
-
-  /** The same on a host whose wormhole flushes the device with number {@code flushedDevice}. */
-  public static Disk openWritable(Path directory, DataFileWatcher watcher, long flushedDevice) {
     Path absolutePath = directory.toAbsolutePath();
     try {
       Files.createDirectories(absolutePath);
-      return new FileSystemDisk(
-          absolutePath, watcher, getDeviceNumber(absolutePath) == flushedDevice);
+      return new FileSystemDisk(absolutePath, watcher);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create directory=" + directory, e);
     }
@@ -77,16 +66,7 @@ public final class FileSystemDisk implements Disk {
 
   /** Opens {@code directory} for reading. If it does not exist, it has no files. */
   public static Disk openReadOnly(Path directory) {
-    return new FileSystemDisk(directory, null, false);
-  }
-
-  public static long getDeviceNumber(Path path) throws IOException {
-    return (Long) Files.getAttribute(path, "unix:dev");
-  }
-
-  @Override
-  public boolean hasSharedFlush() {
-    return hasSharedFlush;
+    return new FileSystemDisk(directory, null);
   }
 
   @Override

@@ -47,12 +47,6 @@ public interface WormholePorts {
    */
   void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned);
 
-  /**
-   * Flushes the volatile cache of the replicas' device in the background, and then runs {@code
-   * onFlushed} as an event of the core. A failure ends the wormhole.
-   */
-  void flushReplicaDevice(Runnable onFlushed);
-
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);
 

@@ -1,7 +1,6 @@
 package io.gridcast.replica.batchlog;
 
 import io.gridcast.base.Digest;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,13 +32,6 @@ public interface BatchLog {
   /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
   void append(Digest digest, byte[] batch);
 
-  /**
-   * Writes all stored batches. Where the host's shared flush covers those writes, it returns the
-   * request that must precede any later vote. Otherwise it syncs. Returns null if no request is
-   * needed.
-   */
-  WormholeCall.@Nullable FlushRequest writeBeforeVotes();
-
   /** Returns whether the caller waits for writes and syncs. */
   default boolean blocksCaller() {
     return true;
@@ -52,9 +44,6 @@ public interface BatchLog {
   default boolean isWriting() {
     return false;
   }
-
-  /** Takes the wormhole's answer to a flush request. */
-  void onFlushed(long writeNumber);
 
   /**
    * Makes all stored batches durable before any later call reaches the wormhole. It costs nothing

@@ -57,11 +57,6 @@ final class QueuedDisk implements Disk {
     queue.addTask(0, disk::syncDirectory);
   }
 
-  @Override
-  public boolean hasSharedFlush() {
-    return disk.hasSharedFlush();
-  }
-
   private final class QueuedFile implements DiskFile {
     private final DiskFile file;
     private long lastTaskNumber;
@@ -94,7 +89,7 @@ final class QueuedDisk implements Disk {
       lastTaskNumber = queue.addTask(length, () -> file.write(position, copy, 0, length));
     }
 
-    /** Returns true: a write that turns out to be buffered is synced before the next task. */
+    /** Returns true, although the write may turn out to be buffered. A sync covers both. */
     @Override
     public boolean writeDirect(long position, List<ByteBuffer> pieces) {
       int byteCount = 0;
@@ -104,13 +99,7 @@ final class QueuedDisk implements Disk {
       ByteBuffer copy = ByteBuffer.allocate(byteCount);
       pieces.forEach(copy::put);
       lastTaskNumber =
-          queue.addTask(
-              byteCount,
-              () -> {
-                if (!file.writeDirect(position, List.of(copy.flip()))) {
-                  file.sync();
-                }
-              });
+          queue.addTask(byteCount, () -> file.writeDirect(position, List.of(copy.flip())));
       return true;
     }
 

@@ -82,8 +82,6 @@ final class Segment {
   /** Blocks that another process left may be holes, as after a sparse copy or a power failure. */
   private boolean mayHaveHoles;
 
-  private boolean needsFileSync = true;
-
   Segment(Disk disk, String name) {
     this.name = name;
     this.file = disk.openFile(name);
@@ -147,21 +145,8 @@ final class Segment {
 
   void writeBlocks(long position, ByteBuffer blocks) {
     long end = position + blocks.remaining();
-    needsFileSync |= !file.writeDirect(position, List.of(blocks)) || end > allocatedBytes;
+    file.writeDirect(position, List.of(blocks));
     allocatedBytes = Math.max(allocatedBytes, end);
-  }
-
-  /**
-   * Returns false if a flush of the device makes every write durable: since the last sync, each has
-   * bypassed the page cache and has allocated no block.
-   */
-  boolean needsFileSync() {
-    return needsFileSync;
-  }
-
-  void syncFile() {
-    file.sync();
-    needsFileSync = false;
   }
 
   /** Writes zeros ahead, so that the next writes change no metadata of the file system. */
@@ -174,7 +159,6 @@ final class Segment {
         blocks.add(ByteBuffer.wrap(ZERO_BLOCK));
       }
       file.writeDirect(writePosition, blocks);
-      needsFileSync = true; // The allocation is not durable yet.
     }
   }
 

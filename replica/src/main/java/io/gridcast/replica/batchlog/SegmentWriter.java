@@ -44,13 +44,9 @@ final class SegmentWriter {
     dropWrittenRecords();
   }
 
-  /** Returns the number of the last write. The first has number 1. */
-  long getWriteNumber() {
-    return writeNumber;
-  }
-
-  void markDurableThrough(long number) {
-    durableWriteNumber = Math.max(durableWriteNumber, number);
+  /** Notes that all writes so far are durable. */
+  void markSynced() {
+    durableWriteNumber = writeNumber;
   }
 
   /** Adds the batch in memory, for the next {@link #writeRecords}. */

@@ -4,7 +4,6 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.wormhole.api.DataFile;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,9 +52,6 @@ public final class SegmentedBatchLog implements BatchLog {
   private final int maxCachedBytes;
   private int cachedBytes;
   private final SegmentWriter writer;
-
-  /** The last write that a sync or a flush request covers. */
-  private long coveredWriteNumber;
 
   private boolean isDirectorySynced;
 
@@ -182,18 +178,6 @@ public final class SegmentedBatchLog implements BatchLog {
   }
 
   @Override
-  public WormholeCall.@Nullable FlushRequest writeBeforeVotes() {
-    writeBatches();
-    if (needsOwnSync()) {
-      sync();
-    } else if (coveredWriteNumber < writer.getWriteNumber()) {
-      coveredWriteNumber = writer.getWriteNumber();
-      return new WormholeCall.FlushRequest(coveredWriteNumber);
-    }
-    return null;
-  }
-
-  @Override
   public boolean isWriting() {
     return queue != null && queue.isBusy();
   }
@@ -204,23 +188,17 @@ public final class SegmentedBatchLog implements BatchLog {
   }
 
   @Override
-  public void onFlushed(long writeNumber) {
-    writer.markDurableThrough(writeNumber);
-  }
-
-  @Override
   public void sync() {
     writeBatches();
     for (Segment segment : unsyncedSegments) {
-      segment.syncFile();
+      segment.file.sync();
     }
     unsyncedSegments.clear();
     if (!isDirectorySynced) {
       disk.syncDirectory();
       isDirectorySynced = true;
     }
-    coveredWriteNumber = writer.getWriteNumber();
-    writer.markDurableThrough(coveredWriteNumber);
+    writer.markSynced();
   }
 
   @Override
@@ -345,15 +323,6 @@ public final class SegmentedBatchLog implements BatchLog {
     if (!unsyncedSegments.contains(segment)) {
       unsyncedSegments.add(segment);
     }
-  }
-
-  private boolean needsOwnSync() {
-    for (Segment segment : unsyncedSegments) {
-      if (segment.needsFileSync()) {
-        return true;
-      }
-    }
-    return !isDirectorySynced || !disk.hasSharedFlush();
   }
 
   private List<Segment> loadSegments() {

@@ -9,7 +9,6 @@ import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -134,10 +133,7 @@ public final class BatchFetcher {
   public void syncFetchedBatches() {
     if (hasUnsyncedBatch && !batchLog.isWriting()) {
       hasUnsyncedBatch = false;
-      WormholeCall.FlushRequest request = batchLog.writeBeforeVotes();
-      if (request != null) {
-        context.getPorts().wormhole().send(request);
-      }
+      batchLog.sync();
     }
   }
 

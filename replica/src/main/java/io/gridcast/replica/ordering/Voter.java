@@ -80,10 +80,7 @@ final class Voter {
     if (ports.batchLog().blocksCaller()) {
       ports.network().flush(); // Proposals and replies do not wait for the disk.
     }
-    WormholeCall.FlushRequest flushRequest = ports.batchLog().writeBeforeVotes();
-    if (flushRequest != null) {
-      ports.wormhole().send(flushRequest);
-    }
+    ports.batchLog().sync();
     for (WormholeCall.Vote vote : unsentVotes) {
       ports.wormhole().send(vote);
     }

@@ -1,6 +1,5 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param config a {@link ReplicaConfig} file, or a directory with one for each shard
  * @param endpoint selects the ports on which the replica listens
  * @param socket the Unix socket of the wormhole
- * @param flushedDevice the number of the device on which the shared flush is valid
  * @param previousDirectory the read-only data directory that a rebuild replaced, if any
  */
 public record ReplicaLaunch(
@@ -28,7 +26,6 @@ public record ReplicaLaunch(
     Path socket,
     Path directory,
     Path image,
-    long flushedDevice,
     @Nullable Path previousDirectory) {
   /**
    * Parses pairs of an option and its value. An empty {@code --previous-directory} means none.
@@ -47,7 +44,6 @@ public record ReplicaLaunch(
     }
     NamedValues options = new NamedValues(values);
     String previousDirectory = options.takeOptional("--previous-directory");
-    String flushedDevice = options.takeOptional("--flushed-device");
     ReplicaLaunch launch =
         new ReplicaLaunch(
             options.take("--config", Path::of),
@@ -58,7 +54,6 @@ public record ReplicaLaunch(
             options.take("--socket", Path::of),
             options.take("--directory", Path::of),
             options.take("--image", Path::of),
-            flushedDevice == null ? FileSystemDisk.NO_DEVICE : Long.parseLong(flushedDevice),
             previousDirectory == null ? null : Path.of(previousDirectory));
     options.rejectUnknown();
     return launch;

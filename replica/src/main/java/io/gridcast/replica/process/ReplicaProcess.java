@@ -94,8 +94,7 @@ public final class ReplicaProcess {
             config.getShard().groups().size(),
             (location, group) -> reportAbort(group, location, wormhole));
     Applications applications = new ImageApplications(launch.image(), workers);
-    Disk disk =
-        FileSystemDisk.openWritable(launch.directory(), fileWatcher, launch.flushedDevice());
+    Disk disk = FileSystemDisk.openWritable(launch.directory(), fileWatcher);
     DaemonThreads.startThread("data-files", fileWatcher);
     Disk predecessorDisk =
         launch.previousDirectory() == null

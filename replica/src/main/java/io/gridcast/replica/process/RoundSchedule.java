@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A busy shard that has voted lets requests gather until its next commit. So the rounds of a host's
- * shards follow those of the cell log, and share one flush. See journal/shared-rounds.md.
+ * shards follow those of the cell log. See journal/shared-rounds.md.
  */
 final class RoundSchedule {
   /** Longer than a round of the cell log, so that it expires only while commits are delayed. */

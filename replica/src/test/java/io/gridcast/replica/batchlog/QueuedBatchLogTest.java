@@ -27,7 +27,7 @@ class QueuedBatchLogTest {
     queue.addTask(0, stall::acquireUninterruptibly);
 
     Digest digest = appendBatch(100);
-    log.writeBeforeVotes();
+    log.sync();
 
     assertThat(log.read(digest)).hasSize(100);
     assertThat(log.isWriting()).isTrue();
@@ -41,7 +41,7 @@ class QueuedBatchLogTest {
     List<Digest> digests = new ArrayList<>();
     for (int count = 0; count < 100; count++) {
       digests.add(appendBatch(count % 2 == 0 ? 100 : 400_000));
-      log.writeBeforeVotes();
+      log.sync();
       assertThat(log.read(digests.get(random.nextInt(digests.size())))).isNotNull();
     }
 

@@ -34,14 +34,9 @@ final class DiskAuditor {
   private final SimulatedReplica replica;
   private final Disk disk;
 
-  /** Assumes a flush of the first {@code writeCount} writes in the device's cache. */
-  DiskAuditor(SimulatedReplica replica, long writeCount) {
+  DiskAuditor(SimulatedReplica replica) {
     this.replica = replica;
-    disk =
-        replica
-            .getDirectory()
-            .getFiles()
-            .copyDurableContent(DiskDevice.createFaultless(), writeCount);
+    disk = replica.getDirectory().getFiles().copySyncedContent(DiskDevice.createFaultless());
   }
 
   /** Returns whether {@code call} claims that something is synced. */

@@ -2,7 +2,6 @@ package io.gridcast.simulator.cluster;
 
 import io.gridcast.base.Digest;
 import io.gridcast.replica.batchlog.BatchLog;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,16 +34,6 @@ record ObservedBatchLog(BatchLog delegate, BiConsumer<Digest, byte[]> appendList
   @Override
   public boolean scanPredecessor(Predicate<Digest> isMissing, BiConsumer<Digest, byte[]> consumer) {
     return delegate.scanPredecessor(isMissing, consumer);
-  }
-
-  @Override
-  public WormholeCall.@Nullable FlushRequest writeBeforeVotes() {
-    return delegate.writeBeforeVotes();
-  }
-
-  @Override
-  public void onFlushed(long writeNumber) {
-    delegate.onFlushed(writeNumber);
   }
 
   @Override

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedHost {
   private static final int MAX_LOST_WORMHOLE_DISKS = 2;
 
-  /** Every run thus covers both ways to make a batch durable. */
-  private static final int HOST_WITHOUT_SHARED_FLUSH = 6;
-
   private final Environment environment;
   private final Cell cell;
   private final Machine machine;
@@ -43,7 +40,6 @@ public final class SimulatedHost {
   private boolean isWormholeDiskLost;
   private int outageCount;
   private long extraLogSyncNanos;
-  private long extraFlushNanos;
   private boolean isStartForced;
   private boolean mayHoldReplacedHistory;
   private boolean backupMayHoldReplacedHistory;
@@ -58,9 +54,6 @@ public final class SimulatedHost {
     device =
         new DiskDevice(
             machine, environment.getSettings().syncNanos(), environment.getRandom().split());
-    if (index == HOST_WITHOUT_SHARED_FLUSH) {
-      device.disableSharedFlush();
-    }
     signer = environment.getKeys().createSigner();
     for (int shard = 0; shard < environment.getSettings().getShardCount(); shard++) {
       replicaDirectories.add(List.of(new ReplicaDirectory(device), new ReplicaDirectory(device)));
@@ -206,17 +199,8 @@ public final class SimulatedHost {
     extraLogSyncNanos = extraNanos;
   }
 
-  /** Slows the shared flushes alone, as if the cell log had a faster disk than the replicas. */
-  public void delayFlushes(long extraNanos) {
-    extraFlushNanos = extraNanos;
-  }
-
   SimulatedDirectory getLogCopyDirectory() {
     return logCopyDirectory;
-  }
-
-  long drawFlushNanos() {
-    return device.drawSyncNanos() + extraFlushNanos;
   }
 
   long drawLogSyncNanos() {

@@ -289,18 +289,10 @@ public final class SimulatedShard {
     startListener.accept(replica);
   }
 
-  /**
-   * The call may count once the first {@code writeCount} writes in the device's cache are durable.
-   */
-  void checkCall(SimulatedReplica replica, WormholeCall call, long writeCount) {
+  void checkCall(SimulatedReplica replica, WormholeCall call) {
     compactions.recordCall(replica, call);
     callListener.accept(replica, call);
-    replica
-        .getDevice()
-        .getCache()
-        .runWhenDurable(
-            writeCount,
-            () -> log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call));
+    log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call);
     if (call instanceof WormholeCall.Synced synced) {
       log.recordSync(replica.getKey(), synced.index());
     } else if (call instanceof WormholeCall.Vote
@@ -320,7 +312,7 @@ public final class SimulatedShard {
                 call instanceof WormholeCall.Vote
                     ? VOTE_AUDIT_PROBABILITY
                     : REPORT_AUDIT_PROBABILITY)) {
-      new DiskAuditor(replica, writeCount).checkClaim(call, log);
+      new DiskAuditor(replica).checkClaim(call, log);
     }
   }
 

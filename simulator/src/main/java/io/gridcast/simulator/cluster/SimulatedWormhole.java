@@ -176,19 +176,7 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
     }
   }
 
-  @Override
-  public void flushReplicaDevice(Runnable onFlushed) {
-    process.chargeCpu(CpuCost.DISK_REQUEST, 0);
-    Runnable finishFlush = host.getDevice().startFlush();
-    process.sendEvent(
-        process,
-        host.drawFlushNanos(),
-        () -> {
-          finishFlush.run();
-          environment.addCoverage("SHARED_FLUSH", 1);
-          onFlushed.run();
-        });
-  }
+
 
   @Override
   public void logMessage(String message) {

@@ -28,9 +28,6 @@ final class WormholeSocket implements WormholePort {
   private long nextIndex;
   private WormholeNotice.@Nullable Welcome welcome;
 
-  /** The writes that had reached the device at the last flush request. */
-  private long flushWriteCount;
-
   private boolean isBlocked;
   private boolean isConnected = true;
 
@@ -67,10 +64,7 @@ final class WormholeSocket implements WormholePort {
   public void send(WormholeCall call) {
     if (replica.getProcess().isAlive()) {
       environment.getTrace().recordMessage(replica, call);
-      if (call instanceof WormholeCall.FlushRequest) {
-        flushWriteCount = replica.getDevice().getCache().getWriteCount();
-      }
-      shard.checkCall(replica, call, call instanceof WormholeCall.Vote ? flushWriteCount : 0);
+      shard.checkCall(replica, call);
       byte[] frame = call.encodeFrame();
       replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
       replica.getProcess().sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> receiveCall(frame));

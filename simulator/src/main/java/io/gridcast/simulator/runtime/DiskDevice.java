@@ -12,12 +12,10 @@ public final class DiskDevice {
   private final Machine machine;
   private final SeededRandom random;
   private final long baseSyncNanos;
-  private final DeviceCache cache = new DeviceCache();
-  private boolean hasSharedFlush = true;
-  private boolean isFlushFailing;
   private long extraSyncNanos;
   private @Nullable Runnable armedFault;
   private @Nullable Runnable replacementFault;
+  private @Nullable Runnable syncFault;
   private int operationsUntilFault;
   private int syncFaultCount;
   private int spaceFaultCount;
@@ -35,37 +33,6 @@ public final class DiskDevice {
     this.machine = machine;
     this.baseSyncNanos = baseSyncNanos;
     this.random = random;
-  }
-
-  public DeviceCache getCache() {
-    return cache;
-  }
-
-  /** Makes replicas sync for themselves, as on a file system that fails the host's check. */
-  public void disableSharedFlush() {
-    hasSharedFlush = false;
-  }
-
-  /** Fails the shared flushes alone. */
-  public void setFlushFailing(boolean isFlushFailing) {
-    this.isFlushFailing = isFlushFailing;
-  }
-
-  boolean hasSharedFlush() {
-    return hasSharedFlush;
-  }
-
-  /** Starts a flush of the cache. The returned action finishes it, unless a fault strikes first. */
-  public Runnable startFlush() {
-    long writeCount = cache.getWriteCount();
-    return () -> {
-      beginOperation();
-      checkWriteBack();
-      if (isFlushFailing) {
-        throw new InjectedIoException("Input/output error");
-      }
-      cache.persistWrites(writeCount);
-    };
   }
 
   /** Changes the bound on the random extra duration of a sync. */
@@ -126,6 +93,11 @@ public final class DiskDevice {
     replacementFault = fault;
   }
 
+  /** Runs {@code fault}, unless it is null, before each sync that blocks its caller. */
+  public void armSyncFault(@Nullable Runnable fault) {
+    syncFault = fault;
+  }
+
   void beginReplacement() {
     Runnable fault = replacementFault;
     replacementFault = null;
@@ -154,6 +126,9 @@ public final class DiskDevice {
 
   /** Blocks the calling process for one sync. */
   public void blockForSync() {
+    if (syncFault != null) {
+      syncFault.run();
+    }
     machine.getRunningProcess().blockForDiskRequest(drawSyncNanos());
   }
 

@@ -62,11 +62,6 @@ public final class SimulatedDirectory implements Disk {
     durableFiles.clear();
   }
 
-  @Override
-  public boolean hasSharedFlush() {
-    return device.hasSharedFlush();
-  }
-
   /** Makes the creation of one file durable. */
   public void syncEntry(String name) {
     durableFiles.put(name, Objects.requireNonNull(files.get(name), name));
@@ -99,16 +94,9 @@ public final class SimulatedDirectory implements Disk {
 
   /** Like {@link #copySyncedContent()}, onto another device. */
   public SimulatedDirectory copySyncedContent(DiskDevice targetDevice) {
-    return copyDurableContent(targetDevice, 0);
-  }
-
-  /**
-   * The same after a flush that covers the first {@code writeCount} writes in the device's cache.
-   */
-  public SimulatedDirectory copyDurableContent(DiskDevice targetDevice, long writeCount) {
     SimulatedDirectory copy = new SimulatedDirectory(targetDevice);
     durableFiles.forEach(
-        (name, file) -> copy.files.put(name, file.copyDurableContent(targetDevice, writeCount)));
+        (name, file) -> copy.files.put(name, file.copySyncedContent(targetDevice)));
     copy.durableFiles.putAll(copy.files);
     return copy;
   }

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedFile implements DiskFile {
   private static final int MIN_TORN_BYTES = 64;
-  private static final long NEEDS_FILE_SYNC = Long.MAX_VALUE;
 
   private final DiskDevice device;
   private final int blockBytes;
@@ -23,20 +21,8 @@ final class SimulatedFile implements DiskFile {
   private Content cached;
   private boolean isUnreadable;
 
-  /**
-   * A write, or a truncation to {@code position} if {@code data} is null.
-   *
-   * @param cacheIndex its index in the {@link DeviceCache}, if a flush makes it durable
-   */
-  private record Change(int position, byte @Nullable [] data, long cacheIndex) {
-    Change(int position, byte @Nullable [] data) {
-      this(position, data, NEEDS_FILE_SYNC);
-    }
-
-    boolean overlapsRange(long start, long end) {
-      return position < end && (data == null || start < position + data.length);
-    }
-  }
+  /** A write, or a truncation to {@code position} if {@code data} is null. */
+  private record Change(int position, byte @Nullable [] data) {}
 
   private static final class Content {
     private byte[] bytes = new byte[0];
@@ -118,33 +104,11 @@ final class SimulatedFile implements DiskFile {
         new Change(blockStart, Arrays.copyOfRange(cached.bytes, blockStart, blockEnd)));
   }
 
-  /** A flush of the device covers the write only if the allocation of its blocks is durable. */
   @Override
   public boolean writeDirect(long position, List<ByteBuffer> pieces) {
     writePieces(position, pieces);
     device.blockForDirectWrite();
-    Change change = unsyncedChanges.remove(unsyncedChanges.size() - 1);
-    long end = position + Objects.requireNonNull(change.data).length;
-    boolean isOverwrite =
-        end <= durable.size
-            && unsyncedChanges.stream()
-                .noneMatch(
-                    earlier ->
-                        earlier.cacheIndex == NEEDS_FILE_SYNC
-                            && earlier.overlapsRange(position, end));
-    unsyncedChanges.add(
-        isOverwrite && device.hasSharedFlush()
-            ? new Change(
-                change.position, change.data, device.getCache().addWrite(this::persistCachedWrite))
-            : change);
     return true;
-  }
-
-  private void persistCachedWrite(long cacheIndex) {
-    unsyncedChanges.stream()
-        .filter(change -> change.cacheIndex == cacheIndex)
-        .forEach(durable::applyChange);
-    unsyncedChanges.removeIf(change -> change.cacheIndex == cacheIndex);
   }
 
   @Override
@@ -165,11 +129,10 @@ final class SimulatedFile implements DiskFile {
   /** A failure leaves the buffered changes in the page cache, and no later sync writes them. */
   void persistChanges() {
     List<Change> changes = List.copyOf(unsyncedChanges);
-    unsyncedChanges.removeIf(change -> change.cacheIndex == NEEDS_FILE_SYNC);
+    unsyncedChanges.clear();
     if (!changes.isEmpty()) {
       device.checkWriteBack();
     }
-    unsyncedChanges.clear();
     changes.forEach(durable::applyChange);
   }
 
@@ -178,13 +141,8 @@ final class SimulatedFile implements DiskFile {
     // Closing makes nothing durable.
   }
 
-  /** Returns a file with what is durable once the device's first {@code writeCount} writes are. */
-  SimulatedFile copyDurableContent(DiskDevice targetDevice, long writeCount) {
-    Content content = durable.createCopy();
-    unsyncedChanges.stream()
-        .filter(change -> change.cacheIndex < writeCount)
-        .forEach(content::applyChange);
-    return new SimulatedFile(targetDevice, blockBytes, content.bytes);
+  SimulatedFile copySyncedContent(DiskDevice targetDevice) {
+    return new SimulatedFile(targetDevice, blockBytes, Arrays.copyOf(durable.bytes, durable.size));
   }
 
   void losePower(double survivalProbability, SeededRandom random) {

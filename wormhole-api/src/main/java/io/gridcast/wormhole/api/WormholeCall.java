@@ -136,19 +136,6 @@ public sealed interface WormholeCall extends Encodable {
   }
 
   /**
-   * States that the batches of the following votes have reached the device, but perhaps only its
-   * volatile cache. Those votes wait for a flush of the device that starts after this call.
-   *
-   * @param writeNumber opaque to the wormhole, which returns it in {@link WormholeNotice.Flushed}
-   */
-  record FlushRequest(long writeNumber) implements WormholeCall {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(12).putLong(writeNumber);
-    }
-  }
-
-  /**
    * States that the replica has verified the log before {@code index}, and that neither its
    * directories nor its peers supply that entry. A missing checkpoint has its own index, and 0
    * withdraws the statement. Only an operator's order acts on it, and only if all replicas agree.
@@ -205,7 +192,7 @@ public sealed interface WormholeCall extends Encodable {
               decoder.getBoundedInt("counter", CounterReport.MAX_COUNTERS - 1), decoder.getLong());
       case 8 -> new Heartbeat(decoder.getBoolean(), decoder.getCounter());
       case 9 -> FailureReport.readFields(decoder);
-      case 12 -> new FlushRequest(decoder.getCounter());
+
       case 13 -> new MissingData(decoder.getCounter());
       case FirstPlacement.TYPE -> FirstPlacement.readFields(decoder);
       default -> throw new MalformedDataException("unknown call type=" + type);

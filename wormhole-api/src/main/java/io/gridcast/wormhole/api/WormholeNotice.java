@@ -13,7 +13,6 @@ public sealed interface WormholeNotice extends Encodable
     permits WormholeNotice.Welcome,
         WormholeNotice.BranchBegun,
         WormholeNotice.Certificate,
-        WormholeNotice.Flushed,
         WormholeCall.FirstPlacement,
         LogEntry {
   /**
@@ -61,17 +60,6 @@ public sealed interface WormholeNotice extends Encodable
     }
   }
 
-  /**
-   * Answers a {@link WormholeCall.FlushRequest} and all earlier ones. It is sent with the next log
-   * entry, so it causes no wake-up.
-   */
-  record Flushed(long writeNumber) implements WormholeNotice {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(9).putLong(writeNumber);
-    }
-  }
-
   static WormholeNotice readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -102,7 +90,7 @@ public sealed interface WormholeNotice extends Encodable
       case 6 ->
           new LogEntry.ApplicationActivated(
               decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
-      case 9 -> new Flushed(decoder.getCounter());
+
       case WormholeCall.FirstPlacement.TYPE -> WormholeCall.FirstPlacement.readFields(decoder);
       case 12 -> new BranchBegun(decoder.getCounter());
       default -> throw new MalformedDataException("unknown notice type=" + type);

@@ -15,5 +15,4 @@ record HostContext(
     CellState state,
     ReportOutbox outbox,
     Barriers barriers,
-    SharedFlush sharedFlush,
     LaunchAdmission launchAdmission) {}

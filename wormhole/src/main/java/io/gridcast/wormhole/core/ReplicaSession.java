@@ -59,7 +59,6 @@ final class ReplicaSession {
   private final HostContext context;
   private final OpenVotes votes;
   private final MemberReporter reporter;
-  private final HeldVotes heldVotes;
   private final RepeatedCommand joinCommand;
   private final TokenBucket certificateBudget;
   private final Deque<WaitingCertificate> certificates = new ArrayDeque<>();
@@ -95,7 +94,6 @@ final class ReplicaSession {
     historyId = context.log().getHistoryId();
     votes = new OpenVotes(context.outbox(), nowNanos);
     reporter = new MemberReporter(context.outbox(), incarnation, nowNanos);
-    heldVotes = new HeldVotes(context.sharedFlush());
     joinCommand = new RepeatedCommand(context.outbox());
     certificateBudget =
         new TokenBucket(Budgets.CERTIFICATES_PER_SECOND, Budgets.CERTIFICATE_BURST, nowNanos);
@@ -106,9 +104,7 @@ final class ReplicaSession {
    */
   boolean onCall(ShardState shard, WormholeCall call, long nowNanos) {
     if (call instanceof Vote vote) {
-      return heldVotes.tryHoldVote(vote) || onVote(shard, vote);
-    } else if (call instanceof WormholeCall.FlushRequest request) {
-      heldVotes.requestFlush(shard.id, request.writeNumber());
+      return onVote(shard, vote);
     } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
       blocked = heartbeat.blocked();
       stateBytes = Math.min(heartbeat.stateBytes(), MAX_STATE_BYTES);
@@ -188,9 +184,6 @@ final class ReplicaSession {
               new Command.Join(
                   shard.id, context.host(), incarnation, key, settings, isWipeDeferred),
               nowNanos);
-    }
-    for (Vote vote; (vote = heldVotes.takeFlushedVote()) != null; ) {
-      onVote(shard, vote);
     }
     deliverNotices(shard, instance);
     sendCertificates(shard, instance.endpoint);
@@ -281,11 +274,6 @@ final class ReplicaSession {
       reporter.setPlacementVotes(List.of());
     }
     sendQueuedNotices(shard, instance);
-    if (writable && nextIndex <= shard.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
-      WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);
-      writable = context.ports().trySendNotice(shard.id, instance.endpoint, notice);
-      heldVotes.flushedWriteNumber = 0;
-    }
     deliverEntries(shard, instance);
   }
 

@@ -40,7 +40,6 @@ public final class WormholeCore {
   private final CellLog log;
   private final ReportOutbox outbox;
   private final Barriers barriers;
-  private final SharedFlush sharedFlush;
   private final AdminCommands adminCommands;
   private final Map<Integer, LocalReplica> replicas = new LinkedHashMap<>();
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
@@ -62,7 +61,6 @@ public final class WormholeCore {
     log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
     barriers = new Barriers(outbox, log.getLastBootId(settings.host()));
-    sharedFlush = new SharedFlush(ports, shard -> requestPoll(getReplica(shard)));
     HostContext context =
         new HostContext(
             settings.host(),
@@ -74,7 +72,6 @@ public final class WormholeCore {
             state,
             outbox,
             barriers,
-            sharedFlush,
             new LaunchAdmission(settings, log, state, agent));
     adminCommands = new AdminCommands(context, settings);
     settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
@@ -136,7 +133,6 @@ public final class WormholeCore {
         adminCommands.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
     long replicaDeadlineNanos = agent.isConnected() ? pollReplicas(nowNanos) : Long.MAX_VALUE;
     deadlineNanos = Math.min(deadlineNanos, barriers.sendIfDue(nowNanos));
-    sharedFlush.startIfRequested();
     if (nowNanos >= progressCheckAtNanos) { // The log's timers drive it.
       progressCheckAtNanos = nowNanos + PROGRESS_CHECK_INTERVAL_NANOS;
       replicas.values().forEach(replica -> replica.reportProgress(nowNanos));

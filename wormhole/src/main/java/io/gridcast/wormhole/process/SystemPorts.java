@@ -36,12 +36,10 @@ final class SystemPorts implements WormholePorts {
   private final EventLoop loop;
   private final ControlChannel channel;
   private final ReplicaSockets sockets;
-  private final FlushFile flushFile;
   private final AuditLog auditLog;
   volatile Signer signer;
   private final SyncMarker syncMarker;
   private final Executor signingWorker;
-  private final FileStorage.Writer flushWriter;
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
 
@@ -49,7 +47,6 @@ final class SystemPorts implements WormholePorts {
       EventLoop loop,
       ControlChannel channel,
       ReplicaSockets sockets,
-      FlushFile flushFile,
       AuditLog auditLog,
       Signer signer,
       SyncMarker syncMarker) {
@@ -57,11 +54,9 @@ final class SystemPorts implements WormholePorts {
     this.loop = loop;
     this.channel = channel;
     this.sockets = sockets;
-    this.flushFile = flushFile;
     this.auditLog = auditLog;
     this.signer = signer;
     signingWorker = EventLoop.startWorker("signer");
-    flushWriter = loop.startSyncWriter("flush");
   }
 
   @Override
@@ -115,11 +110,6 @@ final class SystemPorts implements WormholePorts {
             loop.execute(() -> sockets.deliverCertificate(endpoint, incarnation, certificate));
           });
     }
-  }
-
-  @Override
-  public void flushReplicaDevice(Runnable onFlushed) {
-    flushWriter.submitWrite(flushFile::flushDevice, onFlushed);
   }
 
   @Override

@@ -35,7 +35,6 @@ public final class Wormhole {
   private final EventLoop loop;
 
   private final ControlChannel channel;
-  private final FlushFile flushFile;
   private final SyncMarker syncMarker;
   private final ReplicaSockets sockets = new ReplicaSockets();
   private final SystemPorts ports;
@@ -56,14 +55,12 @@ public final class Wormhole {
     Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
     diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.
-    flushFile = new FlushFile(config.watermarkDirectory().resolve("flush"), Duration.ofHours(1));
     syncMarker = SyncMarker.openFirstExisting(listMarkerFiles(keys));
     ports =
         new SystemPorts(
             loop,
             channel,
             sockets,
-            flushFile,
             new AuditLog(config.getAuditFile(), diskWorker),
             keys,
             syncMarker);
@@ -103,7 +100,6 @@ public final class Wormhole {
         .start();
     EventLoop.createThread("data-files", storage.watcher).start();
     EventLoop.createThread("read-errors", storage.readErrorMonitor).start();
-    EventLoop.createThread("flush-file", flushFile).start();
     channel.startReceiving(loop, core);
     agentSocket.startAccepting(link, core);
     loop.run(

@@ -47,8 +47,6 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
   boolean isPollDeferred;
 
   long syncNanos = 100_000;
-  long flushNanos = 100_000;
-  int flushCount;
   long sentBytes;
   int erasedCount;
   long freeBytes = Long.MAX_VALUE;
@@ -181,11 +179,7 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
     findReplica(unsigned.shard(), endpoint).certificates.add(unsigned);
   }
 
-  @Override
-  public void flushReplicaDevice(Runnable onFlushed) {
-    flushCount++;
-    scheduleEvent(flushNanos, onFlushed);
-  }
+
 
   @Override
   public boolean isConnected() {
