@@ -23,7 +23,7 @@ final class LogCopy {
    *
    * @param stored the log's last record once {@code items} are durable
    * @param watermark a record that is committed
-   * @param items record items, which extend the log in its last term
+   * @param items record items, which replace no record
    */
   record Slot(StoredPosition stored, StoredPosition watermark, byte[] items) {}
 

@@ -22,7 +22,10 @@ final class LogStore {
 
   private final List<Entry> records = new ArrayList<>();
 
-  /** The items since the last write, or null if they do more than extend the log in its term. */
+  /**
+   * The record items since the last write. Null before a boot's first write, and after a change that
+   * {@link #repairLog} cannot repeat: a replaced record, or a change of {@code diskEmpty}.
+   */
   private @Nullable Encoder appendedItems;
 
   private LogPosition base;
@@ -98,8 +101,8 @@ final class LogStore {
   /** It is never durable before the records that were appended earlier. */
   void writePromise(long newTerm, boolean newDiskEmpty) {
     term = newTerm;
-    diskEmpty = newDiskEmpty;
-    appendedItems = null;
+    appendedItems = diskEmpty == newDiskEmpty ? appendedItems : null;
+diskEmpty = newDiskEmpty;
     Encoder item = new Encoder(32).putByte(PROMISE_ITEM).putLong(term).putBoolean(diskEmpty);
     files.appendItem(item.putLong(getLast().term()).putLong(getLastIndex()).toBytes());
   }
@@ -114,7 +117,7 @@ final class LogStore {
           encoder.putByte(RECORD_ITEM).putLong(index).put(previous.hash()).put(record).toBytes();
       appendedItems =
           appendedItems != null
-                  && extendsLastTerm(index, previous.hash(), record)
+                  && index > getLastIndex()
                   && appendedItems.getSize() + item.length <= LogCopy.MAX_ITEM_BYTES
               ? appendedItems.putFixedBytes(item)
               : null;
@@ -123,7 +126,7 @@ final class LogStore {
     }
   }
 
-  /** Returns the items since the last call, or null unless {@link #repairLog} could repeat them. */
+  /** Returns {@link #appendedItems}, and begins those of the next write. */
   byte @Nullable [] takeAppendedItems() {
     byte[] items = appendedItems == null ? null : appendedItems.toBytes();
     appendedItems = new Encoder(256);
@@ -137,7 +140,10 @@ final class LogStore {
       long index = item.getCounter();
       Digest previousHash = Digest.readFrom(item);
       LogRecord record = LogRecord.readFrom(item);
-      if (extendsLastTerm(index, previousHash, record)) {
+      if (index == getLastIndex() + 1 && previousHash.equals(getLast().hash())) {
+        if (record.term() > term) {
+          writePromise(record.term(), diskEmpty);
+        }
         appendRecord(index, record);
       }
     }
@@ -152,12 +158,7 @@ final class LogStore {
     base = position;
   }
 
-  private boolean extendsLastTerm(long index, Digest previousHash, LogRecord record) {
-    LogPosition last = getLast();
-    return index == last.index() + 1
-        && previousHash.equals(last.hash())
-        && record.term() == last.term();
-  }
+
 
   private Entry getEntry(long index) {
     return records.get((int) (index - base.index() - 1));

@@ -24,12 +24,15 @@ class LogStoreTest {
     assertThat(logs.get(0).getLast()).isEqualTo(store.getLast());
   }
 
-  @Test
-  void firstRecordOfATermIsSyncedBeforeItsPosition() {
+@Test
+  void repairAdoptsTheTermOfItsRecords() {
+    store.writePromise(2, store.isDiskEmpty());
     appendRecord(store, 3, 2, 0);
-    assertThat(store.takeAppendedItems()).isNull();
-    appendRecord(store, 4, 2, 0);
-    assertThat(store.takeAppendedItems()).isNotEmpty();
+    LogStore log = createLog(1, 1);
+    log.repairLog(store.takeAppendedItems());
+
+    assertThat(log.getLast()).isEqualTo(store.getLast());
+    assertThat(log.getTerm()).isEqualTo(2);
   }
 
   @Test
@@ -40,8 +43,7 @@ class LogStoreTest {
   }
 
   @Test
-  void promiseIsSyncedBeforeThePosition() {
-    store.writePromise(2, false);
+  void lossOfTheDiskIsSyncedBeforeThePosition() { store.writePromise(1, false); store.takeAppendedItems(); store.writePromise(1, true);
     appendRecord(store, 3, 1, 0);
     assertThat(store.takeAppendedItems()).isNull();
   }
