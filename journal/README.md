@@ -44,6 +44,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The cell log's consensus protocol](cell-log-consensus.md)
 - [Torn writes and damage in the cell log](cell-log-blocks.md)
 - [Where the cell log syncs](cell-log-syncs.md)
+- [Two syncs in series, and a hop less between sites](commit-path.md)
 - [Which disks belong to a cell](cell-log-identity.md)
 - [The control channel, and the cost of a commit](control-channel.md)
 - [The wormhole's path for a commit](wormhole-short-path.md)

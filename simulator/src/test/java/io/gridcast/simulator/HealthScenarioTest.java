@@ -97,6 +97,7 @@ class HealthScenarioTest {
   @Test
   void reportsUndecidedStallOfIdleGroupUntilAMessageDecidesIt() {
     scenario.workload.setRate(0);
+    scenario.cell.runFor(30 * Nanos.SECOND); // A slot that joined late has a longer timeout.
     compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
     SimulatedReplica paused = scenario.getReplica(2);
     pauseReplicas(2);

@@ -171,7 +171,9 @@ class RebuildScenarioTest {
     SimulatedReplica hostile = scenario.compromiseReplica(4);
     RawClient client = scenario.createRawClient();
     client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 10_000)); // Fills a segment.
-    scenario.cell.runFor(Nanos.SECOND);
+    // The rest must fit one checkpoint interval, whenever the cell has finished its start.
+    scenario.cell.runFor(
+        2100 * Nanos.MILLISECOND - scenario.environment.getNowNanos() % Nanos.SECOND);
 
     // The voters learn of a checkpoint, but lack the batch before it, so they truncate later.
     NetworkConditions conditions = scenario.environment.getLinks().getConditions();

@@ -1,7 +1,6 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.simulator.check.Invariant;
-import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
@@ -175,8 +174,6 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
       socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
     }
   }
-
-
 
   @Override
   public void logMessage(String message) {

@@ -23,8 +23,8 @@ final class LogStore {
   private final List<Entry> records = new ArrayList<>();
 
   /**
-   * The record items since the last write. Null before a boot's first write, and after a change that
-   * {@link #repairLog} cannot repeat: a replaced record, or a change of {@code diskEmpty}.
+   * The record items since the last write. Null before a boot's first write, and after a change
+   * that {@link #repairLog} cannot repeat: a replaced record, or a change of {@code diskEmpty}.
    */
   private @Nullable Encoder appendedItems;
 
@@ -102,7 +102,7 @@ final class LogStore {
   void writePromise(long newTerm, boolean newDiskEmpty) {
     term = newTerm;
     appendedItems = diskEmpty == newDiskEmpty ? appendedItems : null;
-diskEmpty = newDiskEmpty;
+    diskEmpty = newDiskEmpty;
     Encoder item = new Encoder(32).putByte(PROMISE_ITEM).putLong(term).putBoolean(diskEmpty);
     files.appendItem(item.putLong(getLast().term()).putLong(getLastIndex()).toBytes());
   }
@@ -157,8 +157,6 @@ diskEmpty = newDiskEmpty;
         .clear();
     base = position;
   }
-
-
 
   private Entry getEntry(long index) {
     return records.get((int) (index - base.index() - 1));

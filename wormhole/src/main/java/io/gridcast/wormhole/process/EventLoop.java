@@ -27,7 +27,6 @@ final class EventLoop implements Executor {
   private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-
   /**
    * Beyond this rate the replicas' calls wait up to a millisecond, and share a wake-up and a frame.
    */

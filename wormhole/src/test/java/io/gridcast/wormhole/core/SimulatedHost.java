@@ -179,8 +179,6 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
     findReplica(unsigned.shard(), endpoint).certificates.add(unsigned);
   }
 
-
-
   @Override
   public boolean isConnected() {
     return true;

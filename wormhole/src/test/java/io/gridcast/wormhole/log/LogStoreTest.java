@@ -24,7 +24,7 @@ class LogStoreTest {
     assertThat(logs.get(0).getLast()).isEqualTo(store.getLast());
   }
 
-@Test
+  @Test
   void repairAdoptsTheTermOfItsRecords() {
     store.writePromise(2, store.isDiskEmpty());
     appendRecord(store, 3, 2, 0);
@@ -43,7 +43,10 @@ class LogStoreTest {
   }
 
   @Test
-  void lossOfTheDiskIsSyncedBeforeThePosition() { store.writePromise(1, false); store.takeAppendedItems(); store.writePromise(1, true);
+  void lossOfTheDiskIsSyncedBeforeThePosition() {
+    store.writePromise(1, false);
+    store.takeAppendedItems();
+    store.writePromise(1, true);
     appendRecord(store, 3, 1, 0);
     assertThat(store.takeAppendedItems()).isNull();
   }
