@@ -93,6 +93,20 @@ class PagedSubscriptionTest {
   }
 
   @Test
+  void keepsItsSourcesWhileAllOfThemAdvanceSlowly() {
+    sources.forEach(source -> source.outputFilter = frame -> null);
+    emitBacklog(500, 0);
+
+    for (int index = 0; index < 20; index++) {
+      fixture.runFor(50 * MILLI);
+      ReplicaFrame frame = new ReplicaFrame.Delivery(StreamId.ROLE, group.events.get(index));
+      sources.forEach(source -> source.injectFrame(frame));
+    }
+
+    assertThat(listReplicas(PageMode.WHOLE)).isEqualTo(sources);
+  }
+
+  @Test
   void ignoresMalformedEventsInAPage() {
     byte[] truncated =
         Arrays.copyOf(new byte[] {3, (byte) StreamId.ROLE.ordinal(), 0, 0, 0, 0, 0, 0, 0, 1}, 20);

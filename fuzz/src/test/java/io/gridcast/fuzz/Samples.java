@@ -14,9 +14,11 @@ import io.gridcast.protocol.CellKeys;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamFilter;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -61,6 +63,10 @@ public final class Samples {
               StreamFilter.class,
               StreamFilters.createFilter(
                   new PointFilter(List.of(1), List.of(PointId.ofNumber(7))))),
+          Map.entry(
+              ReplicaFrame.Page.class,
+              new ReplicaFrame.Page(
+                  StreamId.ROLE, List.of(new ReplicaFrame.Skip(StreamId.ROLE, 1, 1, 2).encode()))),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(

@@ -41,6 +41,10 @@ final class Channel implements Link {
   private int deliveredBytes;
 
   private int maxFrameBytes = Limits.MAX_HELLO_BYTES;
+
+  /** Set from the opening until the first input. */
+  private long openedAtNanos = Long.MAX_VALUE;
+
   private boolean isAuthorized;
   private boolean hasGenuineHello;
   private boolean isHelloDeferred;
@@ -184,6 +188,10 @@ final class Channel implements Link {
     parent.checkHello(this, nowNanos);
   }
 
+  boolean hasBulkCredit() {
+    return parent.hasBulkCredit();
+  }
+
   boolean isHelloRefused() {
     return !isHelloDeferred && !isAuthorized && !hasGenuineHello;
   }
@@ -204,6 +212,10 @@ final class Channel implements Link {
   void addInput(Kind kind, byte[] frame, long nowNanos) {
     int payloadBytes = frame.length - ChannelFrame.HEADER_BYTES;
     isKnownToPeer = true;
+    if (openedAtNanos != Long.MAX_VALUE) { // A dialer sends its hello when the channel opens.
+      parent.recordRoundTrip(nowNanos - openedAtNanos);
+      openedAtNanos = Long.MAX_VALUE;
+    }
     receivedBytes += ChannelFrame.getCostBytes(kind, payloadBytes);
     int windowBytes = isAuthorized ? parent.getReceiveWindowBytes() : UNAUTHORIZED_WINDOW_BYTES;
     int frameBytes = payloadBytes + (fragments == null ? 0 : fragments.size());
@@ -232,6 +244,7 @@ final class Channel implements Link {
   void deliverEvents(long nowNanos) {
     if (!hasOpened && !isClosed) {
       hasOpened = true;
+      openedAtNanos = nowNanos;
       listener.onOpen(this, nowNanos);
     }
     while (isReading && !incomingFrames.isEmpty()) {

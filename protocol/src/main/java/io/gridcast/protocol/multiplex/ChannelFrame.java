@@ -1,8 +1,10 @@
 package io.gridcast.protocol.multiplex;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Limits;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -32,6 +34,7 @@ final class ChannelFrame {
     LAST,
     /** {@link #FRAGMENT_BYTES} of a longer frame. */
     FRAGMENT,
+    /** With 4 bytes, it adds that many to the whole link's {@link BulkWindow} instead. */
     CREDIT,
     /** The channel's id is free once each end has sent it. */
     CLOSE
@@ -74,12 +77,25 @@ final class ChannelFrame {
         switch (kind) {
           case LAST -> payloadBytes <= FRAGMENT_BYTES;
           case FRAGMENT -> payloadBytes == FRAGMENT_BYTES;
-          case CREDIT, CLOSE -> payloadBytes == 0;
+          case CREDIT -> payloadBytes == 0 || payloadBytes == Integer.BYTES;
+          case CLOSE -> payloadBytes == 0;
         };
     if (!isValid) {
       throw new MalformedDataException("invalid channel frame with length=" + frame.length);
     }
     return kind;
+  }
+
+  static byte[] createBulkCredit(int byteCount) {
+    byte[] frame = createFrame(Kind.CREDIT, 0, Integer.BYTES);
+    ByteBuffer.wrap(frame).putInt(HEADER_BYTES, byteCount);
+    return frame;
+  }
+
+  /** Returns the credit of a frame of {@link #createBulkCredit}. */
+  static int readBulkCredit(byte[] frame) {
+    return Decoder.checkRange(
+        "bulkCredit", ByteBuffer.wrap(frame).getInt(HEADER_BYTES), 2 * BulkWindow.MAX_BYTES);
   }
 
   static int readChannelId(byte[] frame) {

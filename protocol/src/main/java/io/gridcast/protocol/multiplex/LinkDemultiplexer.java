@@ -76,6 +76,11 @@ public final class LinkDemultiplexer implements LinkListener {
     }
   }
 
+  /** Returns whether {@code link} is no channel, or its dialer can take another bulk frame. */
+  public static boolean hasBulkCredit(Link link) {
+    return !(link instanceof Channel channel) || channel.hasBulkCredit();
+  }
+
   public static void finishHello(Link link, long nowNanos) {
     if (link instanceof Channel channel) {
       channel.finishHello(nowNanos);

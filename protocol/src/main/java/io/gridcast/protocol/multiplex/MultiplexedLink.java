@@ -51,6 +51,13 @@ public final class MultiplexedLink implements LinkListener {
   private final Set<Channel> waitingChannels = new LinkedHashSet<>();
   private final long createdAtNanos;
   private @Nullable Link link;
+  private final BulkWindow bulkWindow = new BulkWindow();
+
+  // Of the channels' frames, at the accepting end.
+  private long sentBytes;
+  private long bulkCreditCount;
+  private long bulkLimitBytes = BulkWindow.MIN_BYTES;
+
   private long handshakeNanos;
   private int liveChannelCount;
   private boolean isOpen;
@@ -127,6 +134,13 @@ public final class MultiplexedLink implements LinkListener {
   public void onFrame(Link source, byte[] frame, long nowNanos) {
     try {
       Kind kind = ChannelFrame.readKind(frame);
+      if (kind == Kind.CREDIT && frame.length > ChannelFrame.HEADER_BYTES) {
+        addBulkCredit(ChannelFrame.readBulkCredit(frame));
+        return;
+      }
+      if (acceptor == null && (kind == Kind.LAST || kind == Kind.FRAGMENT)) {
+        returnBulkCredit(frame.length, nowNanos);
+      }
       int channelCount = channels.size();
       Channel channel = findChannel(ChannelFrame.readChannelId(frame), kind, nowNanos);
       boolean isNewChannel = channels.size() > channelCount;
@@ -168,6 +182,14 @@ public final class MultiplexedLink implements LinkListener {
 
   int getReceiveWindowBytes() {
     return acceptor == null ? REPLY_WINDOW_BYTES : REQUEST_WINDOW_BYTES;
+  }
+
+  boolean hasBulkCredit() {
+    return sentBytes < bulkLimitBytes;
+  }
+
+  void recordRoundTrip(long sampleNanos) {
+    bulkWindow.recordRoundTrip(sampleNanos);
   }
 
   boolean isAuthorized() {
@@ -230,6 +252,7 @@ public final class MultiplexedLink implements LinkListener {
       if (frame != null) {
         getLink().send(needsPreface ? ChannelFrame.addPreface(frame) : frame);
         needsPreface = false;
+        sentBytes += frame.length;
         if (channel.getQueuedBytes() > 0) {
           waitingChannels.add(channel);
         }
@@ -245,6 +268,22 @@ public final class MultiplexedLink implements LinkListener {
       getLink().send(ChannelFrame.createFrame(Kind.CLOSE, channel.id, 0));
     } else {
       channels.remove(channel.id);
+    }
+  }
+
+  /** A correct dialer's credit is for bytes that were sent, so it cannot flood this end with it. */
+  private void addBulkCredit(int byteCount) {
+    bulkLimitBytes += byteCount;
+    if (acceptor == null || ++bulkCreditCount > sentBytes / BulkWindow.MIN_CREDITED_BYTES) {
+      throw new MalformedDataException(
+          "bulkCreditCount=" + bulkCreditCount + " exceeds that of sentBytes=" + sentBytes);
+    }
+  }
+
+  private void returnBulkCredit(int frameBytes, long nowNanos) {
+    int creditBytes = bulkWindow.addFrame(frameBytes, nowNanos);
+    if (creditBytes > 0) {
+      getLink().send(ChannelFrame.createBulkCredit(creditBytes));
     }
   }
 

@@ -5,6 +5,7 @@ import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.protocol.multiplex.LinkDemultiplexer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ public final class IoCore {
 
   /** The links that may have output which is not yet written, in the order of their turns. */
   private final ArrayDeque<ServedLink> writingLinks = new ArrayDeque<>();
+
+  private final List<ServedLink> servedLinks = new ArrayList<>();
 
   IoCore(IoBridge bridge, Network network, Executor toCore, Executor toOrdering) {
     this.bridge = bridge;
@@ -89,15 +92,22 @@ public final class IoCore {
     }
   }
 
+  /**
+   * A link that has had a turn goes last, so that the channels of a connection share its credit.
+   */
   private void sendBulkSlice() {
     int costBytes = 0;
-    for (int count = writingLinks.size(); count > 0 && costBytes < SLICE_BYTES; count--) {
+    for (int count = writingLinks.size(); count > 0; count--) {
       ServedLink link = writingLinks.remove();
-      writingLinks.add(link);
-      if (link.canSendBulk()) {
+      if (costBytes < SLICE_BYTES && link.canSendBulk()) {
         costBytes += WRITE_COST_BYTES + link.sendBulkFrames(TURN_BYTES);
+        servedLinks.add(link);
+      } else {
+        writingLinks.add(link);
       }
     }
+    writingLinks.addAll(servedLinks);
+    servedLinks.clear();
   }
 
   /** Receives each plain link and each channel. */

@@ -108,13 +108,15 @@ final class ServedLink {
 
   /** Returns whether {@link #sendBulkFrames} would send any. */
   boolean canSendBulk() {
-    return !bulkFrames.isEmpty() && link.getQueuedBytes() == 0;
+    return !bulkFrames.isEmpty()
+        && link.getQueuedBytes() == 0
+        && LinkDemultiplexer.hasBulkCredit(link);
   }
 
   /** Sends bulk frames until they reach {@code minBytes}, and returns their size. */
   int sendBulkFrames(int minBytes) {
     int byteCount = 0;
-    while (byteCount < minBytes && !bulkFrames.isEmpty()) {
+    while (byteCount < minBytes && !bulkFrames.isEmpty() && LinkDemultiplexer.hasBulkCredit(link)) {
       byteCount += bulkFrames.element().length;
       sendFrame(bulkFrames.remove());
     }

@@ -10,6 +10,7 @@ import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,6 +185,39 @@ class IoCoreTest {
     runRounds(2);
 
     assertThat(blocked.output.stream().map(frame -> frame.length)).containsExactly(20_000, 1);
+  }
+
+  @Test
+  void sharesAConnectionsBulkCreditBetweenItsChannelsAndSendsRepliesWithoutIt() {
+    Socket socket = openMultiplexedSocket();
+    socket.input.add(new byte[] {0, 1, VALID_HELLO});
+    runRounds(3);
+    for (int count = 0; count < 10; count++) {
+      handler.links.forEach(link -> link.sendBulk(new byte[16_000]));
+    }
+    runRounds(5);
+    assertThat(socket.output).as("within the first credit").hasSize(2);
+
+    handler.links.get(1).send(new byte[1]);
+    runRounds(2);
+    for (int count = 0; count < 3; count++) {
+      socket.input.add(ByteBuffer.allocate(6).putShort((short) 0x8000).putInt(16_002).array());
+      runRounds(2);
+    }
+
+    assertThat(socket.output.stream().map(frame -> (int) frame[1]))
+        .as("channel ids")
+        .containsExactly(0, 0, 1, 1, 0, 1);
+  }
+
+  @Test
+  void closesAConnectionThatSendsCreditForNoBytes() {
+    Socket socket = openMultiplexedSocket();
+    socket.input.add(ByteBuffer.allocate(6).putShort((short) 0x8000).putInt(1).array());
+
+    runRounds(3);
+
+    assertThat(socket.isClosed).isTrue();
   }
 
   /** Returns the start of a compact request, padded to {@code length}. */

@@ -105,15 +105,9 @@ public final class EventTally {
     }
   }
 
-  /** Returns the slot in {@code slotMask} that claims to have sent the least. */
-  int findLastSlot(int slotMask) {
-    int lastSlot = Integer.numberOfTrailingZeros(slotMask);
-    for (int slot = lastSlot; slot < streamEnds.length; slot++) {
-      if (Slots.contains(slotMask, slot) && streamEnds[slot] < streamEnds[lastSlot]) {
-        lastSlot = slot;
-      }
-    }
-    return lastSlot;
+  /** Returns the position up to which {@code slot} claims to have sent the stream. */
+  long getSentSequence(int slot) {
+    return streamEnds[slot];
   }
 
   /**

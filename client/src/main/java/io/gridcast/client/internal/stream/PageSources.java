@@ -3,7 +3,10 @@ package io.gridcast.client.internal.stream;
 import io.gridcast.client.internal.link.Slots;
 import io.gridcast.protocol.PageMode;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * The 4 members that send a stream's pages whole, while the others send digests. Beside 2 hostile
@@ -15,6 +18,9 @@ final class PageSources {
 
   /** A replacement repeats a window, which does not help a client that is itself too slow. */
   private static final long MAX_TIMEOUT_NANOS = 16 * MIN_TIMEOUT_NANOS;
+
+  /** How far each slot had sent when the timeout started. */
+  private final long[] startSequences = new long[Thresholds.SLOT_COUNT];
 
   private int sourceMask;
   private int addedSlot;
@@ -54,17 +60,19 @@ final class PageSources {
     if (nowNanos < dueNanos) {
       return -1;
     }
+    // If a correct source is among those that send, the client or its link is the bottleneck.
+    boolean isSaturated = countAdvancedSources(tally) > Thresholds.MAX_HOSTILE;
     timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
     resetNanos = nowNanos + 2 * MAX_TIMEOUT_NANOS;
     startTimeout(tally, nowNanos);
-    if (holderMask == 0) {
+    if (isSaturated || holderMask == 0) {
       return -1;
     }
     do { // The holders take turns, and one of any 3 is correct.
       addedSlot = (addedSlot + 1) % Thresholds.SLOT_COUNT;
     } while (!Slots.contains(holderMask, addedSlot));
     if (!Slots.contains(sourceMask, addedSlot)) {
-      sourceMask ^= 1 << tally.findLastSlot(sourceMask) | 1 << addedSlot;
+      sourceMask ^= 1 << findLastSource(tally) | 1 << addedSlot;
     }
     return addedSlot;
   }
@@ -77,5 +85,23 @@ final class PageSources {
   private void startTimeout(EventTally tally, long nowNanos) {
     awaitedSequence = Math.max(tally.getReachedSequence(), tally.getNextSequence() + 1);
     dueNanos = nowNanos + timeoutNanos;
+    Arrays.setAll(startSequences, tally::getSentSequence);
+  }
+
+  private int countAdvancedSources(EventTally tally) {
+    return (int)
+        streamSources().filter(slot -> tally.getSentSequence(slot) > startSequences[slot]).count();
+  }
+
+  private int findLastSource(EventTally tally) {
+    return streamSources()
+        .boxed()
+        .min(Comparator.comparingLong(tally::getSentSequence))
+        .orElseThrow();
+  }
+
+  private IntStream streamSources() {
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .filter(slot -> Slots.contains(sourceMask, slot));
   }
 }
