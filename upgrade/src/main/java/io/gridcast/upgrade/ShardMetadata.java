@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Placement;
+import io.gridcast.replica.delivery.ShardLogState;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 
@@ -17,7 +18,7 @@ final class ShardMetadata {
 
   private ShardMetadata() {}
 
-  /** Returns it in the layout of {@link io.gridcast.replica.delivery.ShardLogState}. */
+  /** Returns it in the layout of {@link ShardLogState}. */
   static byte[] convertMetadata(
       byte[] metadata,
       long lastMicros,
@@ -29,7 +30,8 @@ final class ShardMetadata {
     decoder.getLong(); // The time of the entry that has forced this checkpoint.
     Encoder encoder =
         new Encoder(metadata.length).putByte(Limits.STATE_VERSION).putLong(lastMicros);
-    encoder.putLong(decoder.getLong()).put(Digest.readFrom(decoder)); // The epoch and the history.
+    long epochMicros = decoder.getLong();
+    encoder.putLong(epochMicros).putLong(shard.truncatedAtMicros()).put(Digest.readFrom(decoder));
     encoder.putFixedBytes(decoder.getFixedBytes(LIMITS_BYTES)).put(View.readFrom(decoder));
     boolean hasPlacement = decoder.getByte() == PLACEMENT_COMMITTED;
     encoder.putBoolean(hasPlacement);
@@ -40,6 +42,9 @@ final class ShardMetadata {
     if (decoder.getRemaining() > 0 && Digest.readFrom(decoder).equals(releasedVersion)) {
       encoder.put(version).putLong(decoder.getLong());
     }
-    return encoder.toBytes();
+    byte[] converted = encoder.toBytes();
+    // A layout that no replica reads must fail here, while the release can still start.
+    new ShardLogState(shard.id(), 1).resumeFrom(0, converted);
+    return converted;
   }
 }
