@@ -167,15 +167,21 @@ public final class GridClient {
    * this method.
    */
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
+    return commitCommand(command).thenApply(Committed::value);
+  }
+
+  /** Like {@link #sendCommand}, and also returns the command's position in the order. */
+  public CompletableFuture<Committed<Command.Receipt>> commitCommand(Command command) {
     return sendWithDeadline(command, timed -> timed);
   }
 
   /** Like {@link #sendCommand}, but any process of this console can safely repeat the call. */
   public CompletableFuture<KeyedCommand.Receipt> sendKeyedCommand(KeyedCommand keyed) {
-    return sendWithDeadline(keyed.command(), timed -> new KeyedCommand(keyed.key(), timed));
+    return sendWithDeadline(keyed.command(), timed -> new KeyedCommand(keyed.key(), timed))
+        .thenApply(Committed::value);
   }
 
-  private <R> CompletableFuture<R> sendWithDeadline(
+  private <R> CompletableFuture<Committed<R>> sendWithDeadline(
       Command command, Function<Command, GridUpdate<R>> wrapper) {
     Command copy = command.withAttachment(command.attachment().clone());
     CompletableFuture<CallTime> callTime =
@@ -185,14 +191,11 @@ public final class GridClient {
             .map(CompletableFuture::completedFuture)
             .orElseGet(() -> readCallTime(copy.substation()));
     // Futures complete in any order, and `on` must not overtake an earlier `off`.
-    return commandSubmissions
-        .enqueueSubmission(
-            callTime,
-            time ->
-                new GridClient(group, time.options())
-                    .submitUpdate(
-                        wrapper.apply(copy.withDeadline(copy.computeExpiry(time.micros())))))
-        .thenApply(Committed::value);
+    return commandSubmissions.enqueueSubmission(
+        callTime,
+        time ->
+            new GridClient(group, time.options())
+                .submitUpdate(wrapper.apply(copy.withDeadline(copy.computeExpiry(time.micros())))));
   }
 
   /**
