@@ -72,8 +72,8 @@ public final class DistributedBench {
     if (Deployment.isDeployment(directory)) {
       throw new BenchException("directory=" + directory + " already holds a deployment");
     }
-    Deployment.createDevelopment(
-        directory, Inventories.createForMachines(workload, machines), workload.extensionJar());
+    Inventories.createDeployment(
+        directory, Inventories.createForMachines(workload, machines), workload);
     new RunPlan(
             Json.FORMAT_VERSION,
             RunPlan.digestFile(workloadFile),

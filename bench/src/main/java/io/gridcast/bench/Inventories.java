@@ -1,14 +1,19 @@
 package io.gridcast.bench;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.bench.network.LocalNetwork;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Topology;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.wormhole.api.Thresholds;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -56,7 +61,7 @@ final class Inventories {
             0,
             0,
             1,
-            machines.roundTripMillis(),
+            Math.max(machines.roundTripMillis(), workload.network().siteRoundTripMillis()),
             RecoverySpec.DEFAULT,
             IsolationSpec.DEFAULT,
             hosts),
@@ -73,8 +78,8 @@ final class Inventories {
                     new HostSpec(
                         host.name(),
                         host.cell(),
-                        "127.0.0." + (10 + local.getSlot(host)),
-                        host.controlAddress(),
+                        LocalNetwork.getHostAddress(local.getSlot(host)),
+                        LocalNetwork.getHostAddress(local.getSlot(host)),
                         host.basePort()))
             .toList();
     return applyWorkload(
@@ -83,7 +88,7 @@ final class Inventories {
             0,
             0,
             1,
-            local.roundTripMillis(),
+            Math.max(local.roundTripMillis(), workload.network().siteRoundTripMillis()),
             local.recovery(),
             local.isolation(),
             hosts),
@@ -98,6 +103,17 @@ final class Inventories {
       return 0;
     }
     return intervalSeconds == 0 ? defaultSeconds : Math.min(defaultSeconds, intervalSeconds);
+  }
+
+  /** Creates the deployment, and adds the followers, which the inventory cannot describe. */
+  static Deployment createDeployment(Path directory, Inventory inventory, Workload workload)
+      throws IOException {
+    Deployment deployment =
+        Deployment.createDevelopment(directory, inventory, workload.extensionJar());
+    for (ClientId follower : workload.topology().listFollowers()) {
+      deployment.issueClientBundle(follower, workload.topology().listGroups());
+    }
+    return deployment;
   }
 
   /** Returns a limit that admits the workload's records, or 0, the default limit, for few. */
@@ -145,14 +161,6 @@ final class Inventories {
   private static void checkSupported(Workload workload) {
     refuseKey(workload.hasFault(FaultKind.HOSTILE_HOST::equals), "kind = \"hostile_host\"");
     refuseKey(workload.hasSeparateWormholes(), "separate_wormholes = true");
-
-    refuseKey(workload.network().isImpaired(), "a delay or loss in [network]");
-    refuseKey(workload.topology().followerCount() > 0, "followers");
-    refuseKey(!workload.traffic().avalanches().isEmpty(), "[[avalanche]]");
-    refuseKey(workload.hasFault(FaultKind.PARTITION_SITE::equals), "kind = \"partition_site\"");
-    refuseKey(
-        workload.hasFault(FaultKind.PARTITION_CLIENTS::equals), "kind = \"partition_clients\"");
-    refuseKey(Double.isFinite(workload.expectations().maxFloorRatio()), "max_floor_ratio");
   }
 
   private static void refuseKey(boolean isUsed, String key) {

@@ -5,6 +5,8 @@ import io.gridcast.bench.host.HostDriver;
 import io.gridcast.bench.host.HostLogs;
 import io.gridcast.bench.host.LoadStatus;
 import io.gridcast.bench.load.LoadGenerator;
+import io.gridcast.bench.network.LocalNetwork;
+import io.gridcast.bench.network.PrivateNamespace;
 import io.gridcast.bench.report.Report;
 import io.gridcast.bench.report.ReportBuilder;
 import io.gridcast.bench.result.RunResults;
@@ -44,6 +46,9 @@ public final class LocalBench {
       Path data =
           directories.createDataDirectory(
               "gridcast-bench-" + RunClock.getEpochMicros(), cleanup, log);
+      if (PrivateNamespace.isRequired(unplaced)) {
+        cleanup.addStep(LocalNetwork.create(unplaced)::close);
+      }
       LocalCell cell = startCell(unplaced, data, directories.output(), cleanup, log);
       Workload workload = unplaced.withShards(cell.getDeployment().getInventory().listShards());
       LoadGenerator generator =
@@ -92,15 +97,18 @@ public final class LocalBench {
             + inventory.listShards().size() * Thresholds.SLOT_COUNT
             + " replicas");
     Deployment deployment =
-        Deployment.createDevelopment(
-            data.resolve("deployment"), inventory, workload.extensionJar());
+        Inventories.createDeployment(data.resolve("deployment"), inventory, workload);
     for (HostBundle host : deployment.getHostBundles()) {
       cleanup.addSyncMarker(host);
     }
     HostDisks disks = new HostDisks(workload, data);
     cleanup.addStep(disks::close);
     disks.prepareHosts(deployment.getHostBundles(), Instant.now().getEpochSecond(), log);
-    Isolation isolation = Isolation.createLocal();
+    // The sites' delays and partitions must also reach the control channel.
+    Isolation isolation =
+        PrivateNamespace.isEntered()
+            ? Isolation.createWithSharedNetwork()
+            : Isolation.createLocal();
     if (!isolation.getMissingGuards().isEmpty()) {
       log.accept("running without " + String.join(", ", isolation.getMissingGuards()));
     }

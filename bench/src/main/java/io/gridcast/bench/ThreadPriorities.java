@@ -50,6 +50,15 @@ public final class ThreadPriorities {
     }
   }
 
+  /** Raises all threads of another process, if the system allows it. */
+  public static void raiseProcess(long pid, String priority)
+      throws IOException, InterruptedException {
+    new ProcessBuilder("chrt", "--all-tasks", "--rr", "--pid", priority, Long.toString(pid))
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
+  }
+
   private static boolean raiseThread(Path thread, int priority)
       throws IOException, InterruptedException {
     String threadId = thread.getFileName().toString();

@@ -192,7 +192,7 @@ final class EventChecker {
       Long reportedMicros = gapMicros.poll();
       if (cause.getKind() != Invocation.Kind.COMMAND
           || reportedMicros == null
-          || reportedMicros < cause.invocation().sentMicros() + COMMAND_LIFETIME_MICROS) {
+          || reportedMicros < Receipts.getEarliestExpiryMicros(cause)) {
         violations.add(
             Kind.LOST_EVENT, () -> subscriber.client + " never received the event of " + cause);
       }

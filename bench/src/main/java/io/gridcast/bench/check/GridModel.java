@@ -107,9 +107,7 @@ final class GridModel {
     if (call.getKind() == Invocation.Kind.COMMAND_CLAIM
         && call.formatResult().equals(CommandClaim.Status.EXPIRED.getRejectionReason())) {
       Call command = findCommand(call);
-      if (command == null
-          || call.answeredMicros()
-              >= command.invocation().sentMicros() + EventChecker.COMMAND_LIFETIME_MICROS) {
+      if (command == null || call.answeredMicros() >= Receipts.getEarliestExpiryMicros(command)) {
         return;
       }
     }
@@ -243,8 +241,7 @@ final class GridModel {
       case TELEMETRY, ALARM ->
           new PointUpdate.Receipt(
               version, previousWrite == null ? 0 : (double) previousWrite.getId(), timestampMicros);
-      case COMMAND ->
-          new Command.Receipt(version, timestampMicros + Command.DEFAULT_LIFETIME_MILLIS * 1000L);
+      case COMMAND -> new Command.Receipt(version, Receipts.getExpiryMicros(call));
       default -> describeRecord(call, version);
     };
   }
@@ -265,7 +262,7 @@ final class GridModel {
     if (command == null) {
       return;
     }
-    long expiryMicros = getCallMicros(command) + EventChecker.COMMAND_LIFETIME_MICROS;
+    long expiryMicros = Receipts.getExpiryMicros(command);
     CommandClaim.Receipt grant =
         new CommandClaim.Receipt(CommandClaim.Status.GRANTED, getCallMicros(claim), expiryMicros);
     if (getCallMicros(claim) >= expiryMicros || !Receipts.hasResult(claim, grant)) {

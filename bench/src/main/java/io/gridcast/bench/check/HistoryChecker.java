@@ -50,7 +50,9 @@ public final class HistoryChecker {
     Set<Integer> unrecordedSubstations = listFaultSubstations(history.group());
     EventChecker events =
         new EventChecker(
-            unrecordedSubstations, workload.topology().listConsoles(history.group()), violations);
+            unrecordedSubstations,
+            workload.topology().listAlarmReceivers(history.group()),
+            violations);
     List<Call> appliedCalls = new ArrayList<>();
     List<Call> rejectedCalls = new ArrayList<>();
     for (Call call : history.calls()) {
@@ -62,7 +64,7 @@ public final class HistoryChecker {
         events.addUnknownCall(call);
       } else if (call.getKind().isQuery() && !call.getKind().isScheduled()) {
         violations.add(Kind.READ_BACK, () -> call + ": " + call.formatResult());
-      } else if (call.status() == Call.Status.REJECTED && !call.isRefused()) {
+      } else if (call.status() == Call.Status.REJECTED && !call.isRefused() && !call.isExpired()) {
         rejectedCalls.add(call);
       }
     }
@@ -85,7 +87,7 @@ public final class HistoryChecker {
             : new GroupStreamChecker(unrecordedSubstations, appliedCalls, model, violations)
                 .checkStream(groupStream);
 
-    LatencyTally tally = new LatencyTally(workload, timeline, scheduleLateness);
+    LatencyTally tally = new LatencyTally(workload, history, timeline, scheduleLateness);
     for (Call call : history.calls()) {
       tally.addCall(
           call, call.isApplied() ? events.getCompletionMicros(call) : EventChecker.NOT_DELIVERED);

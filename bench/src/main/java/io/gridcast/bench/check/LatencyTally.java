@@ -2,6 +2,7 @@ package io.gridcast.bench.check;
 
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.GroupHistory;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.result.Coverage;
 import io.gridcast.bench.result.GroupSummary;
@@ -23,7 +24,7 @@ import java.util.TreeMap;
 final class LatencyTally {
   private static final int MAX_LATE_EXAMPLES = 20;
 
-  private final long deadlineMicros;
+  private final Deadlines deadlines;
   private final Map<Long, LatencyHistogram> timeline;
   private final LatencyHistogram scheduleLateness;
   private final LatencyHistogram latency = new LatencyHistogram();
@@ -33,54 +34,68 @@ final class LatencyTally {
   private final SlowMessages slowMessages;
   private final LatencyHistogram claimLatency = new LatencyHistogram();
 
-  /** The scheduled time of each measured command, and the time of each grant. */
-  private final Map<List<Long>, Long> commandMicros = new HashMap<>();
+  private final LatencyHistogram avalancheLatency = new LatencyHistogram();
+  private final Map<Long, Long> lateCountBySecond = new TreeMap<>();
 
+  /** By command, when its substation had the grant. */
   private final Map<List<Long>, Long> grantMicros = new HashMap<>();
+
   private long lateCommandCount;
+  private long untimedCount;
   private MessageCounts counts = MessageCounts.ZERO;
 
   /** The tally also adds to {@code timeline} and {@code scheduleLateness}, which groups share. */
   LatencyTally(
-      Workload workload, Map<Long, LatencyHistogram> timeline, LatencyHistogram scheduleLateness) {
-    this.deadlineMicros = Math.round(workload.expectations().deadlineMillis() * 1000);
+      Workload workload,
+      GroupHistory history,
+      Map<Long, LatencyHistogram> timeline,
+      LatencyHistogram scheduleLateness) {
+    deadlines = new Deadlines(workload, history.group());
     slowMessages =
         new SlowMessages(SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis()));
     this.timeline = timeline;
     this.scheduleLateness = scheduleLateness;
+    for (Call call : history.calls()) {
+      if (call.getKind() == Invocation.Kind.COMMAND_CLAIM && call.isApplied()) {
+        grantMicros.put(EventChecker.identifyCommand(call), call.answeredMicros());
+      }
+    }
   }
 
   void addCall(Call call, long completionMicros) {
     Invocation invocation = call.invocation();
-    if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM && call.isApplied()) {
-      grantMicros.put(EventChecker.identifyCommand(call), call.answeredMicros());
-    }
     if (!invocation.kind().isScheduled()) {
       return;
     }
     boolean isCompleted = completionMicros != EventChecker.NOT_DELIVERED;
+    boolean isCommand = invocation.kind() == Invocation.Kind.COMMAND;
     long latencyMicros =
         isCompleted ? completionMicros - invocation.scheduledMicros() : getFailureMicros(call);
+    long claimMicros = isCommand ? getClaimMicros(call) : 0;
+    long totalMicros = Math.max(latencyMicros, claimMicros);
     long second = Math.floorDiv(invocation.scheduledMicros(), RunClock.MICROS_PER_SECOND);
+    if (!deadlines.isTimed(invocation, totalMicros)) {
+      untimedCount += second < 0 ? 0 : 1;
+      return;
+    }
     recordLatency(timeline, second, latencyMicros);
     if (second < 0) {
       return;
     }
     scheduleLateness.recordMicros(invocation.sentMicros() - invocation.scheduledMicros());
     latency.recordMicros(latencyMicros);
+    recordLatency(latencyByIncompleteView, invocation.incompleteView(), latencyMicros);
     if (isCompleted) {
       slowMessages.addCall(call, latencyMicros);
     }
-    if (invocation.kind() == Invocation.Kind.COMMAND) {
+    if (isCommand) {
       commandLatency.recordMicros(latencyMicros);
-      lateCommandCount += latencyMicros > deadlineMicros ? 1 : 0;
-      if (call.isApplied()) {
-        commandMicros.put(EventChecker.identifyCommand(call), invocation.scheduledMicros());
-      }
+      claimLatency.recordMicros(claimMicros);
+    } else if (deadlines.isInAvalanche(invocation)) {
+      avalancheLatency.recordMicros(latencyMicros);
     }
-    recordLatency(latencyByIncompleteView, invocation.incompleteView(), latencyMicros);
-    boolean isLate = latencyMicros > deadlineMicros;
-    boolean isExpired = call.status() == Call.Status.EXPIRED || (call.isApplied() && !isCompleted);
+    boolean isLate = totalMicros > deadlines.getDeadlineMicros(invocation);
+    boolean isExpired = call.isExpired() || (call.isApplied() && !isCompleted);
     counts =
         counts.add(
             new MessageCounts(
@@ -89,27 +104,37 @@ final class LatencyTally {
                 isLate ? 1 : 0,
                 isExpired ? 1 : 0,
                 call.isRefused() ? 1 : 0));
-    if (isLate && lateMessages.size() < MAX_LATE_EXAMPLES) {
+    if (isLate) {
+      lateCommandCount += isCommand ? 1 : 0;
+      lateCountBySecond.merge(second, 1L, Long::sum);
+      addLateExample(call, totalMicros);
+    }
+  }
+
+  /** Returns the time until the substation may act. Without a grant, the command has failed. */
+  private long getClaimMicros(Call command) {
+    Long grantedMicros =
+        command.isApplied() ? grantMicros.get(EventChecker.identifyCommand(command)) : null;
+    return grantedMicros == null
+        ? getFailureMicros(command)
+        : grantedMicros - command.invocation().scheduledMicros();
+  }
+
+  private void addLateExample(Call call, long latencyMicros) {
+    if (lateMessages.size() < MAX_LATE_EXAMPLES) {
       lateMessages.add(
           new LateMessage(
               call.group(),
               call.getId(),
-              invocation.kind().name().toLowerCase(Locale.ROOT),
+              call.getKind().name().toLowerCase(Locale.ROOT),
               call.status().name().toLowerCase(Locale.ROOT),
-              RunClock.toSeconds(invocation.scheduledMicros()),
+              RunClock.toSeconds(call.invocation().scheduledMicros()),
               latencyMicros / 1000.0));
     }
   }
 
   GroupSummary createSummary(
       int group, long lastLogIndex, StreamViews streamViews, Coverage coverage) {
-    // A command that gets no grant lasts its lifetime.
-    commandMicros.forEach(
-        (command, startMicros) ->
-            claimLatency.recordMicros(
-                grantMicros.getOrDefault(
-                        command, startMicros + EventChecker.COMMAND_LIFETIME_MICROS)
-                    - startMicros));
     return new GroupSummary(
         group,
         counts,
@@ -117,6 +142,9 @@ final class LatencyTally {
         commandLatency,
         lateCommandCount,
         claimLatency,
+        avalancheLatency,
+        untimedCount,
+        lateCountBySecond,
         latencyByIncompleteView,
         lateMessages,
         slowMessages.listMessages(),
@@ -132,7 +160,9 @@ final class LatencyTally {
   private long getFailureMicros(Call call) {
     long elapsedMicros = call.answeredMicros() - call.invocation().scheduledMicros();
     long lifetimeMicros = call.isApplied() ? Command.DEFAULT_LIFETIME_MILLIS * 1000L : 0;
-    return Math.max(deadlineMicros + 1, Math.max(elapsedMicros, lifetimeMicros));
+    return Math.max(
+        deadlines.getDeadlineMicros(call.invocation()) + 1,
+        Math.max(elapsedMicros, lifetimeMicros));
   }
 
   private static void recordLatency(Map<Long, LatencyHistogram> histograms, long key, long micros) {

@@ -45,11 +45,10 @@ final class Receipts {
         case TELEMETRY, ALARM -> ANY_UPDATE.decodeResult(call.result()).timestampMicros();
         case RECORD_LOAD, RECORD_OVERWRITE ->
             ANY_WRITE.decodeResult(call.result()).timestampMicros();
-        case COMMAND ->
-            ANY_COMMAND.decodeResult(call.result()).expiryMicros()
-                - EventChecker.COMMAND_LIFETIME_MICROS;
+
         case COMMAND_CLAIM -> new CommandClaim(1).decodeResult(call.result()).timestampMicros();
-        case COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD -> call.timestampMicros();
+        case COMMAND, COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD ->
+            call.timestampMicros();
       };
     } catch (MalformedDataException e) {
       return MALFORMED;
@@ -58,7 +57,27 @@ final class Receipts {
 
   /** Returns whether the result of {@code call} shows its time. */
   static boolean hasCallMicros(Call call) {
-    return !call.getKind().isQuery() && call.getKind() != Invocation.Kind.COMMAND_RESULT;
+    return !call.getKind().isQuery()
+        && call.getKind() != Invocation.Kind.COMMAND
+        && call.getKind() != Invocation.Kind.COMMAND_RESULT;
+  }
+
+  /**
+   * Returns an applied command's expiry, which is the deadline that its client chose. The checksums
+   * of its events confirm that, since they cover the deadline.
+   */
+  static long getExpiryMicros(Call command) {
+    long maxMicros = command.timestampMicros() + EventChecker.COMMAND_LIFETIME_MICROS;
+    try {
+      return Math.min(maxMicros, ANY_COMMAND.decodeResult(command.result()).expiryMicros());
+    } catch (MalformedDataException e) {
+      return maxMicros;
+    }
+  }
+
+  /** Returns the earliest time, on the run's clock, at which an applied command may expire. */
+  static long getEarliestExpiryMicros(Call command) {
+    return command.invocation().sentMicros() + getExpiryMicros(command) - command.timestampMicros();
   }
 
   static boolean hasResult(Call call, Encodable expected) {

@@ -1,8 +1,10 @@
 package io.gridcast.bench.command;
 
 import io.gridcast.bench.LocalBench;
+import io.gridcast.bench.network.PrivateNamespace;
 import io.gridcast.bench.report.Report;
 import io.gridcast.bench.report.TextReport;
+import io.gridcast.bench.workload.Workload;
 import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.host.ToolCommand;
 import java.io.IOException;
@@ -53,11 +55,15 @@ public final class BenchCommand implements Callable<Integer>, ToolCommand {
     if (workloadFile == null || outputDirectory == null) {
       throw new ParameterException(spec.commandLine(), "expected FILE and --out DIRECTORY");
     }
+    Workload workload = WorkloadReader.read(workloadFile, overrides.getOverrides());
+    if (PrivateNamespace.isRequired(workload) && !PrivateNamespace.isEntered()) {
+      return PrivateNamespace.repeatCommand();
+    }
     return printReport(
         spec,
         LocalBench.runWorkload(
             String.valueOf(workloadFile.getFileName()),
-            WorkloadReader.read(workloadFile, overrides.getOverrides()),
+            workload,
             data.getDirectories(outputDirectory),
             createLog(spec)));
   }

@@ -5,6 +5,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.bench.RunClock;
+import io.gridcast.grid.message.Command;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -49,6 +50,19 @@ public record Call(
 
   public boolean isApplied() {
     return status == Status.APPLIED;
+  }
+
+  /**
+   * Returns whether it expired unapplied. The delay of a command's time read counts against its
+   * deadline up to twice, so the group may reject it from half its lifetime on.
+   */
+  public boolean isExpired() {
+    return status == Status.EXPIRED
+        || (status == Status.REJECTED
+            && getKind() == Invocation.Kind.COMMAND
+            && formatResult().contains("command expired before its commit")
+            && answeredMicros - invocation.sentMicros()
+                >= Command.DEFAULT_LIFETIME_MILLIS * 1000L / 2);
   }
 
   /** Returns whether it was refused for overload: by the client, or by a full outbox. */

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * writing stay off the threads that measure latency, and memory does not grow with the run.
  */
 public final class HistorySpool implements AutoCloseable {
-  private static final int QUEUE_CAPACITY = 1 << 20;
+  private static final int QUEUE_CAPACITY = 1 << 22;
   private static final int POLL_MILLIS = 10;
 
   /** Dirty pages are written in small steps; one large writeback would stall replicas' syncs. */

@@ -72,6 +72,21 @@ public record Invocation(
     }
   }
 
+  /** Returns it with the bytes that the client library sent in place of those that it was given. */
+  public Invocation withPayload(byte[] payload) {
+    return new Invocation(
+        id,
+        kind,
+        client,
+        substation,
+        key,
+        payload.length,
+        HistoryEntry.computeChecksum(payload),
+        incompleteView,
+        scheduledMicros,
+        sentMicros);
+  }
+
   static Invocation readFrom(Decoder decoder, long originEpochMicros) {
     return new Invocation(
         decoder.getLong(),

@@ -40,6 +40,11 @@ final class HostControl {
     }
   }
 
+  /** Returns the coordinator's slot, or -1 if the wormhole cannot tell. */
+  int findCoordinator() {
+    return findStatus().map(status -> status.cell().log().coordinatorHost()).orElse(-1);
+  }
+
   /** Returns the wormhole followed by the replicas and their wrappers, or nothing if it is down. */
   List<ProcessHandle> listProcesses() {
     List<ProcessHandle> processes = new ArrayList<>();

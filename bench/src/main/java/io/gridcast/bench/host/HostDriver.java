@@ -4,6 +4,8 @@ import io.gridcast.bench.RunClock;
 import io.gridcast.bench.Tasks;
 import io.gridcast.bench.disk.DiskLatencyProbe;
 import io.gridcast.bench.disk.HostDisks;
+import io.gridcast.bench.floor.FloorFrame;
+import io.gridcast.bench.floor.FloorHost;
 import io.gridcast.bench.result.HostJournal;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.SlowMessage;
@@ -104,7 +106,9 @@ public final class HostDriver {
   private void runTasks() throws IOException, InterruptedException {
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     for (Fault fault : context.workload().faults()) {
-      if (fault.kind().targetsHosts()) {
+      if (fault.kind() == FaultKind.PARTITION_SITE) {
+        tasks.add(Tasks.startThread("bench-fault", new SiteFault(context, fault)::runFault));
+      } else if (fault.kind().targetsHosts()) {
         tasks.add(
             Tasks.startThread("bench-fault", new HostFault(context, fault, attacks)::runFault));
       } else if (fault.kind().targetsReplicas() && !fault.kind().needsInstrumentedReplica()) {
@@ -112,6 +116,7 @@ public final class HostDriver {
       }
     }
     tasks.add(Tasks.startThread("bench-attacks", () -> attacks.runAttacks(() -> finished)));
+    tasks.add(Tasks.startThread("bench-floor", this::runFloorProbe));
     tasks.add(Tasks.startThread("bench-sampler", this::sampleUntilFinished));
     Tasks.joinAll(tasks);
     sampler.recordFinalState();
@@ -124,6 +129,21 @@ public final class HostDriver {
                 context.index(), context.getBundle().getStateDirectory()));
     context.journal().append(new HostRecord.End(context.clock().getMicros()));
     context.journal().sync();
+  }
+
+  private void runFloorProbe() throws IOException, InterruptedException {
+    HostBundle bundle = context.getBundle();
+    try (FloorHost probe =
+        new FloorHost(
+            context.workload().network(),
+            FloorFrame.listHostAddresses(bundle.inventory(), bundle.host().cell()),
+            context.getSlot(),
+            bundle.getStateDirectory().resolve("floor-probe"),
+            context.clock())) {
+      context
+          .journal()
+          .append(probe.runUntil(RunClock.toMicros(context.workload().durationSeconds())));
+    }
   }
 
   private void sampleUntilFinished() throws IOException, InterruptedException {

@@ -46,12 +46,7 @@ final class HostFault extends ScheduledFault {
 
   /** Ranks the coordinator first, then the following hosts; a host that cannot tell ranks last. */
   private List<Integer> rankHosts() {
-    int coordinator =
-        context
-            .control()
-            .findStatus()
-            .map(status -> status.cell().log().coordinatorHost())
-            .orElse(-1);
+    int coordinator = context.control().findCoordinator();
     int firstSlot = coordinator >= 0 ? coordinator : context.getSlot() + 1;
     return IntStream.range(0, Thresholds.SLOT_COUNT)
         .mapToObj(offset -> (firstSlot + offset) % Thresholds.SLOT_COUNT)

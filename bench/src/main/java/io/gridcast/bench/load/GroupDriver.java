@@ -18,12 +18,15 @@ import io.gridcast.client.EventListener;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.MessagePosition;
 import io.gridcast.client.OverloadedException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.Result;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
+import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.RecordWrite;
@@ -37,6 +40,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,13 +63,15 @@ final class GroupDriver {
 
   /** Those that {@code GridClient} sends as urgent. */
   private static final Set<Invocation.Kind> URGENT_KINDS =
-      Set.of(
-          Invocation.Kind.COMMAND, Invocation.Kind.COMMAND_CLAIM, Invocation.Kind.COMMAND_RESULT);
+      Set.of(Invocation.Kind.COMMAND_CLAIM, Invocation.Kind.COMMAND_RESULT);
 
   private final int group;
   private final long seed;
   private final RecordLayout records;
   private final int consoleCount;
+  private final int alarmReceiverCount;
+  private final List<ClientId> followers;
+  private final Map<ClientId, GridClient> consoles = new HashMap<>();
   private final Map<ClientId, GroupClient> clients;
   private final HistorySpool history;
   private final RunClock epochClock;
@@ -99,12 +105,19 @@ final class GroupDriver {
     this.records = RecordLayout.create(workload, group);
     this.consoleCount = workload.topology().listConsoles(group).size();
     this.clients = clients;
+    alarmReceiverCount = workload.topology().listAlarmReceivers(group).size();
+    followers = workload.topology().listFollowers();
     this.history = history;
     this.epochClock = epochClock;
     double runSeconds =
         workload.warmupSeconds() + workload.durationSeconds() + Workload.DRAIN_SECONDS;
     // No message times out before the drain ends; it is either answered or unanswered then.
     sendOptions = SendOptions.DEFAULT.withTimeout(Duration.ofSeconds((long) runSeconds + 1));
+    for (int index : workload.topology().listConsoles(group)) {
+      ClientId console = ClientId.ofConsole(index);
+      consoles.put(
+          console, new GridClient(Objects.requireNonNull(clients.get(console)), sendOptions));
+    }
   }
 
   int getGroup() {
@@ -118,7 +131,9 @@ final class GroupDriver {
   void subscribeAll() {
     clients.forEach(
         (id, client) -> {
-          client.consumeOutbox(StreamStart.OLDEST, new Receiver(id, StreamId.OUTBOX));
+          if (!followers.contains(id)) {
+            client.consumeOutbox(StreamStart.OLDEST, new Receiver(id, StreamId.OUTBOX));
+          }
           if (id.role() == Role.CONSOLE) {
             client.subscribe(StreamId.ROLE, StreamStart.OLDEST, new Receiver(id, StreamId.ROLE));
           }
@@ -128,7 +143,7 @@ final class GroupDriver {
   /** Follows the group stream with the first console, if there is one. */
   void subscribeToGroupStream() {
     clients.entrySet().stream()
-        .filter(client -> client.getKey().role() == Role.CONSOLE)
+        .filter(client -> consoles.containsKey(client.getKey()))
         .limit(1)
         .forEach(
             console ->
@@ -216,13 +231,39 @@ final class GroupDriver {
             getIncompleteView(client.getStatus().view()),
             scheduledEpochMicros,
             epochClock.getMicros());
+    if (content instanceof Command command) {
+      return sendCommand(message, invocation, command);
+    }
     SendOptions options =
         !kind.isScheduled() && !kind.isResponse()
             ? BULK_OPTIONS
             : sendOptions.withUrgent(URGENT_KINDS.contains(kind));
     CompletableFuture<Result> result =
         kind.isQuery() ? client.query(payload, options) : client.update(payload, options);
-    return result.handle((answer, error) -> recordCall(message, invocation, answer, error));
+    return result.handle(
+        (answer, error) ->
+            answer == null
+                ? recordFailure(invocation, error)
+                : recordAnswer(message, invocation, answer.position(), answer.value()));
+  }
+
+  /** Sends it as a console does, with whatever the library needs to give it a deadline. */
+  private CompletableFuture<Call> sendCommand(
+      PlannedMessage message, Invocation invocation, Command command) {
+    return Objects.requireNonNull(consoles.get(message.sender()))
+        .commitCommand(command)
+        .handle(
+            (answer, error) -> {
+              if (answer == null) {
+                return recordFailure(invocation, error);
+              }
+              long expiryMicros = answer.value().expiryMicros();
+              return recordAnswer(
+                  message,
+                  invocation.withPayload(command.withDeadline(expiryMicros).encode()),
+                  answer.position(),
+                  new Command.Receipt(answer.value().commandNumber(), expiryMicros).encode());
+            });
   }
 
   private static long getIncompleteView(View view) {
@@ -235,48 +276,46 @@ final class GroupDriver {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records each outcome.
-  private Call recordCall(
-      PlannedMessage message,
-      Invocation invocation,
-      @Nullable Result result,
-      @Nullable Throwable error) {
+  private Call recordAnswer(
+      PlannedMessage message, Invocation invocation, MessagePosition position, byte[] result) {
     long nowMicros = epochClock.getMicros();
-    Call call;
-    if (result != null) {
-      byte[] value =
-          invocation.kind().isRecordRead()
-              ? RecordDigest.reduceResult(result.value())
-              : result.value();
-      call =
-          new Call(
-              group,
-              invocation,
-              Call.Status.APPLIED,
-              nowMicros,
-              result.logIndex(),
-              result.timestampMicros(),
-              value);
-      pendingEventCount.addAndGet(countEvents(call));
-      if (invocation.kind().isStreamed()) {
-        answeredLogIndex.accumulateAndGet(call.logIndex(), Math::max);
-        unstreamedUpdateCount.incrementAndGet();
-      }
-      if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM) {
-        submitNow(
-            PlannedMessage.createForCommand(
-                Invocation.Kind.COMMAND_RESULT,
-                message.substation(),
-                message.key(),
-                message.expiryMicros()));
-      }
-    } else {
-      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-      byte[] text =
-          String.valueOf(cause instanceof GridcastException ? cause.getMessage() : cause)
-              .getBytes(StandardCharsets.UTF_8);
-      call = new Call(group, invocation, classifyFailure(cause), nowMicros, 0, 0, text);
+    byte[] value = invocation.kind().isRecordRead() ? RecordDigest.reduceResult(result) : result;
+    Call call =
+        new Call(
+            group,
+            invocation,
+            Call.Status.APPLIED,
+            nowMicros,
+            position.logIndex(),
+            position.timestampMicros(),
+            value);
+    pendingEventCount.addAndGet(countEvents(call));
+    if (invocation.kind().isStreamed()) {
+      answeredLogIndex.accumulateAndGet(call.logIndex(), Math::max);
+      unstreamedUpdateCount.incrementAndGet();
     }
-    if (!records.isComputed() || invocation.kind() != Invocation.Kind.RECORD_LOAD) {
+    if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM) {
+      submitNow(
+          PlannedMessage.createForCommand(
+              Invocation.Kind.COMMAND_RESULT,
+              message.substation(),
+              message.key(),
+              message.expiryMicros()));
+    }
+    return recordCall(call);
+  }
+
+  private Call recordFailure(Invocation invocation, @Nullable Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    byte[] text =
+        String.valueOf(cause instanceof GridcastException ? cause.getMessage() : cause)
+            .getBytes(StandardCharsets.UTF_8);
+    return recordCall(
+        new Call(group, invocation, classifyFailure(cause), epochClock.getMicros(), 0, 0, text));
+  }
+
+  private Call recordCall(Call call) {
+    if (!records.isComputed() || call.getKind() != Invocation.Kind.RECORD_LOAD) {
       history.append(call);
     }
     pendingCallCount.decrementAndGet();
@@ -285,7 +324,7 @@ final class GroupDriver {
 
   private int countEvents(Call call) {
     return switch (call.getKind()) {
-      case ALARM -> consoleCount;
+      case ALARM -> alarmReceiverCount;
       case COMMAND -> 1;
       case COMMAND_RESULT ->
           Arrays.equals(call.result(), CommandResult.Receipt.DELIVERED.encode()) ? 1 : 0;

@@ -1,15 +1,16 @@
 package io.gridcast.bench.load;
 
-import io.gridcast.api.ClientId;
 import io.gridcast.bench.BenchException;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.Tasks;
 import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.bench.check.HistoryChecker;
 import io.gridcast.bench.disk.HostDisks;
+import io.gridcast.bench.floor.FloorClient;
 import io.gridcast.bench.history.GroupHistory;
 import io.gridcast.bench.history.HistorySpool;
 import io.gridcast.bench.history.HistoryWriter;
+import io.gridcast.bench.result.FloorSummary;
 import io.gridcast.bench.result.GeneratorSummary;
 import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.HostRecord;
@@ -18,14 +19,12 @@ import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
-import io.gridcast.client.ClientRuntime;
-import io.gridcast.client.GroupClient;
 import io.gridcast.provisioning.bundle.Deployment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,12 +38,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Drives some groups of a workload through the real client, then checks what their clients saw. */
 public final class LoadGenerator implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
   private static final double RATE_PER_SENDER_THREAD = 20_000;
-  private static final double RATE_PER_IO_THREAD = 600;
+
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A slot is observed before its order, which could otherwise already have taken effect. */
@@ -55,7 +55,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Consumer<String> log;
   private final double ratePerSecond;
   private final HistorySpool history;
-  private final ClientRuntime runtime;
+  private final ClientPool clients;
   private final Map<Integer, GroupDriver> drivers = new TreeMap<>();
   private final Map<List<Integer>, List<Integer>> rankings = new ConcurrentHashMap<>();
   private final List<HostRecord.Strike> strikes = new CopyOnWriteArrayList<>();
@@ -63,6 +63,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final boolean sharesMachine;
   private long measuredSentBytes;
   private long measuredCpuMillis;
+  private @Nullable FloorSummary floor;
 
   /**
    * Creates the clients of {@code groups}, which connect in the background.
@@ -83,16 +84,11 @@ public final class LoadGenerator implements AutoCloseable {
     this.sharesMachine = sharesMachine;
     ratePerSecond = groups.stream().mapToDouble(workload::getGroupRate).sum();
     history = new HistorySpool(scratchDirectory);
-    int maxThreadCount = Math.max(1, Math.min(12, Runtime.getRuntime().availableProcessors() / 2));
-    int threadCount = Math.max(4, (int) Math.ceil(ratePerSecond / RATE_PER_IO_THREAD));
-    runtime = ClientRuntime.start(Math.min(maxThreadCount, threadCount), Runnable::run);
+    clients = new ClientPool(workload, deployment, groups, ratePerSecond);
     RunClock epochClock = new RunClock(0);
     for (int group : groups) {
-      Map<ClientId, GroupClient> clients = new LinkedHashMap<>();
-      for (ClientId client : workload.topology().listClients(group)) {
-        clients.put(client, runtime.connect(deployment.getClientBundle(client), group));
-      }
-      drivers.put(group, new GroupDriver(workload, group, clients, history, epochClock));
+      drivers.put(
+          group, new GroupDriver(workload, group, clients.getClients(group), history, epochClock));
     }
   }
 
@@ -161,9 +157,31 @@ public final class LoadGenerator implements AutoCloseable {
               "bench-sender", () -> TrafficSender.sendTraffic(workload, share, clock)));
     }
     tasks.add(Tasks.startThread("bench-meter", () -> measureCost(clock)));
+    tasks.add(
+        Tasks.startThread(
+            "bench-floor",
+            () ->
+                floor =
+                    FloorClient.runProbe(workload, deployment.getInventory(), getGroups(), clock)));
     for (Fault fault : workload.faults()) {
       if (fault.kind() == FaultKind.REBUILD) {
         tasks.add(Tasks.startThread("bench-orders", () -> watchOrderedRebuilds(fault, clock)));
+      } else if (fault.kind() == FaultKind.PARTITION_CLIENTS
+          && workload.selectPartitionedSubstations(fault).stream()
+              .anyMatch(
+                  substation ->
+                      drivers.containsKey(substation % workload.topology().groupCount()))) {
+        tasks.add(
+            Tasks.startThread(
+                "bench-fault",
+                () ->
+                    strikes.add(
+                        clients
+                            .getPartitions()
+                            .runFault(
+                                fault,
+                                "the generator of group " + Collections.min(getGroups()),
+                                clock))));
       } else if (fault.kind().addsClients()) {
         HostileClientFault injector = new HostileClientFault(workload, fault, deployment);
         tasks.add(
@@ -183,7 +201,7 @@ public final class LoadGenerator implements AutoCloseable {
     drainGroups(clock);
     new StateAccess(workload, all.stream().filter(driver -> !driver.hasPendingCalls()).toList())
         .readBack();
-    runtime.close();
+    clients.close();
   }
 
   private void raisePriorities() throws IOException, InterruptedException {
@@ -225,13 +243,14 @@ public final class LoadGenerator implements AutoCloseable {
         checker.getScheduleLateness(),
         measuredSentBytes,
         measuredCpuMillis,
+        Objects.requireNonNull(floor),
         strikes,
         checker.listViolations());
   }
 
   @Override
   public void close() {
-    runtime.close();
+    clients.close();
     history.close();
   }
 
@@ -274,10 +293,10 @@ public final class LoadGenerator implements AutoCloseable {
   private void measureCost(RunClock clock) throws InterruptedException {
     clock.sleepUntil(0);
     log.accept("measuring for " + workload.durationSeconds() + " s");
-    long startBytes = runtime.getSentBytes();
+    long startBytes = clients.getSentBytes();
     long startCpuMillis = getCpuMillis();
     clock.sleepUntil(RunClock.toMicros(workload.durationSeconds()));
-    measuredSentBytes = runtime.getSentBytes() - startBytes;
+    measuredSentBytes = clients.getSentBytes() - startBytes;
     measuredCpuMillis = getCpuMillis() - startCpuMillis;
   }
 

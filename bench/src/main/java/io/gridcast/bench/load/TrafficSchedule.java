@@ -6,13 +6,12 @@ import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Seeds;
 import io.gridcast.bench.workload.Traffic;
-import io.gridcast.bench.workload.Traffic.Payload;
 import io.gridcast.bench.workload.Workload;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** The seeded sequence of one group's messages, from the start of the warm-up. */
-final class TrafficSchedule {
+final class TrafficSchedule implements MessageSchedule {
   private static final double RECORD_READ_SHARE = 0.2;
 
   private final Traffic traffic;
@@ -29,8 +28,7 @@ final class TrafficSchedule {
     consoles = workload.topology().listConsoles(group);
     records = RecordLayout.create(workload, group);
     pointSampler = WeightedSampler.createZipf(traffic.pointsPerSubstation(), traffic.pointSkew());
-    payloadSampler =
-        new WeightedSampler(traffic.payloads().stream().mapToDouble(Payload::weight).toArray());
+    payloadSampler = WeightedSampler.createForPayloads(traffic);
     arrivals =
         new ArrivalProcess(
             workload.getGroupRate(group),
@@ -41,12 +39,13 @@ final class TrafficSchedule {
     nextMicros = RunClock.toMicros(arrivals.drawArrivalSeconds());
   }
 
-  /** Returns when the message that {@link #takeMessage} will return is due, on the run's clock. */
-  long getNextMicros() {
+  @Override
+  public long getNextMicros() {
     return nextMicros;
   }
 
-  PlannedMessage takeMessage() {
+  @Override
+  public PlannedMessage takeMessage() {
     nextMicros = RunClock.toMicros(arrivals.drawArrivalSeconds());
     int substation = drawElement(records.substations());
     int point = pointSampler.drawIndex(random);

@@ -1,6 +1,7 @@
 package io.gridcast.bench.load;
 
 import io.gridcast.bench.RunClock;
+import io.gridcast.bench.workload.Traffic;
 import io.gridcast.bench.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.PriorityQueue;
  * a message that it submits late still counts from its scheduled time.
  */
 final class TrafficSender {
-  private record Source(GroupDriver driver, TrafficSchedule schedule) {}
+  private record Source(GroupDriver driver, MessageSchedule schedule) {}
 
   private TrafficSender() {}
 
@@ -20,9 +21,16 @@ final class TrafficSender {
       throws InterruptedException {
     PriorityQueue<Source> sources =
         new PriorityQueue<>(Comparator.comparingLong(source -> source.schedule.getNextMicros()));
-    drivers.forEach(
-        driver ->
-            sources.add(new Source(driver, new TrafficSchedule(workload, driver.getGroup()))));
+    List<Traffic.Avalanche> avalanches = workload.traffic().avalanches();
+    for (GroupDriver driver : drivers) {
+      sources.add(new Source(driver, new TrafficSchedule(workload, driver.getGroup())));
+      for (int index = 0; index < avalanches.size(); index++) {
+        if (avalanches.get(index).groups().contains(driver.getGroup())) {
+          sources.add(
+              new Source(driver, new AvalancheSchedule(workload, index, driver.getGroup())));
+        }
+      }
+    }
     long endMicros = RunClock.toMicros(workload.durationSeconds());
     while (sources.element().schedule.getNextMicros() < endMicros) {
       Source source = sources.remove();

@@ -1,5 +1,6 @@
 package io.gridcast.bench.load;
 
+import io.gridcast.bench.workload.Traffic;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -19,6 +20,11 @@ final class WeightedSampler {
     double[] weights = new double[count];
     Arrays.setAll(weights, index -> Math.pow(index + 1.0, -exponent));
     return new WeightedSampler(weights);
+  }
+
+  static WeightedSampler createForPayloads(Traffic traffic) {
+    return new WeightedSampler(
+        traffic.payloads().stream().mapToDouble(Traffic.Payload::weight).toArray());
   }
 
   int drawIndex(SplittableRandom random) {

@@ -11,6 +11,7 @@ import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.bench.workload.Network;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.ReplicaCounter;
 import java.util.Collection;
@@ -25,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,7 @@ final class FaultAnalysis {
   FaultResult judgeFault(
       Fault fault, Predicate<IncarnationId> isOnFailedHost, ViolationLog violations) {
     List<Strike> own = strikes.stream().filter(strike -> strike.fault() == fault.index()).toList();
-    long targetCount = countTargets(fault);
+    long targetCount = countTargets(fault, own);
     long struckCount = own.stream().map(Strike::target).distinct().count();
     long affectedCount =
         own.stream()
@@ -131,7 +133,23 @@ final class FaultAnalysis {
         isAttack ? measureExclusionDelays(own).computePercentiles() : null);
   }
 
-  private long countTargets(Fault fault) {
+  private long countTargets(Fault fault, List<Strike> own) {
+    if (fault.kind() == FaultKind.PARTITION_CLIENTS) {
+      return Math.max(1, own.size()); // One for each generator that has such a substation.
+    }
+    if (fault.kind() == FaultKind.PARTITION_SITE && fault.selectsWorst()) {
+      // Each cell has its own coordinator, and sites differ in size.
+      Network network = workload.network();
+      Map<Integer, Integer> sizeByCell = new HashMap<>();
+      own.stream()
+          .flatMap(strike -> strike.victims().stream())
+          .forEach(
+              victim ->
+                  sizeByCell.put(
+                      victim.shard() % cellCount,
+                      network.siteSizes().get(network.getSite(victim.slot()))));
+      return IntStream.range(0, cellCount).map(cell -> sizeByCell.getOrDefault(cell, 1)).sum();
+    }
     if (fault.kind().addsClients()) {
       return fault.groups().size();
     }

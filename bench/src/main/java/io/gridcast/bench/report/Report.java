@@ -1,6 +1,7 @@
 package io.gridcast.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridcast.bench.result.Coverage;
 import io.gridcast.bench.result.GroupSummary.LateMessage;
 import io.gridcast.bench.result.HostRecord;
@@ -21,12 +22,17 @@ public record Report(
     long lateCommands,
     long expired,
     long refused,
+    long untimed,
     List<Violation> violations,
     List<String> warnings,
+    List<Expectation> expectations,
     double throughputPerS,
     Percentiles latencyMs,
     Percentiles commandLatencyMs,
     Percentiles claimLatencyMs,
+    Percentiles avalancheLatencyMs,
+    Floor floor,
+    Conditions conditions,
     int worstGroup,
     Percentiles worstGroupLatencyMs,
     Rebuilds rebuilds,
@@ -56,6 +62,33 @@ public record Report(
     List<RebuildResult> rebuildList,
     List<LatencySample> latencyTimeline,
     List<ResourceSample> resourceTimeline) {
+
+  /** One bound of the workload's {@code [expect]} table, and the run's value. */
+  public record Expectation(String key, Number bound, Number actual, boolean met) {}
+
+  /**
+   * The floor probe's two paths, and the product's percentiles divided by those of {@code hops6}.
+   */
+  public record Floor(
+      @JsonProperty("hops_4") FloorPath hops4,
+      @JsonProperty("hops_6") FloorPath hops6,
+      double p50Ratio,
+      double p99Ratio) {}
+
+  /** The latency of one path, in milliseconds, and its requests that missed the deadline. */
+  public record FloorPath(long count, double p50, double p99, double max, long late) {}
+
+  /**
+   * What the floor probe measured of the network and the disks, under the run's load.
+   *
+   * @param clientLossPercent in each direction
+   */
+  public record Conditions(
+      Percentiles withinSiteRoundTripMs,
+      Percentiles siteRoundTripMs,
+      Percentiles clientRoundTripMs,
+      double clientLossPercent,
+      Percentiles syncMs) {}
 
   /** The rebuilds that overlap the measured time. */
   public record Rebuilds(
@@ -153,7 +186,8 @@ public record Report(
       @Nullable Percentiles exclusionDelayMs) {}
 
   /** The messages that were scheduled in one second. */
-  public record LatencySample(long atS, long count, double p50, double p99, double max) {}
+  public record LatencySample(
+      long atS, long count, double p50, double p99, double max, long late) {}
 
   /** Totals over all hosts. */
   public record ResourceSample(

@@ -58,6 +58,8 @@ public final class ReportBuilder {
   private final long runEndMicros;
   private final RebuildAnalysis rebuilds;
   private final ResourceAnalysis resources;
+  private final FloorAnalysis floor;
+  private final List<Report.Expectation> expectations = new ArrayList<>();
 
   private ReportBuilder(
       Workload workload, RunResults results, int cellCount, Set<Integer> failedHosts) {
@@ -92,6 +94,7 @@ public final class ReportBuilder {
             .orElse(RunClock.toMicros(workload.durationSeconds()));
     rebuilds = new RebuildAnalysis(workload, membership, counters.values(), groups, runEndMicros);
     resources = new ResourceAnalysis(results, workload.durationSeconds());
+    floor = new FloorAnalysis(results);
   }
 
   /**
@@ -171,12 +174,17 @@ public final class ReportBuilder {
         countLateCommands(),
         counts.expired(),
         counts.refused(),
+        groups.stream().mapToLong(GroupSummary::untimedCount).sum(),
         violations.listViolations(),
         listWarnings(),
+        expectations,
         counts.completed() / seconds,
         latency,
         mergePercentiles(groups.stream().map(GroupSummary::commandLatency)),
         mergePercentiles(groups.stream().map(GroupSummary::claimLatency)),
+        mergePercentiles(groups.stream().map(GroupSummary::avalancheLatency)),
+        floor.describeFloor(latency),
+        floor.describeConditions(),
         worstGroup.group(),
         worstGroup.latency().computePercentiles(),
         rebuilds.summarizeRebuilds(faultWindows),
@@ -270,7 +278,7 @@ public final class ReportBuilder {
   }
 
   private List<String> listWarnings() {
-    List<String> warnings = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(floor.listWarnings(workload.network()));
     if (!failedHosts.isEmpty()) {
       warnings.add(
           "hosts " + failedHosts + " failed outside the workload; their replicas count as failed");
@@ -297,9 +305,22 @@ public final class ReportBuilder {
     recovery.checkExposure(runEndMicros);
     checkBound("p99_ms", latency.p99(), expected.p99Millis());
     checkBound("max_ms", latency.max(), expected.maxMillis());
+    Report.Floor ratios = floor.describeFloor(latency);
+    checkBound(
+        "max_floor_ratio",
+        Math.max(ratios.p50Ratio(), ratios.p99Ratio()),
+        expected.maxFloorRatio());
     checkBound(
         "rebuild_s", rebuilds.getMaxUnstalledSeconds(faultWindows), expected.rebuildSeconds());
     long rebuildCount = rebuilds.countCompletedPlannedRebuilds();
+    if (expected.minRebuildCount() > 0) {
+      expectations.add(
+          new Report.Expectation(
+              "min_rebuilds",
+              expected.minRebuildCount(),
+              rebuildCount,
+              rebuildCount >= expected.minRebuildCount()));
+    }
     if (rebuildCount < expected.minRebuildCount()) {
       violations.add(
           Kind.EXPECTATION,
@@ -308,7 +329,11 @@ public final class ReportBuilder {
   }
 
   private void checkBound(String key, Number actual, Number bound) {
-    if (actual.doubleValue() > bound.doubleValue()) {
+    boolean isMet = actual.doubleValue() <= bound.doubleValue();
+    if (Double.isFinite(bound.doubleValue())) {
+      expectations.add(new Report.Expectation(key, bound, actual, isMet));
+    }
+    if (!isMet) {
       violations.add(Kind.EXPECTATION, () -> key + ": " + actual + " exceeds " + bound);
     }
   }
@@ -363,7 +388,14 @@ public final class ReportBuilder {
           Percentiles latency = histogram.computePercentiles();
           samples.add(
               new LatencySample(
-                  second, latency.count(), latency.p50(), latency.p99(), latency.max()));
+                  second,
+                  latency.count(),
+                  latency.p50(),
+                  latency.p99(),
+                  latency.max(),
+                  groups.stream()
+                      .mapToLong(group -> group.lateCountBySecond().getOrDefault(second, 0L))
+                      .sum()));
         });
     return samples;
   }

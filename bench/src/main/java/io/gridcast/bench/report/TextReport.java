@@ -3,7 +3,9 @@ package io.gridcast.bench.report;
 import io.gridcast.bench.result.Coverage;
 import io.gridcast.bench.result.LatencyHistogram.Percentiles;
 import io.gridcast.bench.result.Violation;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -54,6 +56,7 @@ public final class TextReport {
         "commands",
         formatPercentiles(report.commandLatencyMs()) + "; " + report.lateCommands() + " late");
     figures.put("claims", formatPercentiles(report.claimLatencyMs()));
+    addGridFigures(report, figures);
     figures.put("during rebuilds", formatPercentiles(report.rebuildLatencyMs()));
     figures.put("outside rebuilds", formatPercentiles(report.outsideRebuildLatencyMs()));
     figures.put("send lateness", formatPercentiles(report.generators().scheduleLatenessMs()));
@@ -100,6 +103,58 @@ public final class TextReport {
     figures.put("batches", formatBatches(report.batches()));
     figures.put("checked", formatCoverage(report));
     return figures;
+  }
+
+  private static void addGridFigures(Report report, Map<String, String> figures) {
+    if (report.avalancheLatencyMs().count() > 0) {
+      figures.put("avalanches", formatPercentiles(report.avalancheLatencyMs()));
+    }
+    if (report.untimed() > 0) {
+      figures.put("untimed", report.untimed() + " messages of partitioned substations");
+    }
+    Report.Floor floor = report.floor();
+    figures.put(
+        "floor, 6 hops",
+        formatPath(floor.hops6())
+            + "; the product's are "
+            + floor.p50Ratio()
+            + " and "
+            + floor.p99Ratio()
+            + " times those");
+    figures.put("floor, 4 hops", formatPath(floor.hops4()));
+    Report.Conditions measured = report.conditions();
+    figures.put(
+        "conditions",
+        String.format(
+            Locale.ROOT,
+            "median round trips of %.1f ms within a site, %.1f between sites and %.1f to clients; %.2f%% loss to clients; syncs of %.2f ms",
+            measured.withinSiteRoundTripMs().p50(),
+            measured.siteRoundTripMs().p50(),
+            measured.clientRoundTripMs().p50(),
+            measured.clientLossPercent(),
+            measured.syncMs().p50()));
+    List<Report.LatencySample> lateSeconds =
+        report.latencyTimeline().stream().filter(sample -> sample.late() > 0).toList();
+    if (!lateSeconds.isEmpty()) {
+      figures.put(
+          "late, by second",
+          lateSeconds.stream()
+              .sorted(Comparator.comparingLong(Report.LatencySample::late).reversed())
+              .limit(12)
+              .sorted(Comparator.comparingLong(Report.LatencySample::atS))
+              .map(sample -> sample.atS() + ": " + sample.late())
+              .collect(Collectors.joining(", ", "", " (the worst of " + lateSeconds.size() + ")")));
+    }
+  }
+
+  private static String formatPath(Report.FloorPath path) {
+    return String.format(
+        Locale.ROOT,
+        "%d of %d late, p50 %.2f ms, p99 %.2f ms",
+        path.late(),
+        path.count(),
+        path.p50(),
+        path.p99());
   }
 
   private static String formatStages(Map<String, Double> stageMillis) {

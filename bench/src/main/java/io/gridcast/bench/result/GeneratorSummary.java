@@ -27,6 +27,7 @@ public record GeneratorSummary(
     LatencyHistogram scheduleLateness,
     long sentBytes,
     long cpuMillis,
+    FloorSummary floor,
     List<HostRecord.Strike> strikes,
     List<Violation> violations) {
   static final String FILE_GLOB = "generator-*.json.gz";

@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * The checked history of one group, reduced to what the report needs.
  *
+ * @param untimedCount the messages of partitioned substations, which no other figure counts
  * @param latencyByIncompleteView by view number, for messages sent in a view that lacked a member
  *     or had a successor; all others have the key 0
  * @param lastLogIndex the highest log index in any answer
@@ -17,6 +18,9 @@ public record GroupSummary(
     LatencyHistogram commandLatency,
     long lateCommandCount,
     LatencyHistogram claimLatency,
+    LatencyHistogram avalancheLatency,
+    long untimedCount,
+    Map<Long, Long> lateCountBySecond,
     Map<Long, LatencyHistogram> latencyByIncompleteView,
     List<LateMessage> firstLateMessages,
     List<SlowMessage> slowMessages,

@@ -23,6 +23,7 @@ import java.util.Map;
   @JsonSubTypes.Type(HostRecord.WormholeExit.class),
   @JsonSubTypes.Type(HostRecord.SlowCommits.class),
   @JsonSubTypes.Type(HostRecord.MachineCpu.class),
+  @JsonSubTypes.Type(HostRecord.Floor.class),
   @JsonSubTypes.Type(HostRecord.End.class)
 })
 public sealed interface HostRecord {
@@ -119,6 +120,10 @@ public sealed interface HostRecord {
 
   /** The whole machine's CPU time since its boot, and the time that a hypervisor withheld. */
   record MachineCpu(int host, long second, long busyMillis, long stolenMillis)
+      implements HostRecord {}
+
+  /** The floor probe's syncs and echoes in the measured time. */
+  record Floor(LatencyHistogram sync, LatencyHistogram withinSite, LatencyHistogram betweenSites)
       implements HostRecord {}
 
   /** The last line of a host that completed the run. */

@@ -8,7 +8,7 @@ import io.gridcast.bench.BenchException;
 /** The JSON mapping of the benchmark's files: record components become snake_case keys. */
 public final class Json {
   /** The version of every file that the benchmark writes. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   public static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();

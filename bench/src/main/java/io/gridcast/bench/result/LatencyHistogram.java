@@ -50,6 +50,10 @@ public final class LatencyHistogram {
     histogram.recordValue(micros);
   }
 
+  public long getCount() {
+    return histogram.getTotalCount();
+  }
+
   public void addAll(LatencyHistogram other) {
     histogram.add(other.histogram);
   }

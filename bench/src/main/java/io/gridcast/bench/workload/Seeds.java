@@ -10,7 +10,10 @@ public final class Seeds {
     MESSAGES,
     CONTENT,
     READ_BACK,
-    PRELOAD
+    PRELOAD,
+    AVALANCHE,
+    PARTITION,
+    FLOOR
   }
 
   private Seeds() {}

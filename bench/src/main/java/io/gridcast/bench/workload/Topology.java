@@ -36,6 +36,20 @@ public record Topology(
         .toList();
   }
 
+  /** Followers have the console indexes after those of the ordinary consoles, in every cell. */
+  public List<ClientId> listFollowers() {
+    return IntStream.range(consoleCount, consoleCount + followerCount)
+        .mapToObj(ClientId::ofConsole)
+        .toList();
+  }
+
+  /** Returns the indexes of the group's consoles and of the followers. */
+  public List<Integer> listAlarmReceivers(int group) {
+    return Stream.concat(
+            listConsoles(group).stream(), listFollowers().stream().map(ClientId::index))
+        .toList();
+  }
+
   public List<ClientId> listClients(int group) {
     return Stream.concat(
             listSubstations(group).stream().map(ClientId::ofSubstation),

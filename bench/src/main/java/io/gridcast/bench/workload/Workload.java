@@ -2,9 +2,13 @@ package io.gridcast.bench.workload;
 
 import io.gridcast.protocol.Placement;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -174,5 +178,26 @@ public record Workload(
         .min(Fault.START_ORDER)
         .map(earlier -> findChoiceOwner(earlier, shard))
         .orElse(fault.index());
+  }
+
+  /**
+   * Returns the substations that a {@code partition_clients} fault cuts off. A larger fraction
+   * includes those of every smaller one.
+   */
+  public Set<Integer> selectPartitionedSubstations(Fault fault) {
+    List<Integer> substations =
+        IntStream.range(0, topology.substationCount())
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(
+        substations,
+        new Random(Seeds.createRandom(seed, Seeds.Purpose.PARTITION, 0, 0).nextLong()));
+    return Set.copyOf(
+        substations.subList(
+            0, (int) Math.max(1, Math.round(fault.clientFraction() * substations.size()))));
+  }
+
+  public List<Fault> listFaults(FaultKind kind) {
+    return faults.stream().filter(fault -> fault.kind() == kind).toList();
   }
 }

@@ -254,7 +254,7 @@ public final class WorkloadReader {
         kind,
         startSeconds,
         Math.min(durationSeconds, startSeconds + lengthSeconds),
-        readGroups(section),
+        kind == FaultKind.PARTITION_CLIENTS ? topology.listGroups() : readGroups(section),
         slots,
         worstCount,
         kind.isAttack() && section.getBoolean("reinfect", false),

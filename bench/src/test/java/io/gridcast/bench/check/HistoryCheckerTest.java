@@ -60,13 +60,8 @@ class HistoryCheckerTest {
   private static final int RECORD_BYTES = 100;
   private static final long LIFETIME_MICROS = 10_000_000;
 
-  private final HistoryChecker checker =
-      new HistoryChecker(
-          WorkloadReader.parse(
-              "test",
-              "duration_s = 60\ngroups = 1\nsubstations = 1\nconsoles = 2\nrate_per_s = 1\n"
-                  + "fault = [{kind = \"hostile_client\", at_s = 1, count = 1}]",
-              WorkloadReader.Overrides.NONE));
+  private HistoryChecker checker =
+      createChecker("fault = [{kind = \"hostile_client\", at_s = 1, count = 1}]");
   private final Map<Long, Call> calls = new TreeMap<>();
   private final List<Delivery> deliveries = new ArrayList<>();
 
@@ -105,11 +100,12 @@ class HistoryCheckerTest {
 
   @Test
   void acceptsCorrectHistoryAndTimesEventsToTheirLastReceiver() {
+    putGrant(20);
     GroupSummary summary = checkHistory();
     assertThat(summary.counts()).isEqualTo(new MessageCounts(4, 4, 0, 0, 0));
     assertThat(summary.commandLatency().computePercentiles().max()).isEqualTo(0.9);
     assertThat(summary.latency().computePercentiles().max()).isEqualTo(1.1);
-    assertThat(summary.coverage()).isEqualTo(new Coverage(8, 6, 1, 1, 1, 5));
+    assertThat(summary.coverage()).isEqualTo(new Coverage(9, 6, 1, 1, 1, 6));
   }
 
   @Test
@@ -188,6 +184,7 @@ class HistoryCheckerTest {
 
   @Test
   void reportsUnansweredMessageWithoutBlamingLaterAnswers() {
+    putGrant(20);
     calls.remove(8L);
     putFailure(9, Invocation.Kind.TELEMETRY, Call.Status.UNKNOWN, "closed");
     putCall(10, Invocation.Kind.TELEMETRY, POINT, new PointUpdate.Receipt(5, 9, 10).encode());
@@ -196,6 +193,7 @@ class HistoryCheckerTest {
 
   @Test
   void countsRefusedAndExpiredMessagesAsLate() {
+    putGrant(20);
     putFailure(9, Invocation.Kind.TELEMETRY, Call.Status.REFUSED, "overloaded");
     putFailure(
         10, Invocation.Kind.COMMAND, Call.Status.REJECTED, "the outbox of substation-0 is full");
@@ -206,6 +204,7 @@ class HistoryCheckerTest {
 
   @Test
   void catchesLostEvent() {
+    putGrant(20);
     deliveries.remove(createAlarm(OTHER_CONSOLE, 2, 3));
     assertThat(checkHistory(Kind.LOST_EVENT).counts().late()).isEqualTo(1);
   }
@@ -355,6 +354,72 @@ class HistoryCheckerTest {
     List<String> lines = Files.readAllLines(directory.resolve("history.jsonl"));
     assertThat(lines).hasSize(1 + calls.size() + deliveries.size());
     assertThat(Json.MAPPER.readTree(lines.get(4)).get("kind").asText()).isEqualTo("command");
+  }
+
+  @Test
+  void countsCommandAsLateIfItsGrantIs() {
+    putGrant(204);
+    GroupSummary summary = checkHistory();
+    assertThat(summary.commandLatency().computePercentiles().max()).isLessThan(1);
+    assertThat(summary.lateCommandCount()).isOne();
+    assertThat(summary.counts().late()).isOne();
+  }
+
+  @Test
+  void acceptsEarlierDeadlineButNoLongerLifetime() {
+    putCall(4, Invocation.Kind.COMMAND, POINT, new Command.Receipt(1, LIFETIME_MICROS).encode());
+    checkHistory();
+    putCall(
+        4, Invocation.Kind.COMMAND, POINT, new Command.Receipt(1, 5 + LIFETIME_MICROS).encode());
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void catchesCommandRejectedLongBeforeItsDeadline() {
+    putFailure(
+        9, Invocation.Kind.COMMAND, Call.Status.REJECTED, "command expired before its commit");
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void expectsEveryAlarmAtEachFollower() {
+    checker = createChecker("followers = 1");
+    deliveries.add(createAlarm(ClientId.ofConsole(2), 1, 2));
+    checkHistory(Kind.LOST_EVENT);
+    assertThat(checker.listViolations().get(0).count()).isOne();
+  }
+
+  @Test
+  void givesAvalancheDeadlineToAllButCommands() {
+    checker =
+        createChecker(
+            "avalanche = [{at_s = 0, for_s = 1, alarms = 1}]\nexpect = {deadline_ms = 0.1, avalanche_deadline_ms = 100}");
+    putGrant(20);
+    GroupSummary summary = checkHistory();
+    assertThat(summary.counts().late()).isOne();
+    assertThat(summary.lateCommandCount()).isOne();
+    assertThat(summary.avalancheLatency().getCount()).isEqualTo(3);
+  }
+
+  @Test
+  void checksButDoesNotTimeMessagesThatAPartitionOverlaps() {
+    checker =
+        createChecker(
+            "fault = [{kind = \"partition_clients\", at_s = 0.0035, for_s = 1, fraction = 1}]");
+    GroupSummary summary = checkHistory();
+    assertThat(summary.counts()).isEqualTo(new MessageCounts(2, 2, 0, 0, 0));
+    assertThat(summary.untimedCount()).isEqualTo(2);
+    deliveries.remove(createAlarm(CONSOLE, 2, 3));
+    checkHistory(Kind.LOST_EVENT);
+  }
+
+  private static HistoryChecker createChecker(String extraText) {
+    return new HistoryChecker(
+        WorkloadReader.parse(
+            "test",
+            "duration_s = 60\ngroups = 1\nsubstations = 1\nconsoles = 2\nrate_per_s = 1\n"
+                + extraText,
+            WorkloadReader.Overrides.NONE));
   }
 
   private GroupSummary checkHistory(Kind... expectedKinds) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.gridcast.bench.BenchException;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.FloorSummary;
 import io.gridcast.bench.result.GeneratorSummary;
 import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.HostJournal;
@@ -93,7 +94,7 @@ class ReportBuilderTest {
             + " /rebuilds/reactive /rebuilds/ordered /rebuilds/overdue /rebuilds/bytes_fetched"
             + " /rebuild_latency_ms/p99 /exclusions/hostile /exclusions/correct /cpu_ms_per_message"
             + " /replica_pss_mib /control_bytes_per_s /payload_bytes_per_s"
-            + " /late_commands /claim_latency_ms/p99";
+            + " /late_commands /claim_latency_ms/p99 /floor/hops_4/count /floor/hops_6/p50 /floor/hops_6/late";
     assertThat(pointers.split(" ", -1))
         .filteredOn(pointer -> json.at(pointer).isMissingNode())
         .isEmpty();
@@ -436,6 +437,22 @@ class ReportBuilderTest {
     assertThat(report.exclusions()).isEqualTo(new Report.Exclusions(1, 0));
   }
 
+  @Test
+  void boundsTheRatioToTheFloor() throws IOException {
+    latency.recordMicros(4000);
+    assertThat(buildReport("expect = {max_floor_ratio = 2.1}").floor().p99Ratio()).isEqualTo(2);
+    assertThat(buildReport("expect = {max_floor_ratio = 1.5}", Kind.EXPECTATION).expectations())
+        .contains(new Report.Expectation("max_floor_ratio", 1.5, 2.0, false));
+  }
+
+  @Test
+  void warnsOfConditionsThatWereNotMeasured() throws IOException {
+    assertThat(buildReport("network = {client_round_trip_ms = 30}").warnings())
+        .singleElement()
+        .asString()
+        .contains("client_round_trip_ms=30");
+  }
+
   private Report buildReport(String extraText, Kind... expectedKinds) throws IOException {
     for (int host = 0; host < hosts.size(); host++) {
       try (HostJournal journal =
@@ -451,12 +468,17 @@ class ReportBuilderTest {
             latency,
             lateCommandCount,
             latency,
+            new LatencyHistogram(),
+            0,
+            Map.of(),
             latencyByView,
             List.of(),
             List.of(),
             LAST_LOG_INDEX,
             streamViews,
             Coverage.ZERO);
+    LatencyHistogram floor = new LatencyHistogram();
+    floor.recordMicros(2000);
     new GeneratorSummary(
             Json.FORMAT_VERSION,
             0,
@@ -466,6 +488,7 @@ class ReportBuilderTest {
             latency,
             100,
             0,
+            new FloorSummary(floor, 0, floor, 0, 4, floor),
             List.of(),
             List.of())
         .write(directory);
