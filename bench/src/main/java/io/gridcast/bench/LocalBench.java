@@ -78,7 +78,9 @@ public final class LocalBench {
 
   /** A run that cannot finish must not leave an earlier run's verdict as its own. */
   private static void deleteOldResults(Path output) throws IOException {
-    for (String file : List.of("report.json", "report.html", "latency.svg", "history.jsonl")) {
+    for (String file :
+        List.of(
+            "report.json", "report.html", "latency.svg", "time-breakdown.md", "history.jsonl")) {
       Files.deleteIfExists(output.resolve(file));
     }
     for (Path part : RunResults.listFiles(output.resolve("parts"))) {

@@ -36,11 +36,18 @@ public final class HistoryChecker {
           .thenComparingLong(Call::getId);
 
   private final Workload workload;
+  private final long oneWayMicros;
   private final ViolationLog violations = new ViolationLog();
   private final Map<Long, LatencyHistogram> timeline = new TreeMap<>();
   private final LatencyHistogram scheduleLateness = new LatencyHistogram();
 
   public HistoryChecker(Workload workload) {
+    this(workload, 0);
+  }
+
+  /** {@code oneWayMicros} is the measured delay from the hosts to the clients, for the traces. */
+  public HistoryChecker(Workload workload, long oneWayMicros) {
+    this.oneWayMicros = oneWayMicros;
     this.workload = workload;
   }
 
@@ -87,7 +94,13 @@ public final class HistoryChecker {
             : new GroupStreamChecker(unrecordedSubstations, appliedCalls, model, violations)
                 .checkStream(groupStream);
 
-    LatencyTally tally = new LatencyTally(workload, history, timeline, scheduleLateness);
+    LatencyTally tally =
+        new LatencyTally(
+            workload,
+            history,
+            new SlowMessages(workload, oneWayMicros),
+            timeline,
+            scheduleLateness);
     for (Call call : history.calls()) {
       tally.addCall(
           call, call.isApplied() ? events.getCompletionMicros(call) : EventChecker.NOT_DELIVERED);

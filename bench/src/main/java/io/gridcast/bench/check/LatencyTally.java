@@ -9,7 +9,6 @@ import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.GroupSummary.LateMessage;
 import io.gridcast.bench.result.LatencyHistogram;
 import io.gridcast.bench.result.MessageCounts;
-import io.gridcast.bench.result.SlowMessage;
 import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.Command;
@@ -48,11 +47,11 @@ final class LatencyTally {
   LatencyTally(
       Workload workload,
       GroupHistory history,
+      SlowMessages slowMessages,
       Map<Long, LatencyHistogram> timeline,
       LatencyHistogram scheduleLateness) {
     deadlines = new Deadlines(workload, history.group());
-    slowMessages =
-        new SlowMessages(SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis()));
+    this.slowMessages = slowMessages;
     this.timeline = timeline;
     this.scheduleLateness = scheduleLateness;
     for (Call call : history.calls()) {
@@ -148,6 +147,7 @@ final class LatencyTally {
         latencyByIncompleteView,
         lateMessages,
         slowMessages.listMessages(),
+        slowMessages.listSample(),
         lastLogIndex,
         streamViews,
         coverage);

@@ -21,7 +21,16 @@ final class OverrideOptions {
       description = "Installs a grid extension. It must refuse and issue no command.")
   private @Nullable String extensionJar;
 
+  /**
+   * Off by default, since it reads every thread's counters each second; see
+   * journal/time-breakdown.md.
+   */
+  @Option(
+      names = "--time-breakdown",
+      description = "Traces 1 commit in 32, times every thread, and writes time-breakdown.md.")
+  private boolean breaksDownTime;
+
   Overrides getOverrides() {
-    return new Overrides(durationSeconds, overwritesState, extensionJar);
+    return new Overrides(durationSeconds, overwritesState, extensionJar, breaksDownTime);
   }
 }

@@ -60,7 +60,9 @@ public final class HostDriver {
             options.wormholeMainClass(),
             options.replicaMainClass(),
             options.extraClassPath(),
-            List.of("-D" + CommitTracer.THRESHOLD_PROPERTY + "=" + traceMicros),
+            List.of(
+                "-D" + CommitTracer.THRESHOLD_PROPERTY + "=" + traceMicros,
+                "-D" + CommitTracer.SAMPLE_PROPERTY + "=" + workload.breaksDownTime()),
             false,
             log),
         workload);
@@ -116,6 +118,7 @@ public final class HostDriver {
       }
     }
     tasks.add(Tasks.startThread("bench-attacks", () -> attacks.runAttacks(() -> finished)));
+    tasks.add(Tasks.startThread("bench-meter", this::measureMachine));
     tasks.add(Tasks.startThread("bench-floor", this::runFloorProbe));
     tasks.add(Tasks.startThread("bench-sampler", this::sampleUntilFinished));
     Tasks.joinAll(tasks);
@@ -129,6 +132,18 @@ public final class HostDriver {
                 context.index(), context.getBundle().getStateDirectory()));
     context.journal().append(new HostRecord.End(context.clock().getMicros()));
     context.journal().sync();
+  }
+
+  private void measureMachine() throws InterruptedException {
+    boolean timesThreads = context.workload().breaksDownTime();
+    MachineMeter meter =
+        new MachineMeter(() -> timesThreads ? context.control().listProcesses() : List.of());
+    context
+        .journal()
+        .append(
+            new HostRecord.Machine(
+                context.index(),
+                meter.measureRun(context.clock(), context.workload().durationSeconds())));
   }
 
   private void runFloorProbe() throws IOException, InterruptedException {

@@ -80,7 +80,7 @@ final class HostSampler {
                     : (double) controlBytes
                         / elapsedSeconds
                         / status.channel().budgetBytesPerSecond()));
-    context.journal().append(ProcessFiles.readMachineCpu(context.index(), second));
+
     if (second % RESOURCE_INTERVAL_SECONDS == 0) {
       context
           .journal()

@@ -1,6 +1,5 @@
 package io.gridcast.bench.host;
 
-import io.gridcast.bench.result.HostRecord;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +12,7 @@ import java.util.Optional;
 /** Reads /proc. A process may exit at any time, so a file that is missing reads as empty. */
 final class ProcessFiles {
   /** Linux reports CPU time in units of 1 / USER_HZ, which is 100 on every supported platform. */
-  private static final long MILLIS_PER_TICK = 10;
+  static final long MILLIS_PER_TICK = 10;
 
   /** Fields of /proc/PID/stat; {@code startTicks} tells apart two processes with one pid. */
   record Stat(long pid, char state, long cpuMillis, long threadCount, long startTicks) {}
@@ -35,16 +34,6 @@ final class ProcessFiles {
             cpuTicks * MILLIS_PER_TICK,
             Long.parseLong(fields[17]),
             Long.parseLong(fields[19])));
-  }
-
-  static HostRecord.MachineCpu readMachineCpu(int host, long second) {
-    // After the label: user, nice, system, idle, iowait, irq, softirq and steal.
-    long[] millis =
-        Arrays.stream(readFile("stat").split("\\s+", 10), 1, 9)
-            .mapToLong(ticks -> Long.parseLong(ticks) * MILLIS_PER_TICK)
-            .toArray();
-    long busyMillis = millis[0] + millis[1] + millis[2] + millis[5] + millis[6];
-    return new HostRecord.MachineCpu(host, second, busyMillis, millis[7]);
   }
 
   static boolean isStopped(ProcessHandle process) {
@@ -76,16 +65,16 @@ final class ProcessFiles {
     return readStat(process.pid()).filter(stat -> stat.state == state).isPresent();
   }
 
-  private static List<String> listNames(long pid, String directory) {
+  static List<String> listNames(long pid, String directory) {
     String[] names = new File("/proc/" + pid + "/" + directory).list();
     return names == null ? List.of() : Arrays.asList(names);
   }
 
-  private static String readFile(long pid, String name) {
+  static String readFile(long pid, String name) {
     return readFile(pid + "/" + name);
   }
 
-  private static String readFile(String name) {
+  static String readFile(String name) {
     try {
       return Files.readString(Path.of("/proc", name), StandardCharsets.ISO_8859_1);
     } catch (IOException processExited) {

@@ -10,11 +10,13 @@ import io.gridcast.bench.floor.FloorClient;
 import io.gridcast.bench.history.GroupHistory;
 import io.gridcast.bench.history.HistorySpool;
 import io.gridcast.bench.history.HistoryWriter;
+import io.gridcast.bench.host.MachineMeter;
 import io.gridcast.bench.result.FloorSummary;
 import io.gridcast.bench.result.GeneratorSummary;
 import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.Json;
+import io.gridcast.bench.result.MachineTime;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.RecordLayout;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +67,9 @@ public final class LoadGenerator implements AutoCloseable {
   private long measuredSentBytes;
   private long measuredCpuMillis;
   private @Nullable FloorSummary floor;
+  private @Nullable MachineTime machine;
+  private final Map<String, Double> phaseSeconds = new LinkedHashMap<>();
+  private long phaseStartNanos = System.nanoTime();
 
   /**
    * Creates the clients of {@code groups}, which connect in the background.
@@ -99,6 +105,7 @@ public final class LoadGenerator implements AutoCloseable {
       throw new BenchException(
           "groups " + listUnreadyGroups() + " were not ready in " + timeout.toSeconds() + " s");
     }
+    finishPhase("waits for the hosts and connects");
     drivers.values().forEach(GroupDriver::subscribeAll);
     long totalMib =
         drivers.keySet().stream()
@@ -121,6 +128,7 @@ public final class LoadGenerator implements AutoCloseable {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       log.accept("loaded " + totalMib + " MiB of state in " + elapsedMillis + " ms");
     }
+    finishPhase("loads the state");
     // Only now, or all the loaded state would pass through the subscribers.
     drivers.values().forEach(GroupDriver::subscribeToGroupStream);
     if (!Tasks.waitUntil(
@@ -198,9 +206,12 @@ public final class LoadGenerator implements AutoCloseable {
       priorityTask.cancel(true);
     }
     log.accept("draining");
+    phaseStartNanos = System.nanoTime();
     drainGroups(clock);
+    finishPhase("waits for the last answers and rebuilds");
     new StateAccess(workload, all.stream().filter(driver -> !driver.hasPendingCalls()).toList())
         .readBack();
+    finishPhase("reads the state back");
     clients.close();
   }
 
@@ -220,7 +231,11 @@ public final class LoadGenerator implements AutoCloseable {
       throws IOException {
     history.close();
     log.accept("checking the history");
-    HistoryChecker checker = new HistoryChecker(workload);
+    HistoryChecker checker =
+        new HistoryChecker(
+            workload,
+            Math.round(
+                Objects.requireNonNull(floor).roundTrip().computePercentiles().p50() * 1000 / 2));
     List<GroupSummary> summaries = new ArrayList<>();
     try (HistoryWriter writer = new HistoryWriter(historyFile, clock.getOriginEpochMicros())) {
       for (GroupDriver driver : drivers.values()) {
@@ -234,6 +249,7 @@ public final class LoadGenerator implements AutoCloseable {
         writer.writeGroup(groupHistory);
       }
     }
+    finishPhase("checks the history");
     return new GeneratorSummary(
         Json.FORMAT_VERSION,
         generator,
@@ -244,6 +260,8 @@ public final class LoadGenerator implements AutoCloseable {
         measuredSentBytes,
         measuredCpuMillis,
         Objects.requireNonNull(floor),
+        Objects.requireNonNull(machine),
+        phaseSeconds,
         strikes,
         checker.listViolations());
   }
@@ -295,9 +313,17 @@ public final class LoadGenerator implements AutoCloseable {
     log.accept("measuring for " + workload.durationSeconds() + " s");
     long startBytes = clients.getSentBytes();
     long startCpuMillis = getCpuMillis();
-    clock.sleepUntil(RunClock.toMicros(workload.durationSeconds()));
+    machine =
+        new MachineMeter(() -> List.of(ProcessHandle.current()))
+            .measureRun(clock, workload.durationSeconds());
     measuredSentBytes = clients.getSentBytes() - startBytes;
     measuredCpuMillis = getCpuMillis() - startCpuMillis;
+  }
+
+  private void finishPhase(String name) {
+    long nowNanos = System.nanoTime();
+    phaseSeconds.put(name, (nowNanos - phaseStartNanos) / 1e9);
+    phaseStartNanos = nowNanos;
   }
 
   private static long getCpuMillis() {

@@ -14,6 +14,7 @@ import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Network;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.ReplicaCounter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -120,6 +122,7 @@ final class FaultAnalysis {
         fault.kind().getKey(),
         fault.startSeconds(),
         fault.kind().isInstantaneous() ? fault.startSeconds() : fault.endSeconds(),
+        listEffectiveTimes(fault, own),
         tookEffect,
         targetCount,
         affectedCount,
@@ -131,6 +134,47 @@ final class FaultAnalysis {
         isAttack || fault.kind() == FaultKind.HOSTILE_CLIENT ? countRejections(fault) : null,
         isAttack ? Double.valueOf(sumMemberSeconds(own)) : null,
         isAttack ? measureExclusionDelays(own).computePercentiles() : null);
+  }
+
+  /**
+   * Merges the effective strikes. An attack ends with its incarnation, and an order acts by its
+   * rebuild.
+   */
+  private List<Report.Interval> listEffectiveTimes(Fault fault, List<Strike> own) {
+    List<Report.Interval> spans = new ArrayList<>();
+    for (Strike strike : own) {
+      if (fault.kind() == FaultKind.REBUILD) {
+        findRebuild(strike)
+            .ifPresent(
+                rebuild ->
+                    spans.add(
+                        createInterval(
+                            Math.max(strike.startMicros(), rebuild.startMicros()),
+                            Math.min(rebuild.endMicros(), strike.endMicros()))));
+      } else if (strike.actionCount() > 0) {
+        spans.add(
+            createInterval(
+                strike.startMicros(),
+                fault.kind().isInstantaneous() ? strike.startMicros() : strike.endMicros()));
+      }
+    }
+    spans.sort(Comparator.comparingDouble(Report.Interval::from));
+    List<Report.Interval> merged = new ArrayList<>();
+    for (Report.Interval span : spans) {
+      Report.Interval last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
+      if (last != null && span.from() <= last.to()) {
+        merged.set(
+            merged.size() - 1, new Report.Interval(last.from(), Math.max(last.to(), span.to())));
+      } else {
+        merged.add(span);
+      }
+    }
+    return merged;
+  }
+
+  private static Report.Interval createInterval(long fromMicros, long toMicros) {
+    return new Report.Interval(
+        RunClock.toSeconds(fromMicros), RunClock.toSeconds(Math.max(fromMicros, toMicros)));
   }
 
   private long countTargets(Fault fault, List<Strike> own) {
@@ -162,13 +206,18 @@ final class FaultAnalysis {
     if (strike.actionCount() == 0 || fault.kind() != FaultKind.REBUILD) {
       return strike.actionCount() > 0;
     }
+    return findRebuild(strike).isPresent();
+  }
+
+  private Optional<MembershipHistory.Rebuild> findRebuild(Strike strike) {
     IncarnationId victim = strike.victims().get(0);
     return membership.listRebuilds().stream()
-        .anyMatch(
+        .filter(
             rebuild ->
                 rebuild.removed().shard() == victim.shard()
                     && rebuild.removed().slot() == victim.slot()
-                    && rebuild.endMicros() > strike.startMicros());
+                    && rebuild.endMicros() > strike.startMicros())
+        .findFirst();
   }
 
   private @Nullable Double measureLastView(List<Strike> own) {

@@ -5,6 +5,7 @@ import io.gridcast.bench.report.Report.ResourceSample;
 import io.gridcast.bench.result.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 
 /** Renders report.html: one file with no script and no external resource. */
@@ -20,6 +21,7 @@ final class HtmlReport {
       table { border-collapse: collapse; width: 100% }
       td, th { border-bottom: 1px solid #ddd; padding: 4px 10px; text-align: left; vertical-align: top }
       td:not(:last-child) { white-space: nowrap }
+      .wide { overflow-x: auto }
       h2 { font-size: 1.15em; margin-top: 1.8em }
       .passed { color: #1a7a42 } .failed { color: #c0392b }
       </style>
@@ -29,13 +31,26 @@ final class HtmlReport {
 
   private HtmlReport() {}
 
-  static String renderPage(Report report, String latencyChart) {
+  static String renderPage(Report report, String latencyChart, List<Table> breakdown) {
     HtmlReport html = new HtmlReport();
     String name = SvgPlot.escapeText(report.workload());
     String verdict = report.passed() ? "passed" : "failed";
     html.page.append("<title>" + name + ": " + verdict + "</title>\n");
     html.page.append("<h1>" + name + ": <span class=" + verdict + ">" + verdict + "</span></h1>\n");
+    html.page.append("<p>" + SvgPlot.escapeText(explainVerdict(report)) + "</p>\n");
     html.page.append(latencyChart);
+    html.appendTable(
+        "Expectations",
+        List.of("key", "bound", "this run", "result"),
+        report.expectations().stream()
+            .<List<?>>map(
+                expectation ->
+                    List.of(
+                        expectation.key(),
+                        expectation.bound(),
+                        expectation.actual(),
+                        expectation.met() ? "met" : "missed"))
+            .toList());
     html.appendFindings(report);
     html.appendTable(
         "Summary",
@@ -45,8 +60,10 @@ final class HtmlReport {
             .toList());
     html.appendTable(
         "Faults",
-        List.of("kind", "time (s)", "targets affected", "actions", "result"),
+        List.of("kind", "scheduled (s)", "in effect (s)", "targets affected", "actions", "result"),
         report.faults().stream().map(HtmlReport::describeFault).toList());
+    breakdown.forEach(
+        table -> html.appendTable(table.title(), table.headings(), List.copyOf(table.rows())));
     html.appendTable(
         "First late messages",
         List.of("time (s)", "group", "id", "kind", "status", "latency (ms)"),
@@ -67,6 +84,43 @@ final class HtmlReport {
     html.appendResourceChart(report, "file descriptors", sample -> (double) sample.descriptors());
     html.appendResourceChart(report, "disk (MiB)", ResourceSample::diskMib);
     return html.page.toString();
+  }
+
+  private static String explainVerdict(Report report) {
+    List<String> missed =
+        report.expectations().stream()
+            .filter(expectation -> !expectation.met())
+            .map(Report.Expectation::key)
+            .toList();
+    List<String> broken =
+        report.violations().stream()
+            .map(Violation::kind)
+            .filter(kind -> kind != Violation.Kind.EXPECTATION)
+            .map(Violation.Kind::getKey)
+            .toList();
+    String bounds =
+        missed.isEmpty()
+            ? "It met all " + report.expectations().size() + " bounds of the workload. "
+            : "It missed " + String.join(", ", missed) + ". ";
+    boolean limitsLate =
+        report.expectations().stream()
+            .anyMatch(expectation -> expectation.key().equals("max_late"));
+    String lateness =
+        report.late()
+            + " of "
+            + report.sent()
+            + " messages were late, "
+            + report.lateCommands()
+            + " of them commands"
+            + (limitsLate ? ". " : "; the workload does not limit late messages. ");
+    return bounds
+        + lateness
+        + (broken.isEmpty()
+            ? "No answer was wrong, and every fault took effect"
+            : "It found " + String.join(", ", broken))
+        + ". Checked: "
+        + TextReport.formatCoverage(report)
+        + ".";
   }
 
   private void appendFindings(Report report) {
@@ -96,6 +150,13 @@ final class HtmlReport {
     return List.of(
         fault.kind(),
         fault.atS() + "\u2013" + fault.endS(),
+        fault.effectiveS().isEmpty()
+            ? "never"
+            : String.format(
+                Locale.ROOT,
+                "%.1f\u2013%.1f",
+                fault.effectiveS().get(0).from(),
+                fault.effectiveS().get(fault.effectiveS().size() - 1).to()),
         fault.affectedTargets() + " of " + fault.targets(),
         fault.actions(),
         String.join("; ", facts));
@@ -103,10 +164,10 @@ final class HtmlReport {
 
   private void appendTable(String title, List<String> headings, List<List<?>> rows) {
     if (!rows.isEmpty()) {
-      page.append("<h2>" + title + "</h2>\n<table>\n");
+      page.append("<h2>" + title + "</h2>\n<div class=wide><table>\n");
       appendRow("th", headings);
       rows.forEach(row -> appendRow("td", row));
-      page.append("</table>\n");
+      page.append("</table></div>\n");
     }
   }
 

@@ -4,6 +4,7 @@ import io.gridcast.bench.RunClock;
 import io.gridcast.bench.report.Report.FaultResult;
 import io.gridcast.bench.report.Report.LatencySample;
 import io.gridcast.bench.report.Report.RebuildResult;
+import io.gridcast.bench.workload.Traffic;
 import io.gridcast.wormhole.admin.AuditEvent;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -15,6 +16,7 @@ final class LatencyChart {
   private static final double ROW_HEIGHT = 15;
 
   private final Report report;
+  private final Traffic traffic;
   private final MembershipHistory membership;
   private final SvgPlot plot;
   private final double startSeconds;
@@ -22,7 +24,8 @@ final class LatencyChart {
   private final int highestDecade;
   private double rowTop = BOTTOM + 12;
 
-  LatencyChart(Report report, MembershipHistory membership) {
+  LatencyChart(Report report, Traffic traffic, MembershipHistory membership) {
+    this.traffic = traffic;
     this.report = report;
     this.membership = membership;
     List<LatencySample> samples = report.latencyTimeline();
@@ -40,7 +43,12 @@ final class LatencyChart {
   String renderSvg() {
     plot.drawSpan(startSeconds, 0, TOP, BOTTOM - TOP, "#f1f1f1", "warm-up, not measured");
     for (FaultResult fault : report.faults()) {
-      plot.drawSpan(fault.atS(), fault.atS(), TOP, BOTTOM - TOP, "#e7b0b0", fault.kind());
+      fault.effectiveS().stream()
+          .limit(1)
+          .forEach(
+              span ->
+                  plot.drawSpan(
+                      span.from(), span.from(), TOP, BOTTOM - TOP, "#e7b0b0", fault.kind()));
     }
     for (int decade = lowestDecade; decade <= highestDecade; decade++) {
       double millis = Math.pow(10, decade);
@@ -48,12 +56,23 @@ final class LatencyChart {
           toY(millis), "#ddd", (decade < 0 ? "0.1" : Long.toString((long) millis)) + " ms");
     }
     plot.drawRule(toY(report.setup().deadlineMs()), "#c0392b", "deadline");
+    drawFloor();
     plot.drawText(SvgPlot.LEFT, 18, "start", "#222", "Latency per second; the warm-up is shaded");
     drawSeries(0, "max", "#d98c00", LatencySample::max);
     drawSeries(1, "p99", "#1f5fbf", LatencySample::p99);
     drawSeries(2, "p50", "#1a8a4a", LatencySample::p50);
+    drawLoad();
     for (FaultResult fault : report.faults()) {
-      drawMark(fault.atS(), fault.endS(), "#d9706a", fault.affectedTargets() + " targets affected");
+      drawMark(fault.atS(), fault.endS(), "#f6dedc", "scheduled");
+      fault
+          .effectiveS()
+          .forEach(
+              span ->
+                  drawMark(
+                      span.from(),
+                      span.to(),
+                      "#d9706a",
+                      "in effect, on " + fault.affectedTargets() + " targets in all"));
       finishRow(fault.kind());
     }
     List.of("planned", "reactive", "ordered").forEach(this::drawRebuilds);
@@ -69,6 +88,33 @@ final class LatencyChart {
         sample -> toY(millis.applyAsDouble(sample)),
         color);
     plot.drawText(SvgPlot.RIGHT - 45.0 * index, 18, "end", color, name);
+  }
+
+  private void drawFloor() {
+    double millis = report.floor().hops6().p50();
+    plot.drawSpan(0, report.setup().durationS(), toY(millis) - 0.5, 1, "#777", millis + " ms");
+    plot.drawText(SvgPlot.RIGHT - 45.0 * 3, 18, "end", "#777", "the floor's p50");
+  }
+
+  private void drawLoad() {
+    report.latencyTimeline().stream()
+        .filter(sample -> sample.late() > 0)
+        .forEach(
+            sample ->
+                drawMark(
+                    (double) sample.atS(), sample.atS() + 1.0, "#c0392b", sample.late() + " late"));
+    finishRow("late messages");
+    traffic
+        .bursts()
+        .forEach(burst -> drawMark(burst.startSeconds(), burst.endSeconds(), "#d98c0080", "burst"));
+    traffic
+        .avalanches()
+        .forEach(
+            avalanche ->
+                drawMark(avalanche.startSeconds(), avalanche.endSeconds(), "#d98c00", "avalanche"));
+    if (!traffic.bursts().isEmpty() || !traffic.avalanches().isEmpty()) {
+      finishRow("bursts, avalanches");
+    }
   }
 
   private void drawRebuilds(String kind) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -57,11 +58,26 @@ public record LatencyTrace(
       List<GroupSummary> groups,
       List<SlowCommits> commits,
       double deadlineMillis) {
+    List<Message> messages = traceMessages(shards, groups, GroupSummary::slowMessages, commits);
+    return new LatencyTrace(
+        messages.size(),
+        computeMeans(messages),
+        computeMeans(
+            messages.stream().filter(message -> message.latencyMs > deadlineMillis).toList()),
+        messages.stream().limit(MAX_EXAMPLES).toList());
+  }
+
+  /** Returns the stages of each group's {@code selection}, the slowest message first. */
+  static List<Message> traceMessages(
+      ShardMap shards,
+      List<GroupSummary> groups,
+      Function<GroupSummary, List<SlowMessage>> selection,
+      List<SlowCommits> commits) {
     Map<Integer, NavigableMap<Long, List<HostTrace>>> traces = new HashMap<>();
     IntFunction<NavigableMap<Long, List<HostTrace>>> shardTraces =
         shard -> traces.computeIfAbsent(shard, key -> new TreeMap<>());
     for (GroupSummary group : groups) {
-      for (SlowMessage message : group.slowMessages()) {
+      for (SlowMessage message : selection.apply(group)) {
         shardTraces
             .apply(shards.getShard(group.group()))
             .put(message.logIndex(), new ArrayList<>());
@@ -81,7 +97,7 @@ public record LatencyTrace(
     }
     List<Message> messages = new ArrayList<>();
     for (GroupSummary group : groups) {
-      for (SlowMessage message : group.slowMessages()) {
+      for (SlowMessage message : selection.apply(group)) {
         List<HostTrace> found =
             shardTraces
                 .apply(shards.getShard(group.group()))
@@ -90,12 +106,7 @@ public record LatencyTrace(
       }
     }
     messages.sort(Comparator.comparingDouble(Message::latencyMs).reversed());
-    return new LatencyTrace(
-        messages.size(),
-        computeMeans(messages),
-        computeMeans(
-            messages.stream().filter(message -> message.latencyMs > deadlineMillis).toList()),
-        messages.stream().limit(MAX_EXAMPLES).toList());
+    return messages;
   }
 
   static Message attributeLatency(int group, SlowMessage message, List<HostTrace> traces) {
@@ -138,7 +149,7 @@ public record LatencyTrace(
         .max(Comparator.comparingLong(host -> time.applyAsLong(host.trace)));
   }
 
-  private static Map<String, Double> computeMeans(List<Message> messages) {
+  static Map<String, Double> computeMeans(List<Message> messages) {
     Map<String, Double> means = new LinkedHashMap<>();
     for (Message message : messages) {
       message.stagesMs.forEach(

@@ -158,6 +158,7 @@ public record Report(
   /**
    * What one fault did. Keys that do not apply to its kind are absent.
    *
+   * @param effectiveS the times in which it acted on at least one target
    * @param targets replicas, hosts or groups that it should strike
    * @param affectedTargets those on which it had an effect
    * @param actions signals, orders, or frames that were sent, altered or dropped
@@ -173,6 +174,7 @@ public record Report(
       String kind,
       double atS,
       double endS,
+      List<Interval> effectiveS,
       boolean tookEffect,
       long targets,
       long affectedTargets,
@@ -184,6 +186,9 @@ public record Report(
       @Nullable Map<String, Long> rejected,
       @Nullable Double memberSeconds,
       @Nullable Percentiles exclusionDelayMs) {}
+
+  /** A time span, in seconds on the run's clock. */
+  public record Interval(double from, double to) {}
 
   /** The messages that were scheduled in one second. */
   public record LatencySample(

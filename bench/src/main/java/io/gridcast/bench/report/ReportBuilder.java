@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -115,9 +116,17 @@ public final class ReportBuilder {
     Json.MAPPER
         .writerWithDefaultPrettyPrinter()
         .writeValue(outputDirectory.resolve("report.json").toFile(), report);
-    String chart = new LatencyChart(report, builder.membership).renderSvg();
+    String chart = new LatencyChart(report, workload.traffic(), builder.membership).renderSvg();
     Files.writeString(outputDirectory.resolve("latency.svg"), chart);
-    Files.writeString(outputDirectory.resolve("report.html"), HtmlReport.renderPage(report, chart));
+    List<Table> breakdown = List.of();
+    if (workload.breaksDownTime()) {
+      breakdown = TimeBreakdown.createTables(report, results, workload.shards());
+      Files.writeString(
+          outputDirectory.resolve("time-breakdown.md"),
+          breakdown.stream().map(Table::renderMarkdown).collect(Collectors.joining("\n")));
+    }
+    Files.writeString(
+        outputDirectory.resolve("report.html"), HtmlReport.renderPage(report, chart, breakdown));
     return report;
   }
 
@@ -157,10 +166,7 @@ public final class ReportBuilder {
         groups.stream().map(GroupSummary::counts).reduce(MessageCounts.ZERO, MessageCounts::add);
     Percentiles latency = mergePercentiles(groups.stream().map(GroupSummary::latency));
     checkExpectations(counts, latency);
-    GroupSummary worstGroup =
-        Collections.max(
-            groups,
-            Comparator.comparingDouble(group -> group.latency().computePercentiles().p99()));
+    GroupSummary worstGroup = findWorstGroup();
     double seconds = workload.durationSeconds();
     double completedCount = (double) Math.max(1, counts.completed());
     long clientBytes = results.generators().stream().mapToLong(GeneratorSummary::sentBytes).sum();
@@ -210,15 +216,24 @@ public final class ReportBuilder {
         results.listRecords(HostRecord.DiskLatency.class),
         faultResults,
         resources.listMachineLoads(),
-        LatencyTrace.create(
-            workload.shards(),
-            groups,
-            results.listRecords(HostRecord.SlowCommits.class),
-            workload.expectations().deadlineMillis()),
+        traceSlowMessages(),
         listFirstLateMessages(),
         rebuilds.listResults(),
         createLatencyTimeline(),
         resources.createTimeline());
+  }
+
+  private GroupSummary findWorstGroup() {
+    return Collections.max(
+        groups, Comparator.comparingDouble(group -> group.latency().computePercentiles().p99()));
+  }
+
+  private LatencyTrace traceSlowMessages() {
+    return LatencyTrace.create(
+        workload.shards(),
+        groups,
+        results.listRecords(HostRecord.SlowCommits.class),
+        workload.expectations().deadlineMillis());
   }
 
   private long checkReplicas() {
@@ -279,6 +294,13 @@ public final class ReportBuilder {
 
   private List<String> listWarnings() {
     List<String> warnings = new ArrayList<>(floor.listWarnings(workload.network()));
+    results
+        .generators()
+        .forEach(
+            generator ->
+                warnings.addAll(
+                    GeneratorAnalysis.listWarnings(
+                        generator, workload.expectations().deadlineMillis())));
     if (!failedHosts.isEmpty()) {
       warnings.add(
           "hosts " + failedHosts + " failed outside the workload; their replicas count as failed");

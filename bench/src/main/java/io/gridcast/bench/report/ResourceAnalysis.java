@@ -2,7 +2,6 @@ package io.gridcast.bench.report;
 
 import io.gridcast.bench.report.Report.ResourceSample;
 import io.gridcast.bench.result.HostRecord;
-import io.gridcast.bench.result.HostRecord.MachineCpu;
 import io.gridcast.bench.result.HostRecord.Resources;
 import io.gridcast.bench.result.HostRecord.Usage;
 import io.gridcast.bench.result.RunResults;
@@ -68,21 +67,14 @@ final class ResourceAnalysis {
   }
 
   List<Report.MachineLoad> listMachineLoads() {
-    Map<Integer, MachineCpu> firstSamples = new HashMap<>();
-    Map<Integer, Report.MachineLoad> loads = new TreeMap<>();
-    for (MachineCpu sample : results.listRecords(MachineCpu.class)) {
-      if (sample.second() >= 0 && sample.second() <= sampledSeconds) {
-        MachineCpu first = firstSamples.computeIfAbsent(sample.host(), host -> sample);
-        double millis = 1000.0 * Math.max(1, sample.second() - first.second());
-        loads.put(
-            sample.host(),
-            new Report.MachineLoad(
-                sample.host(),
-                (sample.busyMillis() - first.busyMillis()) / millis,
-                (sample.stolenMillis() - first.stolenMillis()) / millis));
-      }
-    }
-    return List.copyOf(loads.values());
+    return results.listRecords(HostRecord.Machine.class).stream()
+        .map(
+            machine ->
+                new Report.MachineLoad(
+                    machine.host(),
+                    machine.time().userCores() + machine.time().systemCores(),
+                    machine.time().stolenCores()))
+        .toList();
   }
 
   List<ResourceSample> createTimeline() {

@@ -164,7 +164,7 @@ public final class TextReport {
     return text.toString();
   }
 
-  private static String formatCoverage(Report report) {
+  static String formatCoverage(Report report) {
     Coverage checked = report.checked();
     return String.format(
         Locale.ROOT,

@@ -17,6 +17,7 @@ import java.util.zip.GZIPOutputStream;
  * @param scheduleLateness from each message's scheduled time to its submission
  * @param sentBytes written by the clients in the measured time
  * @param cpuMillis used by the generator's process in the measured time
+ * @param phaseSeconds the duration of each step before and after the traffic
  */
 public record GeneratorSummary(
     int version,
@@ -28,6 +29,8 @@ public record GeneratorSummary(
     long sentBytes,
     long cpuMillis,
     FloorSummary floor,
+    MachineTime machine,
+    Map<String, Double> phaseSeconds,
     List<HostRecord.Strike> strikes,
     List<Violation> violations) {
   static final String FILE_GLOB = "generator-*.json.gz";

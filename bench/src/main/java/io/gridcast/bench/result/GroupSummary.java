@@ -24,6 +24,7 @@ public record GroupSummary(
     Map<Long, LatencyHistogram> latencyByIncompleteView,
     List<LateMessage> firstLateMessages,
     List<SlowMessage> slowMessages,
+    List<SlowMessage> sampledMessages,
     long lastLogIndex,
     StreamViews streamViews,
     Coverage coverage) {

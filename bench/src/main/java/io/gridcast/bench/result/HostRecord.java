@@ -22,7 +22,7 @@ import java.util.Map;
   @JsonSubTypes.Type(HostRecord.Strike.class),
   @JsonSubTypes.Type(HostRecord.WormholeExit.class),
   @JsonSubTypes.Type(HostRecord.SlowCommits.class),
-  @JsonSubTypes.Type(HostRecord.MachineCpu.class),
+  @JsonSubTypes.Type(HostRecord.Machine.class),
   @JsonSubTypes.Type(HostRecord.Floor.class),
   @JsonSubTypes.Type(HostRecord.End.class)
 })
@@ -118,9 +118,8 @@ public sealed interface HostRecord {
   /** The lines of one replica's log that trace its slow commits. */
   record SlowCommits(int host, List<String> lines) implements HostRecord {}
 
-  /** The whole machine's CPU time since its boot, and the time that a hypervisor withheld. */
-  record MachineCpu(int host, long second, long busyMillis, long stolenMillis)
-      implements HostRecord {}
+  /** How the host's machine spent the measured time. */
+  record Machine(int host, MachineTime time) implements HostRecord {}
 
   /** The floor probe's syncs and echoes in the measured time. */
   record Floor(LatencyHistogram sync, LatencyHistogram withinSite, LatencyHistogram betweenSites)

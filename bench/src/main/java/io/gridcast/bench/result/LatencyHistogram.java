@@ -13,7 +13,7 @@ public final class LatencyHistogram {
 
   /** A distribution in milliseconds; all zero if it is empty. */
   public record Percentiles(
-      long count, double p50, double p99, double p999, double p9999, double max) {}
+      long count, double p50, double p90, double p99, double p999, double p9999, double max) {}
 
   public LatencyHistogram() {
     this(new PackedHistogram(3));
@@ -62,6 +62,7 @@ public final class LatencyHistogram {
     return new Percentiles(
         histogram.getTotalCount(),
         getMillis(50),
+        getMillis(90),
         getMillis(99),
         getMillis(99.9),
         getMillis(99.99),

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardsPerCell 0 for the default placement
  * @param shards one for each group, until {@link #withShards} gives those of the deployment
+ * @param breaksDownTime whether to trace a uniform sample of the messages, and to time every thread
  */
 public record Workload(
     long seed,
@@ -34,7 +35,8 @@ public record Workload(
     boolean hasSeparateWormholes,
     List<Fault> faults,
     Expectations expectations,
-    @Nullable Path extensionJar) {
+    @Nullable Path extensionJar,
+    boolean breaksDownTime) {
   /** The time that a run has after its duration to answer every message. */
   public static final double DRAIN_SECONDS = 60;
 
@@ -89,7 +91,8 @@ public record Workload(
         hasSeparateWormholes,
         faults,
         expectations,
-        extensionJar);
+        extensionJar,
+        breaksDownTime);
   }
 
   /** Returns the shards whose processes {@code fault} strikes. */

@@ -38,11 +38,14 @@ public final class WorkloadReader {
 
   /** Command-line changes to a workload; a null duration keeps the file's. */
   public record Overrides(
-      @Nullable Double durationSeconds, boolean overwritesState, @Nullable String extensionJar) {
+      @Nullable Double durationSeconds,
+      boolean overwritesState,
+      @Nullable String extensionJar,
+      boolean breaksDownTime) {
     public static final Overrides NONE = new Overrides(null, false);
 
     public Overrides(@Nullable Double durationSeconds, boolean overwritesState) {
-      this(durationSeconds, overwritesState, null);
+      this(durationSeconds, overwritesState, null, false);
     }
 
     public Overrides {
@@ -117,7 +120,8 @@ public final class WorkloadReader {
         hasSeparateWormholes(),
         List.copyOf(faults),
         readExpectations(root.getSection("expect")),
-        overrides.extensionJar() == null ? null : Path.of(overrides.extensionJar()));
+        overrides.extensionJar() == null ? null : Path.of(overrides.extensionJar()),
+        overrides.breaksDownTime());
   }
 
   private Traffic readTraffic() {

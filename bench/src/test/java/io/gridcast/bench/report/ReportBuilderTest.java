@@ -15,8 +15,10 @@ import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.result.Json;
 import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.MachineTime;
 import io.gridcast.bench.result.MessageCounts;
 import io.gridcast.bench.result.RunResults;
+import io.gridcast.bench.result.SlowMessage;
 import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.Violation.Kind;
@@ -38,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +60,8 @@ class ReportBuilderTest {
   private final LatencyHistogram latency = new LatencyHistogram();
   private final Map<Long, LatencyHistogram> latencyByView = new HashMap<>();
   private long lateCount;
+  private List<SlowMessage> sample = List.of();
+  private Map<String, MachineTime.ThreadTime> generatorThreads = Map.of();
   private long lateCommandCount;
   private int durationSeconds = 10;
   private StreamViews streamViews = StreamViews.NONE;
@@ -453,6 +458,54 @@ class ReportBuilderTest {
         .contains("client_round_trip_ms=30");
   }
 
+  @Test
+  void warnsOnlyOfASaturatedThreadThatServesClients() throws IOException {
+    MachineTime.ThreadTime saturated = new MachineTime.ThreadTime(0.2, 0, List.of(4L, 5L));
+    generatorThreads = Map.of("C2 CompilerThre", saturated, "gridcast-client", saturated);
+    assertThat(buildReport("").warnings())
+        .containsExactly(
+            "generator 0 was a bottleneck: a thread gridcast-client was saturated for 2 s, from [4, 5]");
+  }
+
+  @Test
+  void breaksTheSampleDownByLatencyBand() throws IOException {
+    sample =
+        LongStream.rangeClosed(1, 100)
+            .mapToObj(index -> new SlowMessage(index, 1, -3000, -3000, 1000 * index, 1000 * index))
+            .toList();
+    hosts
+        .get(3)
+        .add(new HostRecord.SlowCommits(3, List.of("trace-v1 0 1 100 true -2000 -2000 0 0 0")));
+    buildReport("");
+    assertThat(Files.readString(directory.resolve("time-breakdown.md")))
+        .contains(
+            "| the deciding voter has read it | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 |",
+            "| a message | 2.0 | 53.5 | 48.5 | 98.0 | 103.0 |",
+            "| a generator loads the state, s | 3.0 |",
+            "| deciding voter's host | 3: 1 |");
+  }
+
+  @Test
+  void reportsWhenAFaultActedAndWhyTheRunPassed() throws IOException {
+    hosts
+        .get(2)
+        .add(
+            new HostRecord.Strike(
+                0,
+                "shard 0 slot 2",
+                List.of(new IncarnationId(0, 2, 1)),
+                4_000_000,
+                10_000_000,
+                1,
+                0,
+                0,
+                ""));
+    Report report = buildReport("fault = [{kind = \"kill\", at_s = 1, replicas = [2]}]");
+    assertThat(report.faults().get(0).effectiveS()).containsExactly(new Report.Interval(4, 4));
+    assertThat(Files.readString(directory.resolve("report.html")))
+        .contains("It met all 2 bounds", "No answer was wrong");
+  }
+
   private Report buildReport(String extraText, Kind... expectedKinds) throws IOException {
     for (int host = 0; host < hosts.size(); host++) {
       try (HostJournal journal =
@@ -474,6 +527,7 @@ class ReportBuilderTest {
             latencyByView,
             List.of(),
             List.of(),
+            sample,
             LAST_LOG_INDEX,
             streamViews,
             Coverage.ZERO);
@@ -489,6 +543,8 @@ class ReportBuilderTest {
             100,
             0,
             new FloorSummary(floor, 0, floor, 0, 4, floor),
+            new MachineTime(1, 1, 0, 0, 2, 0, 0, generatorThreads),
+            Map.of("loads the state", 3.0),
             List.of(),
             List.of())
         .write(directory);
@@ -499,7 +555,7 @@ class ReportBuilderTest {
                 + durationSeconds
                 + "\ngroups = 1\nsubstations = 1\nconsoles = 1\nrate_per_s = 83\n"
                 + extraText,
-            WorkloadReader.Overrides.NONE);
+            new WorkloadReader.Overrides(null, false, null, !sample.isEmpty()));
     Report report =
         ReportBuilder.writeReport(
             "<b>.toml", workload, RunResults.read(directory), 1, Set.of(), directory);

@@ -44,6 +44,11 @@ public record CommitTrace(
                 Long.parseLong(fields.group(9))));
   }
 
+  /** Selects 1 commit in 32, whatever its latency, and the same one in every process. */
+  public static boolean isSampled(long timestampMicros) {
+    return (timestampMicros * 0x9E3779B97F4A7C15L) >>> 59 == 0;
+  }
+
   public String formatLine() {
     StringBuilder output = new StringBuilder();
     output.append("trace-v1 ").append(shard).append(' ').append(index);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommitTracer {
   public static final String THRESHOLD_PROPERTY = "gridcast.traceMicros";
 
+  /** If true, it also traces each commit that {@link CommitTrace#isSampled} selects. */
+  public static final String SAMPLE_PROPERTY = "gridcast.traceSample";
+
   private static final int MAX_RETAINED_COUNT = 8192;
   private static final int MAX_OUTPUT_CHARS = 65_536;
   private static final long OUTPUT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -42,6 +45,7 @@ public final class CommitTracer {
 
   private final int shard;
   private final long thresholdNanos;
+  private final boolean tracesSample;
   private final LongSupplier coreWaitSource;
   private final Consumer<String> sink;
   private final Map<Digest, SentVote> votes = new LinkedHashMap<>();
@@ -62,9 +66,15 @@ public final class CommitTracer {
   private long lastNoticeNanos;
 
   /** {@code coreWaitSource} returns the thread's total wait for a core, in nanoseconds. */
-  CommitTracer(int shard, long thresholdNanos, LongSupplier coreWaitSource, Consumer<String> sink) {
+  CommitTracer(
+      int shard,
+      long thresholdNanos,
+      boolean tracesSample,
+      LongSupplier coreWaitSource,
+      Consumer<String> sink) {
     this.shard = shard;
     this.thresholdNanos = thresholdNanos;
+    this.tracesSample = tracesSample;
     this.coreWaitSource = coreWaitSource;
     this.sink = sink;
   }
@@ -104,7 +114,7 @@ public final class CommitTracer {
           && commits.element().sharesTraceWith(first)) {
         lastIndex = commits.remove().entry.index();
       }
-      traceIfSlow(first, lastIndex, nowNanos);
+      traceCommit(first, lastIndex, nowNanos);
     }
     sampleCoreWait(nowNanos, CORE_WAIT_INTERVAL_NANOS);
     if (nowNanos >= nextOutputNanos && !output.isEmpty()) {
@@ -114,11 +124,12 @@ public final class CommitTracer {
     }
   }
 
-  private void traceIfSlow(Commit commit, long lastIndex, long nowNanos) {
+  private void traceCommit(Commit commit, long lastIndex, long nowNanos) {
     long originNanos = commit.entry.timestampMicros() * 1000 + offsetNanos;
     SentVote vote = commit.vote;
     long readNanos = vote == null ? originNanos : vote.readNanos;
-    if (nowNanos - Math.min(originNanos, readNanos) >= thresholdNanos
+    boolean isSampled = tracesSample && CommitTrace.isSampled(commit.entry.timestampMicros());
+    if ((isSampled || nowNanos - Math.min(originNanos, readNanos) >= thresholdNanos)
         && output.length() < MAX_OUTPUT_CHARS) {
       sampleCoreWait(nowNanos, 1);
       CommitTrace trace =

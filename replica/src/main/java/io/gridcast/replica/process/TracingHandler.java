@@ -45,6 +45,7 @@ record TracingHandler(ReplicaHandler core, CommitTracer tracer) implements Repli
         new CommitTracer(
             settings.shard(),
             thresholdMicros * 1000,
+            Boolean.getBoolean(CommitTracer.SAMPLE_PROPERTY),
             CoreWaitMeter.openForThisThread(),
             lines -> ports.backgroundExecutor().execute(() -> System.err.print(lines)));
     ReplicaPorts tracedPorts = ports.withWormhole(new TracingPort(ports.wormhole(), tracer));

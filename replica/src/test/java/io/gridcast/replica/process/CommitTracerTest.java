@@ -13,8 +13,8 @@ class CommitTracerTest {
 
   private final List<String> lines = new ArrayList<>();
   private long coreWaitNanos;
-  private final CommitTracer tracer =
-      new CommitTracer(3, 25 * MILLISECOND, () -> coreWaitNanos, lines::add);
+  private CommitTracer tracer =
+      new CommitTracer(3, 25 * MILLISECOND, false, () -> coreWaitNanos, lines::add);
 
   @Test
   void printsOnlyTheSlowCommit() {
@@ -26,6 +26,16 @@ class CommitTracerTest {
 
     // The offset of the clocks may have drifted by 0.5 ms in that second.
     assertThat(lines).containsExactly("trace-v1 3 2 2 true -42500 -2500 9500 9500 4000\n");
+  }
+
+  @Test
+  void printsTheSampleAlthoughNoCommitIsSlow() {
+    tracer = new CommitTracer(3, 25 * MILLISECOND, true, () -> coreWaitNanos, lines::add);
+    for (int index = 1; index <= 3200; index++) {
+      int millis = index * 1001;
+      runCommit(index, millis, millis + 1, millis + 2, millis + 2);
+    }
+    assertThat(lines).hasSizeBetween(80, 120);
   }
 
   @Test
