@@ -168,6 +168,15 @@ final class GroupDriver {
     return getIncompleteView(getView()) == 0;
   }
 
+  /** Returns whether a replica is joining, in a slot of its own or as a successor. */
+  boolean hasJoiner() {
+    View view = getView();
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .anyMatch(
+            slot ->
+                view.hasSuccessor(slot) || view.slots().get(slot).state() == Member.State.JOINING);
+  }
+
   /** Returns a condition that holds once {@code slot} is a member that is not its present one. */
   BooleanSupplier watchForSuccessor(int slot) {
     Member present = getView().slots().get(slot);

@@ -53,6 +53,9 @@ public final class LoadGenerator implements AutoCloseable {
   /** A slot is observed before its order, which could otherwise already have taken effect. */
   private static final long ORDER_LEAD_MICROS = 50_000;
 
+  /** After the faults have ended, a slot that may restart does so within this time. */
+  private static final double RESTART_SECONDS = 5;
+
   private final Workload workload;
   private final Deployment deployment;
   private final Consumer<String> log;
@@ -300,12 +303,26 @@ public final class LoadGenerator implements AutoCloseable {
     Tasks.waitUntil(
         Duration.ofMillis((endMicros - clock.getMicros()) / 1000),
         () -> {
-          unsettled.removeIf(GroupDriver::hasCompleteView);
+          unsettled.removeIf(
+              driver -> driver.hasCompleteView() || isAwaitingRebuildBudget(driver, clock));
           orderedRebuilds.removeIf(BooleanSupplier::getAsBoolean);
           return unsettled.isEmpty()
               && orderedRebuilds.isEmpty()
               && drivers.values().stream().allMatch(GroupDriver::isDrained);
         });
+  }
+
+  /**
+   * An attacker that was excluded repeatedly stays down until its shard may rebuild again, which
+   * can take minutes. Any other slot that is down is expected to return.
+   */
+  private boolean isAwaitingRebuildBudget(GroupDriver driver, RunClock clock) {
+    int shard = workload.shards().getShard(driver.getGroup());
+    return !driver.hasJoiner()
+        && clock.getMicros() > RunClock.toMicros(workload.durationSeconds() + RESTART_SECONDS)
+        && workload.faults().stream()
+            .anyMatch(
+                fault -> fault.kind().isAttack() && workload.listShards(fault).contains(shard));
   }
 
   private void measureCost(RunClock clock) throws InterruptedException {
