@@ -6,82 +6,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridcast.bench.BenchException;
 import io.gridcast.bench.RunClock;
-import io.gridcast.bench.result.Coverage;
-import io.gridcast.bench.result.FloorSummary;
-import io.gridcast.bench.result.GeneratorSummary;
-import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.HostJournal;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.result.Json;
-import io.gridcast.bench.result.LatencyHistogram;
-import io.gridcast.bench.result.MachineTime;
-import io.gridcast.bench.result.MessageCounts;
 import io.gridcast.bench.result.RunResults;
-import io.gridcast.bench.result.SlowMessage;
 import io.gridcast.bench.result.StreamViews;
-import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.Violation.Kind;
-import io.gridcast.bench.workload.Workload;
-import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Writes result files as hosts and generators do, and checks the merge's verdict. */
-class ReportBuilderTest {
-  private static final long ORIGIN_MICROS = 1_000_000_000;
-  private static final long LAST_LOG_INDEX = 100;
-  private static final String SILENT_FAULT =
-      "fault = [{kind = \"silent\", at_s = 1, replicas = [2]}]\n";
-
-  @TempDir private Path directory;
-
-  private final List<List<HostRecord>> hosts = new ArrayList<>();
-  private final LatencyHistogram latency = new LatencyHistogram();
-  private final Map<Long, LatencyHistogram> latencyByView = new HashMap<>();
-  private long lateCount;
-  private List<SlowMessage> sample = List.of();
-  private Map<String, MachineTime.ThreadTime> generatorThreads = Map.of();
-  private long lateCommandCount;
-  private int durationSeconds = 10;
-  private StreamViews streamViews = StreamViews.NONE;
-
-  @BeforeEach
-  void createCorrectRun() {
-    latency.recordMicros(2000);
-    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
-      hosts.add(new ArrayList<>());
-      hosts.get(host).add(new HostRecord.Usage(0, 5000, 5000, 5000, 5000, 5000, 0, 0, 0));
-      hosts.get(host).add(new HostRecord.Allocation(1000L * host, 2));
-      hosts.get(host).add(new HostRecord.Usage(1, 3, 1, 2800, 100, 200, 0, 0, 0));
-      hosts
-          .get(host)
-          .add(new HostRecord.Applied(new IncarnationId(0, host, 1), LAST_LOG_INDEX, 42, true));
-      hosts.get(host).add(new HostRecord.End(11_000_000));
-    }
-    addAudit(-5, AuditEvent.Type.VIEW, 1, 14, RebuildKind.NONE, "MEMBER");
-  }
-
+/** Checks the merge's verdict. */
+class ReportBuilderTest extends RunFixture {
   @Test
   void passesCorrectRunAndWritesEveryRequiredKey() throws IOException {
     Report report = buildReport("");
@@ -440,208 +389,5 @@ class ReportBuilderTest {
     Report report = buildReport("");
     assertThat(report.controlBytesPerS()).isEqualTo(100);
     assertThat(report.exclusions()).isEqualTo(new Report.Exclusions(1, 0));
-  }
-
-  @Test
-  void boundsTheRatioToTheFloor() throws IOException {
-    latency.recordMicros(4000);
-    assertThat(buildReport("expect = {max_floor_ratio = 2.1}").floor().p99Ratio()).isEqualTo(2);
-    assertThat(buildReport("expect = {max_floor_ratio = 1.5}", Kind.EXPECTATION).expectations())
-        .contains(new Report.Expectation("max_floor_ratio", 1.5, 2.0, false));
-  }
-
-  @Test
-  void warnsOfConditionsThatWereNotMeasured() throws IOException {
-    assertThat(buildReport("network = {client_round_trip_ms = 30}").warnings())
-        .singleElement()
-        .asString()
-        .contains("client_round_trip_ms=30");
-  }
-
-  @Test
-  void warnsOnlyOfASaturatedThreadThatServesClients() throws IOException {
-    MachineTime.ThreadTime saturated = new MachineTime.ThreadTime(0.2, 0, List.of(4L, 5L));
-    generatorThreads = Map.of("C2 CompilerThre", saturated, "gridcast-client", saturated);
-    assertThat(buildReport("").warnings())
-        .containsExactly(
-            "generator 0 was a bottleneck: a thread gridcast-client was saturated for 2 s, from [4, 5]");
-  }
-
-  @Test
-  void breaksTheSampleDownByLatencyBand() throws IOException {
-    sample =
-        LongStream.rangeClosed(1, 100)
-            .mapToObj(index -> new SlowMessage(index, 1, -3000, -3000, 1000 * index, 1000 * index))
-            .toList();
-    hosts
-        .get(3)
-        .add(new HostRecord.SlowCommits(3, List.of("trace-v1 0 1 100 true -2000 -2000 0 0 0")));
-    buildReport("");
-    assertThat(Files.readString(directory.resolve("time-breakdown.md")))
-        .contains(
-            "| the deciding voter has read it | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 |",
-            "| a message | 2.0 | 53.5 | 48.5 | 98.0 | 103.0 |",
-            "| a generator loads the state, s | 3.0 |",
-            "| deciding voter's host | 3: 1 |");
-  }
-
-  @Test
-  void reportsWhenAFaultActedAndWhyTheRunPassed() throws IOException {
-    hosts
-        .get(2)
-        .add(
-            new HostRecord.Strike(
-                0,
-                "shard 0 slot 2",
-                List.of(new IncarnationId(0, 2, 1)),
-                4_000_000,
-                10_000_000,
-                1,
-                0,
-                0,
-                ""));
-    Report report = buildReport("fault = [{kind = \"kill\", at_s = 1, replicas = [2]}]");
-    assertThat(report.faults().get(0).effectiveS()).containsExactly(new Report.Interval(4, 4));
-    assertThat(Files.readString(directory.resolve("report.html")))
-        .contains("It met all 2 bounds", "No answer was wrong");
-  }
-
-  private Report buildReport(String extraText, Kind... expectedKinds) throws IOException {
-    for (int host = 0; host < hosts.size(); host++) {
-      try (HostJournal journal =
-          new HostJournal(directory, host, new RunClock(ORIGIN_MICROS), false)) {
-        hosts.get(host).forEach(journal::append);
-      }
-    }
-    GroupSummary group =
-        new GroupSummary(
-            0,
-            new MessageCounts(14, 14, lateCount, 0, 0),
-            latency,
-            latency,
-            lateCommandCount,
-            latency,
-            new LatencyHistogram(),
-            0,
-            Map.of(),
-            latencyByView,
-            List.of(),
-            List.of(),
-            sample,
-            LAST_LOG_INDEX,
-            streamViews,
-            Coverage.ZERO);
-    LatencyHistogram floor = new LatencyHistogram();
-    floor.recordMicros(2000);
-    new GeneratorSummary(
-            Json.FORMAT_VERSION,
-            0,
-            ORIGIN_MICROS,
-            List.of(group),
-            Map.of(0L, latency),
-            latency,
-            100,
-            0,
-            new FloorSummary(floor, 0, floor, 0, 4, floor),
-            new MachineTime(1, 1, 0, 0, 2, 0, 0, generatorThreads),
-            Map.of("loads the state", 3.0),
-            List.of(),
-            List.of())
-        .write(directory);
-    Workload workload =
-        WorkloadReader.parse(
-            "test",
-            "duration_s = "
-                + durationSeconds
-                + "\ngroups = 1\nsubstations = 1\nconsoles = 1\nrate_per_s = 83\n"
-                + extraText,
-            new WorkloadReader.Overrides(null, false, null, !sample.isEmpty()));
-    Report report =
-        ReportBuilder.writeReport(
-            "<b>.toml", workload, RunResults.read(directory), 1, Set.of(), directory);
-    assertThat(report.violations()).map(Violation::kind).containsExactlyInAnyOrder(expectedKinds);
-    assertThat(report.passed()).isEqualTo(expectedKinds.length == 0);
-    return report;
-  }
-
-  private static String createFault(String kind, String option) {
-    return "fault = [{kind = \"%s\", at_s = 1, replicas = [2], %s}]\n".formatted(kind, option);
-  }
-
-  private void addSilentStrike(long actionCount) {
-    addStrike(2, 1, 1, 10, actionCount, 0);
-  }
-
-  private void addStrike(
-      int slot,
-      long incarnation,
-      int startSecond,
-      int endSecond,
-      long actionCount,
-      int idleSeconds) {
-    hosts
-        .get(slot)
-        .add(
-            new HostRecord.Strike(
-                0,
-                "group 0 slot " + slot,
-                List.of(new IncarnationId(0, slot, incarnation)),
-                RunClock.toMicros(startSecond),
-                RunClock.toMicros(endSecond),
-                actionCount,
-                0,
-                RunClock.toMicros(idleSeconds),
-                ""));
-  }
-
-  /** The successor in slot 2 starts at 3 s, takes the slot at 6 s and is a member at 7 s. */
-  private void addSwap(String reason) {
-    RebuildKind kind = RebuildKind.PLANNED;
-    addAudit(3, AuditEvent.Type.REBUILD_STARTED, 1, 14, kind, "NONE");
-    addAudit(4, AuditEvent.Type.SUCCESSOR, 2, 15, kind, "JOINING");
-    addAudit(6, AuditEvent.Type.VIEW, 2, 16, kind, reason);
-    addAudit(7, AuditEvent.Type.VIEW, 2, 17, kind, "MEMBER");
-    addAudit(7, AuditEvent.Type.REBUILD_FINISHED, 2, 17, kind, "NONE");
-  }
-
-  /** Slot 2 leaves the view at 3 s and is a member again at 5 s. */
-  private void addRebuild(RebuildKind kind) {
-    addRebuild(kind, 1, 3);
-  }
-
-  private void addRebuild(RebuildKind kind, long incarnation, long second) {
-    long view = 12 + 3 * incarnation;
-    addAudit(second, AuditEvent.Type.VIEW, incarnation, view, kind, "DOWN:REBUILD");
-    if (kind == RebuildKind.REACTIVE) {
-      addAudit(second, AuditEvent.Type.EXCLUDED, incarnation, view, kind, "SILENT");
-    }
-    addAudit(second, AuditEvent.Type.REBUILD_STARTED, incarnation, view, kind, "NONE");
-    addAudit(second + 1, AuditEvent.Type.VIEW, incarnation + 1, view + 1, kind, "JOINING");
-    addAudit(second + 2, AuditEvent.Type.VIEW, incarnation + 1, view + 2, kind, "MEMBER");
-    addAudit(second + 2, AuditEvent.Type.REBUILD_FINISHED, incarnation + 1, view + 2, kind, "NONE");
-  }
-
-  private void addAudit(
-      long second,
-      AuditEvent.Type type,
-      long incarnation,
-      long view,
-      RebuildKind kind,
-      String reason) {
-    hosts.forEach(
-        records -> records.add(createAudit(second, type, incarnation, view, kind, reason)));
-  }
-
-  private static HostRecord createAudit(
-      long second,
-      AuditEvent.Type type,
-      long incarnation,
-      long view,
-      RebuildKind kind,
-      String reason) {
-    long timestampMicros = ORIGIN_MICROS + second * RunClock.MICROS_PER_SECOND;
-    return new HostRecord.Audit(
-        new AuditEvent(view, timestampMicros, type, 0, 2, incarnation, view, kind, reason)
-            .formatLine());
   }
 }
