@@ -168,6 +168,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Testing the gateway on simulated time](gateway-seeded-test.md)
 - [The benchmark and its checker](benchmark-design.md)
 - [Seeded state and slow disks in the benchmark](seeded-state.md)
+- [A real grid's conditions in the benchmark](grid-conditions.md)
 - [A benchmark that notices more](stricter-benchmark.md)
 - [Tracing slow messages](latency-trace.md)
 - [An independent audit](independent-audit.md)

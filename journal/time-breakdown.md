@@ -76,5 +76,5 @@ Nothing was changed for speed. In the order of the time at stake:
 
 ## Method
 
-The benchmark traces only slow messages. [`uniform-sample.patch`](../experiments/time-breakdown/README.md) makes it trace 1 commit in 32 instead, whatever its latency; the sample's p50 and p99 were 30.1 and 206 ms, against 30.0 and 203 for all messages.
+The benchmark traces only slow messages. A patch, which has since become the option `--time-breakdown`, made it trace 1 commit in 32 instead, whatever its latency; the sample's p50 and p99 were 30.1 and 206 ms, against 30.0 and 203 for all messages.
 [The trace](latency-trace.md) relates two machines' clocks to within a few milliseconds, so adjacent stages can trade that much. In particular, the cell log's fastest round counts toward the wait for 4 votes, so read those two stages together.
