@@ -168,6 +168,11 @@ final class GroupDriver {
     return getIncompleteView(getView()) == 0;
   }
 
+  /** Returns whether every slot has a member, beside which a planned successor may be joining. */
+  boolean hasAllMembers() {
+    return IntStream.range(0, Thresholds.SLOT_COUNT).allMatch(getView()::isMember);
+  }
+
   /** Returns whether a replica is joining, in a slot of its own or as a successor. */
   boolean hasJoiner() {
     View view = getView();

@@ -277,7 +277,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   private List<Integer> listUnreadyGroups() {
     return drivers.values().stream()
-        .filter(driver -> !driver.isConnected() || !driver.hasCompleteView())
+        .filter(driver -> !driver.isConnected() || !driver.hasAllMembers())
         .map(GroupDriver::getGroup)
         .toList();
   }
