@@ -108,6 +108,7 @@ The [bug entries](#bugs) follow the design entries.
 - [What a client remembers, and what it asks for again](client-state.md)
 - [Clients when the cell begins another history](client-history.md)
 - [A random id for each branch](branch-ids.md)
+- [Members push their progress](pushed-progress.md)
 - [A number never names another event](event-identity.md)
 - [One view of the fleet, and HTTP](fleet-view.md)
 

@@ -1,6 +1,6 @@
 # Behind a backlog on a slow link, an outage is reported late
 
-Found by an independent tester (a model). **Open.**
+Found by an independent tester (a model).
 
 **Symptom.** `watch --from oldest` read 30,000 events at 1 Mbit/s while 4 replicas were suspended. Five followers printed `unreachable` after 4.7 to 11.1 s, and one without a backlog after 3.3 s.
 
@@ -22,4 +22,6 @@ With a queue of 2 s, that is 6 s plus the resend timers. The limit of 10 s count
 
 The last delay remains with any rule, since until the queue has drained, a follower gets the same bytes from a group that commits and from one that does not.
 
-**Test.** `GroupProbeTest.reportsOutageWithin3SecondsPlusOneQueueingDelay` shows the first delay, and is expected to fail. The script is `fixes-of-clients/backlog-delays-unreachable`.
+**Test.** `GroupProbeTest.reportsOutageWithin3SecondsPlusOneQueueingDelay` shows the first delay, and was expected to fail. The script is `fixes-of-clients/backlog-delays-unreachable`.
+
+**Closed** by [pushed progress](../pushed-progress.md), which has replaced the probes above and their tests. See `ProgressTest.reportsOutageWithin3SecondsPlusOneQueueingDelay`.

@@ -1,6 +1,6 @@
 # A backlog on a slow link made a healthy group look unreachable
 
-Found by an independent tester (a model). Caused or made worse by [ignoring old events](backlog-reports-false-reachable.md). Fixed, with [a second fix](own-backlog-reports-false-unreachable.md), except as under "What remains", which is **open**.
+Found by an independent tester (a model). Caused or made worse by [ignoring old events](backlog-reports-false-reachable.md). Fixed, with [a second fix](own-backlog-reports-false-unreachable.md), except as under "What remains".
 
 **Symptom.** `watch --groups all --from oldest` at 1 Mbit/s reported `unreachable` 4 times in 40 s, between the events of a group that committed.
 
@@ -16,5 +16,7 @@ The 3 members that serve a backlog answer such checks, also under release 0.4.0,
 
 **What remains.** At 512 and 256 kbit/s, a backlog has delayed a lease's renewal until the lease lapsed, which counts as an outage. From reading, so does another group's backlog while fewer than 3 links are within a frame. `GET /v1/groups` waits 2 s for its read, whatever the backlog.
 
-**Tests.** `StreamInterfacesTest.replyThatWaitsBehindABacklogIsNoOutage`, and three cases of `GroupProbeTest`, of which `backlogOfAnotherGroupIsNoOutage` is expected to fail.
+**Tests.** `StreamInterfacesTest.replyThatWaitsBehindABacklogIsNoOutage`, and three cases of `GroupProbeTest`, of which `backlogOfAnotherGroupIsNoOutage` was expected to fail.
 The first failed before. The script `fixes-of-clients/backlog-reports-false-unreachable` passes at 1 Mbit/s, and was not run at other rates.
+
+**Closed** by [pushed progress](../pushed-progress.md), which has replaced the probes above and their tests. See `ProgressTest.backlogOfAnotherGroupIsNoOutage`. A lapse of the lease is [the other entry](own-backlog-reports-false-unreachable.md).

@@ -1,6 +1,6 @@
 # `unreachable` came after 10 to 26 s
 
-Found by an independent tester (a model). Fixed, except for a group that is not moving and stops committing while its shard answers, in a process that follows more than 10 groups. That is **open**.
+Found by an independent tester (a model). Fixed, except for a group that is not moving and stops committing while its shard answers, in a process that follows more than 10 groups. That remained.
 
 **Symptom.** With 4 of 7 replicas suspended, a display showed its points as current for up to 26 s. From reading, a group that a killed move had paused was never reported.
 
@@ -31,7 +31,9 @@ So reporting each of 300 within 3 s takes 300 reads a second for each console, w
 about 70 kB/s for 25 shards, by calculation. A replica signs no more often than once a second for them. A round trip of over 0.5 s can give such a process a false `unreachable`.
 A move sends each of its group's clients one more placement on each link, and costs each follower one read a second until a link opens after its end.
 
-**Tests.** `StreamInterfacesTest.groupThatKeepsItsLinksButCommitsNothingIsUnreachable`, `MemberPingTest` and `GroupProbeTest`, whose case of one silent group among 300 is expected to fail.
+**Tests.** `StreamInterfacesTest.groupThatKeepsItsLinksButCommitsNothingIsUnreachable`, `MemberPingTest` and `GroupProbeTest`, whose case of one silent group among 300 was expected to fail.
 The script `fixes-of-clients/unreachable-comes-late` suspends 4 replicas of a shard, with 100 groups. The last report came after 5.2 s without the pings, and after 3.0 s with them, in one run each; the first figure depends on the time to the next read.
 For a move: `GrowthScenarioTest.tellsOnlyTheGroupsClientsOfItsMoveBeforeThePause`, which failed before, and `GroupProbeTest.reportsPausedMoveOfOneOf300GroupsWithin3Seconds`.
 The script `fixes-of-clients/paused-group-is-reported-late` suspends 3 moves among 100 groups, which were reported after 2.8, 2.7 and 2.9 s. It was not run before the fix.
+
+**Closed** by [pushed progress](../pushed-progress.md), which has replaced the probes above and their tests. See `ProgressTest.reportsStallWithin3Seconds` and `GrowthScenarioTest.onlyThePausedGroupIsStalledWithin3Seconds`.

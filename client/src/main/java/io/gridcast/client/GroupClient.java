@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -78,28 +77,14 @@ public final class GroupClient implements AutoCloseable {
     return driver.getStatus();
   }
 
-  /**
-   * Returns whether the newest placement that this client has is of an unfinished move of its
-   * group, which may thus be paused. It can stay true until the next link to a replica opens.
-   */
-  public boolean isMoving() {
-    return driver.isMoving();
+  /** Has each member report the group's progress once a second, until this client is closed. */
+  public void watchProgress() {
+    driver.postTask(core -> core.watchProgress(BootClock.getNanos()));
   }
 
-  /**
-   * Returns whether data has arrived in the last second behind which replies can wait: a stream
-   * frame, or parts of 3 members' frames for any group that shares the links.
-   */
-  public boolean isReceivingEvents() {
-    return driver.getStreamFrameAtNanos() > BootClock.getNanos() - TimeUnit.SECONDS.toNanos(1);
-  }
-
-  /**
-   * Returns whether 3 members have said that they had no reply to a pending request, when asked at
-   * least 1 s after its transmission. A slow downlink delays that evidence, and does not cause it.
-   */
-  public boolean hasOverdueRequest() {
-    return driver.hasOverdueRequest();
+  /** Returns what the members have reported since {@link #watchProgress}. It sends nothing. */
+  public GroupProgress getProgress() {
+    return driver.getProgress();
   }
 
   /**
@@ -108,21 +93,6 @@ public final class GroupClient implements AutoCloseable {
    */
   public CompletableFuture<Void> whenReady() {
     return driver.getReadiness().copy();
-  }
-
-  /**
-   * Returns a future that completes once 4 members have renewed the lease, which takes up to a
-   * second and commits nothing. It has no timeout, and fails only if this client is closed.
-   */
-  public CompletableFuture<Void> pingMembers() {
-    CompletableFuture<Void> future = new CompletableFuture<>();
-    Runnable failure = () -> future.completeExceptionally(new ClientClosedException());
-    Consumer<Boolean> listener =
-        isAnswered -> driver.runCallback(isAnswered ? () -> future.complete(null) : failure);
-    if (!driver.postTask(core -> core.pingMembers(listener))) {
-      failure.run();
-    }
-    return future;
   }
 
   /**

@@ -96,6 +96,8 @@ public final class ScriptedGroup {
   long firstSequence = 1;
   long cellOffsetMicros;
   long logIndex;
+  private long committedNanos;
+  private long committedMicros;
   private long floor;
   private long evictedIndex;
   private long lastUsedIndex;
@@ -130,6 +132,17 @@ public final class ScriptedGroup {
             addresses,
             Collections.nCopies(replicas.length, wormhole.getKey()),
             wormhole.getKey()));
+  }
+
+  /** A stall counts from the last frame of any replica that showed none. */
+  ReplicaFrame.Progress createProgress() {
+    if (isCommitting || committedNanos == 0) {
+      committedNanos = scheduler.nowNanos - (isCommitting ? 0 : SECOND);
+      committedMicros = isCommitting ? getCellMicros() : 0;
+    }
+    long stallMillis = (scheduler.nowNanos - committedNanos) / MILLI;
+    return new ReplicaFrame.Progress(
+        (int) Math.min(stallMillis, ReplicaFrame.Progress.MAX_STALL_MILLIS), committedMicros);
   }
 
   long getCellMicros() {

@@ -207,6 +207,8 @@ final class ScriptedReplica implements LinkListener {
           restarts ? request.nextSequence() : Math.max(nextSequence, request.nextSequence());
       subscription = request;
       sendEvents();
+    } else if (frame instanceof ClientFrame.WatchProgress) {
+      scheduleProgress(source);
     } else if (frame instanceof ClientFrame.Unsubscribe) {
       subscription = null;
     }
@@ -234,6 +236,19 @@ final class ScriptedReplica implements LinkListener {
   private void checkRequest(long requestId) {
     boolean isMissing = !sendStoredReply(requestId, false) && !pendingIds.contains(requestId);
     send(new ReplicaFrame.RequestStatus(requestId, isMissing));
+  }
+
+  private void scheduleProgress(Link watcher) {
+    group.scheduler.schedule(
+        ScriptedGroup.SECOND,
+        () -> {
+          if (watcher.equals(link)) {
+            if (!group.isRevoked) {
+              send(group.createProgress());
+            }
+            scheduleProgress(watcher);
+          }
+        });
   }
 
   private void grantLease(Digest nonce) {

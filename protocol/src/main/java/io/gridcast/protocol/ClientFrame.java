@@ -248,6 +248,16 @@ public sealed interface ClientFrame extends Encodable {
         && (frame[1] & CompactSubmit.URGENT_FLAG) != 0;
   }
 
+  /** Asks for a {@link ReplicaFrame.Progress} each second, until the link closes. */
+  record WatchProgress() implements ClientFrame {
+    private static final int TYPE = 26;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE);
+    }
+  }
+
   static ClientFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -276,6 +286,7 @@ public sealed interface ClientFrame extends Encodable {
         decoder.expectVersion("protocol", Limits.PROTOCOL_VERSION);
         yield new PlacementQuery(Credential.readFrom(decoder));
       }
+      case WatchProgress.TYPE -> new WatchProgress();
       default -> throw new MalformedDataException("unknown client frame type=" + type);
     };
   }

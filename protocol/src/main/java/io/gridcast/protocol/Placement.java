@@ -184,12 +184,6 @@ public record Placement(
         .toList();
   }
 
-  /** Returns whether a move of {@code group} has begun and is not complete. */
-  public boolean isMoving(int group) {
-    GroupAssignment assignment = findAssignment(group);
-    return assignment != null && assignment.phase() != GroupAssignment.Phase.COMPLETE;
-  }
-
   /** Replaces the group's assignment, and lists the group in its routed shard. No port changes. */
   public Placement withAssignment(GroupAssignment assignment) {
     List<Shard> newShards = new ArrayList<>();

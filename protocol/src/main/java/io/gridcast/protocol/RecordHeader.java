@@ -44,7 +44,9 @@ public record RecordHeader(
      * A signed placement. The header's group is the shard's id. The subject is the highest id of a
      * move whose group may begin with the shard's first such record.
      */
-    PLACEMENT
+    PLACEMENT,
+    /** Empty. It shows that an idle shard can commit. The subject is the shard's last index. */
+    HEARTBEAT
   }
 
   public static boolean isRecord(byte[] batch) {

@@ -386,6 +386,22 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /**
+   * What a member knows of the group's progress. See {@link ClientFrame.WatchProgress}.
+   *
+   * @param stallMillis for how long the group has been unable to commit and apply a message
+   * @param commitMicros an agreed time at which it was able to, or 0
+   */
+  record Progress(int stallMillis, long commitMicros) implements ReplicaFrame {
+    public static final int MAX_STALL_MILLIS = 10_000;
+    private static final int TYPE = 26;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(TYPE), stallMillis).putLong(commitMicros);
+    }
+  }
+
   /** Returns whether {@code frame} is one of those that answer a hello. */
   static boolean isGreeting(byte[] frame) {
     int type = frame.length > 0 ? frame[0] : -1;
@@ -435,6 +451,10 @@ public sealed interface ReplicaFrame extends Encodable {
       case Backoff.TYPE ->
           new Backoff(decoder.getBoundedInt("intervalMillis", Backoff.MAX_INTERVAL_MILLIS));
       case VersionNotice.TYPE -> new VersionNotice(decoder.getByte());
+      case Progress.TYPE ->
+          new Progress(
+              Varint.readInt(decoder, "stallMillis", Progress.MAX_STALL_MILLIS),
+              decoder.getCounter());
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

@@ -76,11 +76,7 @@ final class AcceptedLinks {
     clients.closeRetiredLinks(next.keys());
     List<Integer> previousGroups = previous.getShard(context.getSettings().shard()).groups();
     clients.sendToGroups(
-        group ->
-            previousGroups.contains(group)
-                && (affectsAll
-                    || !isRoutedHere(group)
-                    || (next.isMoving(group) && !previous.isMoving(group))),
+        group -> previousGroups.contains(group) && (affectsAll || !isRoutedHere(group)),
         placementFrame);
   }
 

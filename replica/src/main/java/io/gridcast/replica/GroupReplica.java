@@ -47,6 +47,7 @@ final class GroupReplica implements GroupStatus {
   private long appliedMessageCount;
   private boolean isActive;
   private long pauseStartNanos = Long.MAX_VALUE;
+  private long blockedSinceNanos = Long.MAX_VALUE;
 
   /** The group is in {@code activeGroups} from each request for a poll until it has no deadline. */
   GroupReplica(int group, ShardParts shard, List<GroupReplica> activeGroups) {
@@ -195,6 +196,18 @@ final class GroupReplica implements GroupStatus {
     lateMessages.removeIdleSessions(nowNanos);
     roundDriver.runTick(nowNanos);
     context.requestPoll();
+    boolean isBlocked =
+        !executor.getOwnership().isServing()
+            || roundDriver.isStalled()
+            || getBackpressure() == Backpressure.FULL;
+    // It may have begun just after the previous tick.
+    blockedSinceNanos =
+        isBlocked ? Math.min(blockedSinceNanos, nowNanos - ReplicaCore.TICK_NANOS) : Long.MAX_VALUE;
+  }
+
+  /** Returns since when a message would not have been answered, or {@code Long.MAX_VALUE}. */
+  long getStallStartNanos() {
+    return Math.min(blockedSinceNanos, getBacklogStartNanos());
   }
 
   /** {@code isRouted} says whether the placement sends the group's clients to this shard. */

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One incarnation of a replica, without I/O: it routes events to its parts, and orders their work.
  */
 public final class ReplicaCore implements ReplicaHandler {
-  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * A joiner waits this long for its peers' links, so that it can vote as soon as it is admitted.
@@ -57,6 +57,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final AcceptedLinks acceptedLinks;
   private final ApplyScheduler scheduler;
   private final PlacementTracker placements;
+  private final HeartbeatVoter heartbeatVoter;
   private final ShardParts parts;
   private final Map<Integer, GroupReplica> groups = new LinkedHashMap<>();
 
@@ -85,6 +86,7 @@ public final class ReplicaCore implements ReplicaHandler {
     ordering = new Ordering(context, peers, authenticator, this::offerBatch);
     clients = new Clients(context, authenticator);
     placements = new PlacementTracker(context, ordering.getShardRecordVoter(), peers);
+    heartbeatVoter = new HeartbeatVoter(context, ordering.getShardRecordVoter());
     placements.addListener((previous, next) -> authenticator.setKeys(next.keys()));
     acceptedLinks = new AcceptedLinks(context, peers, clients, placements, authenticator);
     scheduler = new ApplyScheduler(context);
@@ -204,6 +206,7 @@ public final class ReplicaCore implements ReplicaHandler {
       clients.sendViewUpdates(nowNanos);
       if (context.isMember()) {
         placements.updateVote(nowNanos);
+        heartbeatVoter.updateVote(clients.isProgressWatched(), nowNanos);
         ordering.poll(nowNanos);
         fetcher.syncFetchedBatches();
       }
@@ -240,6 +243,7 @@ public final class ReplicaCore implements ReplicaHandler {
       installView(change.view(), nowNanos);
     }
     queue.addEntry(entry, ordering.handleCommit(entry, nowNanos), nowNanos);
+    heartbeatVoter.handleEntry(entry, nowNanos);
   }
 
   private boolean offerBatch(Digest digest, byte[] batch) {
@@ -281,6 +285,8 @@ public final class ReplicaCore implements ReplicaHandler {
     groups.values().forEach(group -> group.runTick(nowNanos));
     if (delivery != null) {
       placements.runTick(nowNanos);
+      clients.sendProgress(
+          group -> heartbeatVoter.createProgress(getGroup(group).getStallStartNanos(), nowNanos));
       markFaultySources();
       peers.runTick(loadMeter.sampleSaturation(), nowNanos);
 

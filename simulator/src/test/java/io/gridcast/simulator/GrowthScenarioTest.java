@@ -187,18 +187,20 @@ class GrowthScenarioTest extends GrowthFixture {
   }
 
   @Test
-  void tellsOnlyTheGroupsClientsOfItsMoveBeforeThePause() {
+  void onlyThePausedGroupIsStalledWithin3Seconds() {
     startCell(1, 2, false, List.of());
+    scenario.workload.getClients().forEach(SimulatedClient::watchProgress);
     scenario.cell.runFor(Nanos.SECOND);
     signMove(1);
     runMoveUntil(GroupMove.Step.ADOPTING);
+    administrator.process.pause();
+    scenario.cell.runFor(3 * Nanos.SECOND);
 
     assertThat(scenario.workload.getClients())
         .isNotEmpty()
         .allSatisfy(
             client ->
-                assertThat(client.getCore().isMoving())
-                    .isEqualTo(client.getGroup().equals(scenario.group)));
+                assertThat(client.isStalled()).isEqualTo(client.getGroup().equals(scenario.group)));
   }
 
   private List<Long> listViewNumbers() {

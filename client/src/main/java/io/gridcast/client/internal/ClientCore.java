@@ -6,15 +6,16 @@ import io.gridcast.client.ClientStatus;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.GroupProgress;
 import io.gridcast.client.OverloadedException;
 import io.gridcast.client.RequestTimeoutException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.internal.lease.Lease;
 import io.gridcast.client.internal.lease.LeaseRenewer;
-import io.gridcast.client.internal.lease.MemberPing;
 import io.gridcast.client.internal.link.CellPlacement;
 import io.gridcast.client.internal.link.LinkEstimate;
+import io.gridcast.client.internal.link.ProgressQuorum;
 import io.gridcast.client.internal.link.RedialLimiter;
 import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.client.internal.link.ShardRoute;
@@ -59,13 +60,12 @@ public final class ClientCore {
   private final ShardRoute route;
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
-  private final MemberPing ping;
+  private final ProgressQuorum progress;
   private final RequestPipeline pipeline;
   private final Subscriptions subscriptions;
   private final TimeoutFactory timeouts;
   private long polledAtNanos;
-  private long streamFrameAtNanos = Long.MIN_VALUE;
-  private long sampledInputBytes;
+
   private boolean hasSubscriptionChange;
   private boolean isClosed;
 
@@ -115,7 +115,7 @@ public final class ClientCore {
     route = new ShardRoute(access.descriptor(), placement, network);
     links = new ReplicaLinks(credential, route, lease, estimate, random, limiter, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, estimate, random);
-    ping = new MemberPing(lease, links, completions);
+    progress = new ProgressQuorum(links, lease.getClock());
     pipeline =
         new RequestPipeline(
             credential, signer, lease, links, estimate, completions, random, nowNanos);
@@ -205,7 +205,7 @@ public final class ClientCore {
         Math.min(
             deadlineNanos,
             renewer.poll(pipeline.needsClockSample(), pipeline.hasUnsentMessages(), nowNanos));
-    ping.poll(nowNanos);
+    deadlineNanos = Math.min(deadlineNanos, progress.poll(nowNanos));
     deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
     hasSubscriptionChange |= neededClockSample && !pipeline.needsClockSample();
     return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;
@@ -217,23 +217,22 @@ public final class ClientCore {
     return new ClientStatus(lease.getGroupView(), isLeased, Integer.bitCount(memberMask));
   }
 
-  /** See {@link GroupClient#isMoving}. */
-  public boolean isMoving() {
-    return route.isMoving();
-  }
-
   /** Closes the links. The next poll fails all pending messages and subscriptions. */
   public void close() {
     isClosed = true;
     subscriptions.failAll(new ClientClosedException());
     pipeline.close();
-    ping.finishPing(false);
+
     links.close(polledAtNanos);
   }
 
-  /** See {@link MemberPing#addListener}. The core must not be closed. */
-  public void pingMembers(Consumer<Boolean> listener) {
-    ping.addListener(listener);
+  /** See {@link GroupClient#watchProgress}. */
+  public void watchProgress(long nowNanos) {
+    progress.startWatching(nowNanos);
+  }
+
+  public GroupProgress getProgress() {
+    return progress.getProgress();
   }
 
   /** Returns the budget, in which another thread may reserve before {@link #addReservedMessage}. */
@@ -285,30 +284,6 @@ public final class ClientCore {
     completions.failMessage(message, new ClientClosedException());
   }
 
-  /**
-   * Counts the progress of partial frames as stream data, since on a slow link a TLS record takes
-   * seconds, and may be another group's. Two hostile members cannot cause that. Returns whether to
-   * call it again soon, since such progress requests no poll.
-   */
-  public boolean samplePartialFrames(long nowNanos) {
-    int slotMask = links.getReceivingMask() & links.getMemberMask();
-    if (Integer.bitCount(slotMask) < Thresholds.MATCHING_COPIES) {
-      return false;
-    }
-    long inputBytes = links.sumReceivedBytes(slotMask);
-    streamFrameAtNanos = inputBytes == sampledInputBytes ? streamFrameAtNanos : nowNanos;
-    sampledInputBytes = inputBytes;
-    return true;
-  }
-
-  public long getStreamFrameAtNanos() {
-    return streamFrameAtNanos;
-  }
-
-  boolean hasOverdueRequest() {
-    return pipeline.hasOverdueRequest();
-  }
-
   public Lease getLease() {
     return lease;
   }
@@ -344,6 +319,7 @@ public final class ClientCore {
     public void onSlotsActivated(int slotMask, int intactMask, long nowNanos) {
       pipeline.resendRequests(slotMask, nowNanos);
       subscriptions.restartAll(slotMask, intactMask, nowNanos);
+      progress.watchSlots(slotMask & ~intactMask, nowNanos);
     }
 
     @Override
@@ -384,8 +360,9 @@ public final class ClientCore {
         pipeline.onBackoff(slot, backoff, nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
+      } else if (frame instanceof ReplicaFrame.Progress report) {
+        progress.addFrame(slot, report, nowNanos);
       } else {
-        streamFrameAtNanos = nowNanos;
         subscriptions.onFrame(slot, frame, frameBytes);
       }
     }

@@ -6,6 +6,7 @@ import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.ClientSettings;
 import io.gridcast.client.ClientStatus;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.GroupProgress;
 import io.gridcast.client.TimeBound;
 import io.gridcast.client.internal.lease.CellClock;
 import io.gridcast.client.internal.link.CellPlacement;
@@ -43,8 +44,6 @@ public final class CoreDriver {
 
   private static final int MAX_DEFERRED_BYTES = 2048;
 
-  private static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
-
   private final CoreHandle handle;
   private final Runnable networkCloser;
   private final LongSupplier sentBytes;
@@ -69,9 +68,7 @@ public final class CoreDriver {
   private volatile long epochMicros;
   private volatile boolean isClosing;
   private volatile ClientStatus status;
-  private volatile boolean isMoving;
-  private volatile boolean hasOverdueRequest;
-  private volatile long streamFrameAtNanos = Long.MIN_VALUE;
+  private volatile GroupProgress progress = GroupProgress.UNKNOWN;
   private boolean wasReady;
 
   /**
@@ -137,16 +134,8 @@ public final class CoreDriver {
     return status;
   }
 
-  public boolean hasOverdueRequest() {
-    return hasOverdueRequest;
-  }
-
-  public long getStreamFrameAtNanos() {
-    return streamFrameAtNanos;
-  }
-
-  public boolean isMoving() {
-    return isMoving;
+  public GroupProgress getProgress() {
+    return progress;
   }
 
   public long getEpochMicros() {
@@ -286,12 +275,7 @@ public final class CoreDriver {
     long nowNanos = runTasks() ? BootClock.getNanos() : wakeNanos;
     long deadlineNanos = core.poll(nowNanos);
     isPacing = core.isPacing();
-    isMoving = core.isMoving();
-    hasOverdueRequest = core.hasOverdueRequest();
-    if (core.samplePartialFrames(nowNanos)) {
-      deadlineNanos = Math.min(deadlineNanos, nowNanos + SAMPLE_INTERVAL_NANOS);
-    }
-    streamFrameAtNanos = core.getStreamFrameAtNanos();
+    progress = core.getProgress();
     status = core.getStatus(nowNanos);
     if (status.leased()) {
       publishClock(nowNanos);

@@ -7,10 +7,13 @@ import io.gridcast.base.Encodable;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.GroupClient;
+import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.Subscription;
 import io.gridcast.client.SubstationGroups;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.protocol.StreamId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,11 +34,34 @@ public final class FleetClient implements AutoCloseable {
   private record Connection(GridClient grid, long connectDeadlineNanos) {}
 
   private final ClientRuntime runtime;
+
+  /** An ordered read, which the calls within its timeout or within a second of it share. */
+  private record Probe(CompletableFuture<Void> answer, long sentNanos) {
+    static Probe send(GroupClient client) {
+      return new Probe(
+          client
+              .readNextSequence(StreamId.OUTBOX, SendOptions.DEFAULT)
+              .handle((sequence, failure) -> checkAnswer(failure)),
+          BootClock.getNanos());
+    }
+
+    boolean isCurrent() {
+      return !answer.isDone() || BootClock.getNanos() - sentNanos < TimeUnit.SECONDS.toNanos(1);
+    }
+
+    private static @Nullable Void checkAnswer(@Nullable Throwable failure) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      if (cause != null && !(cause instanceof RejectedException)) { // A rejection is committed too.
+        throw new CompletionException(cause);
+      }
+      return null;
+    }
+  }
+
   private final ClientBundle bundle;
   private final SendOptions options;
   private final SubstationGroups substationGroups;
-  private final Map<Integer, GroupProbe> probes = new ConcurrentHashMap<>();
-  private final ShardProbes shardProbes = new ShardProbes(BootClock::getNanos);
+  private final Map<Integer, Probe> probes = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final Map<Integer, Connection> connections = new HashMap<>();
@@ -106,8 +133,14 @@ public final class FleetClient implements AutoCloseable {
 
   /** Returns a future that fails unless {@code group} answers this client within 2 s. */
   public CompletableFuture<Void> probeGroup(int group) {
+    GroupClient client = getGridClient(group).getGroupClient();
     CompletableFuture<Void> answer =
-        getProbe(group).pollRead(GroupProbe.createRead(getGridClient(group).getGroupClient()));
+        probes
+            .compute(
+                group,
+                (unused, last) -> last != null && last.isCurrent() ? last : Probe.send(client))
+            .answer()
+            .copy();
     CompletableFuture.delayedExecutor(Reachability.GRACE_NANOS, TimeUnit.NANOSECONDS)
         .execute(
             () -> answer.completeExceptionally(new TimeoutException(Reachability.SILENCE_REASON)));
@@ -200,15 +233,6 @@ public final class FleetClient implements AutoCloseable {
         unused ->
             new Connection(
                 connectGroup(group), BootClock.getNanos() + options.timeout().toNanos()));
-  }
-
-  GroupProbe getProbe(int group) {
-    return probes.computeIfAbsent(
-        group, unused -> new GroupProbe(BootClock::getNanos, probes::size));
-  }
-
-  ShardProbes getShardProbes() {
-    return shardProbes;
   }
 
   synchronized GridClient connectGroup(int group) {

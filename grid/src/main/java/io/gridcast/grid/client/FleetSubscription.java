@@ -36,8 +36,7 @@ final class FleetSubscription implements Subscription {
 
   private record Item(@Nullable FleetEvent event, @Nullable GroupPosition position) {}
 
-  private record Member(
-      GridClient grid, Reachability reachability, GroupProbe probe, ShardProbes.Sender pings) {
+  private record Member(GridClient grid, Reachability reachability) {
     GroupClient client() {
       return grid.getGroupClient();
     }
@@ -134,9 +133,8 @@ final class FleetSubscription implements Subscription {
     GridClient grid = fleet.connectGroup(group);
     GroupClient client = grid.getGroupClient();
     long deadlineNanos = BootClock.getNanos() + grid.getSendOptions().timeout().toNanos();
-    GroupProbe probe = fleet.getProbe(group);
-    ShardProbes.Sender pings = fleet.getShardProbes().createSender(client::pingMembers);
-    members.put(group, new Member(grid, new Reachability(client, deadlineNanos), probe, pings));
+    client.watchProgress();
+    members.put(group, new Member(grid, new Reachability(client, deadlineNanos)));
     resetRevocationCheck(group);
     followedGroups.add(group);
     boolean resumesOutage =
@@ -148,7 +146,6 @@ final class FleetSubscription implements Subscription {
         client,
         selection,
         new SnapshotReader(grid, selection.filter(), readAheadPermits),
-        probe,
         selection.startsAtOldest() ? GroupFollower.Start.OLDEST : unlessOldest,
         cursor.findPosition(group));
   }
@@ -405,7 +402,7 @@ final class FleetSubscription implements Subscription {
           if (failedGroups.contains(group) || !followedGroups.contains(group)) {
             return;
           }
-          String reason = member.reachability().pollReason(member.probe(), member.pings());
+          String reason = member.reachability().pollReason();
           if (reason != null && unreachableGroups.add(group)) {
             cursor = cursor.withReachability(group, false);
             listener.onEvent(new FleetEvent.Unreachable(group, reason), cursor);
@@ -413,7 +410,7 @@ final class FleetSubscription implements Subscription {
               && cursor.isUnreachable(group)
               // Without a position, only the outage gives a resumed snapshot its gap.
               && !(selection.hasSnapshot() && cursor.findPosition(group) == null)
-              && member.reachability().pollRecovery(member.probe())) {
+              && member.reachability().hasRecovered()) {
             reportReachable(group);
           }
         });

@@ -33,7 +33,7 @@ final class GroupFollower implements EventListener {
   private final int group;
   private final FleetSelection selection;
   private final SnapshotReader snapshot;
-  private final GroupProbe probe;
+
   private volatile Start first;
 
   // Only the calls of the group's listener use these, and those come one at a time.
@@ -47,10 +47,9 @@ final class GroupFollower implements EventListener {
       GroupClient client,
       FleetSelection selection,
       SnapshotReader snapshot,
-      GroupProbe probe,
       Start first,
       @Nullable GroupPosition saved) {
-    this.probe = probe;
+
     this.first = first;
     this.owner = owner;
     this.client = client;
@@ -182,7 +181,7 @@ final class GroupFollower implements EventListener {
   }
 
   private void advancePast(Event event, @Nullable FleetEvent output) {
-    probe.recordEvent(client, event);
+
     reachedSequence = event.sequence() + 1;
     emitEvent(output, getPosition().withStream(getPosition().stream().advancePast(event)));
     if (!lapsedPoints.isEmpty()) {

@@ -30,34 +30,29 @@ final class Reachability {
     this.connectDeadlineNanos = connectDeadlineNanos;
   }
 
-  /** Like {@link #pollReason()}, and also requires that {@code probe} gets answers. */
-  @Nullable String pollReason(GroupProbe probe, ShardProbes.Sender pings) {
-    long nowNanos = BootClock.getNanos();
-    String reason = pollReason();
-    if (reason == null && wasReady) {
-      probe.pollIdleRead(
-          GroupProbe.createRead(client),
-          client.isMoving(),
-          () -> pings.pollSilenceNanos(client.getStatus().view().slots()));
-      probe.recordLinkState(client.isReceivingEvents(), client.hasOverdueRequest());
-      reason = probe.isSilent() ? SILENCE_REASON : null;
-    }
-    if (reason != null) {
-      outageAtNanos = nowNanos;
-    }
-    return reason;
+  /**
+   * Returns whether the group has committed since its outage. The absence of a reason does not show
+   * that, since a new client has none at first.
+   */
+  boolean hasRecovered() {
+    return client.getProgress().commitNanos() > outageAtNanos;
   }
 
   /**
-   * Returns whether the group has answered since its outage. The absence of a reason does not show
-   * that: a new client has none at first, and other subscriptions share {@code probe}.
+   * Returns why the group is unreachable, or null if it does not count as that. A stall counts only
+   * if the client watches the group's progress.
    */
-  boolean pollRecovery(GroupProbe probe) {
-    return wasReady && probe.pollAnswer(outageAtNanos, GroupProbe.createRead(client));
+  @Nullable String pollReason() {
+    long nowNanos = BootClock.getNanos();
+    String reason = pollLinks();
+    if (reason == null && wasReady && nowNanos >= client.getProgress().stallDeadlineNanos()) {
+      reason = SILENCE_REASON;
+    }
+    outageAtNanos = reason == null ? outageAtNanos : nowNanos;
+    return reason;
   }
 
-  /** Returns why the group is unreachable, or null if it does not count as that. */
-  @Nullable String pollReason() {
+  private @Nullable String pollLinks() {
     ClientStatus status = client.getStatus();
     long nowNanos = BootClock.getNanos();
     if (status.isReady()) {

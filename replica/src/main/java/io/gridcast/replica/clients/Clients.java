@@ -14,11 +14,15 @@ import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,7 @@ public final class Clients {
   private final PacedBroadcast<ClientLink> viewBroadcast;
   private final OverloadController overload = new OverloadController();
   private byte @Nullable [] backoffFrame;
+  private final Set<ClientLink> progressLinks = new LinkedHashSet<>();
   private long announcedViewNumber;
 
   public Clients(ReplicaContext context, Authenticator authenticator) {
@@ -156,6 +161,28 @@ public final class Clients {
     links.values().stream().filter(leases::hasSentOrigin).toList().forEach(this::closeLink);
   }
 
+  void watchProgress(ClientLink link) {
+    progressLinks.add(link);
+  }
+
+  public boolean isProgressWatched() {
+    return !progressLinks.isEmpty();
+  }
+
+  /** Sends each watching link its group's frame. A group answers no request of a revoked client. */
+  public void sendProgress(IntFunction<ReplicaFrame.Progress> progressOfGroup) {
+    Map<Integer, byte[]> frames = new HashMap<>();
+    for (ClientLink link :
+        context.isMember() ? List.copyOf(progressLinks) : List.<ClientLink>of()) {
+      if (progressLinks.contains(link) && !getGroup(link.credential).isRevoked(link.credential)) {
+        send(
+            link,
+            frames.computeIfAbsent(
+                link.credential.group(), group -> progressOfGroup.apply(group).encode()));
+      }
+    }
+  }
+
   /** Has the new view signed, so that clients can be told of it. */
   public void announceView(long nowNanos) {
     leases.requestBy(nowNanos);
@@ -238,6 +265,7 @@ public final class Clients {
     links.remove(link.link);
     link.account.links.remove(link);
     leases.removeLink(link);
+    progressLinks.remove(link);
     getGroup(link.credential).removeSubscriptions(link);
   }
 

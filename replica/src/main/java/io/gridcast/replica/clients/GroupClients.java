@@ -190,7 +190,7 @@ public final class GroupClients {
     }
   }
 
-  private boolean isRevoked(Credential credential) {
+  boolean isRevoked(Credential credential) {
     return context.isMember() && executor.getSessions().isRevoked(credential);
   }
 
@@ -234,6 +234,8 @@ public final class GroupClients {
       clients.getLeases().addNonce(sender, request, nowNanos);
     } else if (frame instanceof ClientFrame.Subscribe request) {
       subscriptions.subscribe(sender, request);
+    } else if (frame instanceof ClientFrame.WatchProgress) {
+      clients.watchProgress(sender);
     } else if (frame instanceof ClientFrame.Unsubscribe request) {
       subscriptions.unsubscribe(sender, request.stream());
     }

@@ -331,6 +331,7 @@ final class EntryDispatcher {
       }
     } else if (header != null
         && header.kind() != RecordHeader.Kind.CHECKPOINT
+        && header.kind() != RecordHeader.Kind.HEARTBEAT
         && header.kind() != RecordHeader.Kind.PLACEMENT) {
       for (Digest digest : header.chunkDigests()) {
         LogEntry.BatchCommitted chunk =

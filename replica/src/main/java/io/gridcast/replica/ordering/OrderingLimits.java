@@ -13,9 +13,9 @@ public final class OrderingLimits {
   public static final int MAX_OPEN_BATCHES = Limits.SESSION_WINDOW;
 
   /**
-   * A member votes for at most one record of each kind in each group. A placement is the shard's.
+   * A member votes for at most one record of each kind in each group. Two kinds are the shard's.
    */
-  static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length - 1;
+  static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length - 2;
 
   /** What the proposers' shares leave of the room that the wormhole's tally has for a voter. */
   static final int MAX_OPEN_DIRECT_VOTES =

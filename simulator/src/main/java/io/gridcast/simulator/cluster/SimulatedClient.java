@@ -119,6 +119,15 @@ public final class SimulatedClient {
     return core;
   }
 
+  /** See {@link ClientCore#watchProgress}. It lasts until the process is restarted. */
+  public void watchProgress() {
+    process.submitEvent(() -> core.watchProgress(process.getMonotonicNanos()));
+  }
+
+  public boolean isStalled() {
+    return process.getMonotonicNanos() >= core.getProgress().stallDeadlineNanos();
+  }
+
   public boolean hasPendingMessages() {
     return pendingCount > 0;
   }

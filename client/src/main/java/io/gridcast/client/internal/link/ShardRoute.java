@@ -20,7 +20,7 @@ public final class ShardRoute {
   private GroupDescriptor descriptor;
   private long placementVersion = Placement.NO_VERSION;
   private int shardId = NO_SHARD;
-  private boolean isMoving;
+
   private long waitEndNanos = Long.MIN_VALUE;
 
   public ShardRoute(GroupDescriptor descriptor, CellPlacement cell, Network network) {
@@ -35,10 +35,6 @@ public final class ShardRoute {
 
   int getShardId() {
     return shardId;
-  }
-
-  public boolean isMoving() {
-    return isMoving;
   }
 
   List<VerificationKey> getWormholeKeys() {
@@ -84,7 +80,7 @@ public final class ShardRoute {
   int followPlacement() {
     Placement placement = Objects.requireNonNull(cell.findPlacement());
     placementVersion = placement.version();
-    isMoving = placement.isMoving(descriptor.group());
+
     Placement.Shard shard = placement.findShardOfGroup(descriptor.group());
     if (shard == null) {
       return 0;

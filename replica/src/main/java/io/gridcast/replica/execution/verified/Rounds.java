@@ -436,7 +436,7 @@ public final class Rounds {
         yield () -> startResult(round, encodedEffects, effects, entry);
       }
       case TIMEOUT -> () -> applyTimeout(round, entry);
-      case COMPACTION, CHECKPOINT, ADOPT, TIMER, PLACEMENT ->
+      case COMPACTION, CHECKPOINT, ADOPT, TIMER, PLACEMENT, HEARTBEAT ->
           throw new IllegalArgumentException(
               "kind=" + record.header().kind() + " decides no round");
       case THROTTLE -> {
