@@ -2,14 +2,42 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.internal.lease.Lease;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PowerFailureScenarioTest {
+  /** Four replicas outlive the cold start, and the clients keep their links to them until then. */
+  @Test
+  void clientsFollowAQuorumThatOutlivesAColdStartToItsBranch() {
+    Scenario running = new Scenario();
+    running.sendMessages(20);
+    List<SimulatedReplica> survivors = IntStream.range(0, 4).mapToObj(running::getReplica).toList();
+    Lease lease = running.workload.getClients().get(0).getCore().getLease();
+    long branchId = lease.getShardBranchId();
+    Fault partition = running.faults.partitionControlChannel(List.of(0));
+    List<Fault> outages = IntStream.range(4, 7).mapToObj(running.faults::killWormhole).toList();
+    running.cell.runFor(Nanos.SECOND);
+    outages.forEach(Fault::end);
+
+    running.waitUntil("the branch", () -> lease.getShardBranchId() != branchId);
+    partition.end();
+    running.waitUntil("the origin", () -> lease.findOrigin() != null);
+    running.sendMessages(20);
+    running.waitForConvergence();
+
+    assertThat(survivors.subList(1, 4)).allMatch(running.shard::isMember);
+    assertThat(lease.getHistoryCount()).isEqualTo(1);
+    assertThat(lease.getGroupLog().getLastEntry().commitBranchId())
+        .isEqualTo(lease.getShardBranchId());
+  }
+
   @Test
   void acknowledgedMessagesSurvivePowerFailureOfAllHostsWithTwoEmptyDisks() {
     Scenario scenario = new Scenario();

@@ -38,6 +38,26 @@ class CursorFileTest {
   }
 
   @Test
+  void keepsTheBranchesOfBothKindsOfCursor() throws Exception {
+    GroupAccess access = unpackAccess();
+    Path path = directory.resolve("alarms.cursor");
+    CursorFile file = new CursorFile(path, access, StreamId.ROLE);
+    String text = createCursor(access, new HistoryId(1), 2, 950).toString();
+    StreamCursor exact =
+        StreamCursor.parse(
+            text.replace("v2/", "v3/").replace("/0/0/0", "/" + ((1L << 56) - 1) + "/7/950/900"));
+    StreamCursor released = StreamCursor.parse(text.replace("/0/0/0", "/900/7/950"));
+
+    file.writeCursor(exact, List.of());
+    assertThat(file.readCursor()).contains(exact);
+
+    file.writeCursor(released, List.of());
+    Files.writeString(path, Files.readString(path).replace("\"version\":4", "\"version\":3"));
+    assertThat(path).content().contains("\"version\":3", "\"branch_us\":900");
+    assertThat(file.readCursor()).contains(released);
+  }
+
+  @Test
   void savesThroughSymbolicLinkAndKeepsModeAndOwner() throws Exception {
     GroupAccess access = unpackAccess();
     Path target = Files.createDirectory(directory.resolve("volume")).resolve("cursor");
