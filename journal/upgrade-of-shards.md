@@ -24,5 +24,8 @@ so backups name it by its old version until the next rollout.
 **Cost.** The state is hashed twice: by the import, which repairs it from the copies, and by the old store. At 1.3 GB/s a core, with one thread for each shard, 300 GB in 5 shards would take about 46 s for the first pass, if the disk
 kept up (calculated, not measured). Importing only after a blocked restore would save that pass.
 
+**Trial.** A cell of `165f9e50` with 2 shards took 1.43 million confirmed updates and a move, and was killed under that load. All 7 hosts printed the same state, in 40 s together on a crowded machine,
+and no point had a value below a confirmed one. The first attempt failed at the start: the checkpoint's layout had gained a field that the conversion lacked. It now decodes its own result.
+
 **Tests.** `ShardUpgradeTest`, `ReleasedDataIT` and `AmendedReleaseDataIT`, on killed cells of both commits: one in a move, one with an extension, and one with an application of its own.
 No fixture has an `ADOPT` record after its last checkpoint on a host that lacks the files.
