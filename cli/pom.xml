@@ -129,6 +129,22 @@
               </descriptors>
             </configuration>
           </execution>
+          <execution>
+            <id>host-archive</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>gridcast-host-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+              <descriptors>
+                <descriptor>src/assembly/host-archive.xml</descriptor>
+              </descriptors>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -150,6 +166,7 @@
           </environmentVariables>
           <systemPropertyVariables>
             <gridcast.archive>${project.build.directory}/gridcast-${project.version}.tar.gz</gridcast.archive>
+            <gridcast.hostArchive>${project.build.directory}/gridcast-host-${project.version}.tar.gz</gridcast.hostArchive>
           </systemPropertyVariables>
         </configuration>
         <executions>

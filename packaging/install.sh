@@ -4,7 +4,13 @@
 set -euo pipefail
 umask 022
 
-readonly USAGE="Usage: install.sh ARCHIVE|GIT_URL [PREFIX]   (PREFIX defaults to /usr/local)"
+readonly USAGE="Usage: install.sh ARCHIVE|[--host] GIT_URL [PREFIX]
+PREFIX defaults to /usr/local. With --host, it builds the archive without the benchmark and the simulator."
+archive_prefix=gridcast
+if [[ ${1:-} == --host ]]; then
+  archive_prefix=gridcast-host
+  shift
+fi
 if [[ ${1:-} == --help ]]; then
   echo "$USAGE"
   exit 0
@@ -21,7 +27,7 @@ if [[ $archive != *.tar.gz ]]; then
   git clone --quiet -- "$archive" "$scratch/source"
   (cd "$scratch/source" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip=true package \
     --projects cli --also-make) >&2
-  archive=$(echo "$scratch"/source/cli/target/gridcast-*.tar.gz)
+  archive=$(echo "$scratch/source/cli/target/$archive_prefix"-[0-9]*.tar.gz)
 fi
 mkdir "$scratch/unpacked"
 tar --extract --gzip --no-same-owner --strip-components=1 --file "$archive" -C "$scratch/unpacked"

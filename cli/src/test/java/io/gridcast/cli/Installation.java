@@ -52,8 +52,16 @@ record Installation(Path directory) {
   }
 
   static Installation unpack(Path directory) throws IOException, InterruptedException {
+    return installArchive(System.getProperty("gridcast.archive"), directory);
+  }
+
+  static Installation unpackHostArchive(Path directory) throws IOException, InterruptedException {
+    return installArchive(System.getProperty("gridcast.hostArchive"), directory);
+  }
+
+  private static Installation installArchive(String archive, Path directory)
+      throws IOException, InterruptedException {
     Installation installation = new Installation(directory);
-    String archive = System.getProperty("gridcast.archive");
     installation.runProgram("../packaging/install.sh", archive, directory);
     return installation;
   }

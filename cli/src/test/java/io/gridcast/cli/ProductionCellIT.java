@@ -52,7 +52,7 @@ class ProductionCellIT {
 
   @BeforeEach
   void createBundles() throws Exception {
-    gridcast = Installation.unpack(scratch);
+    gridcast = Installation.unpackHostArchive(scratch);
     administration = scratch.resolve("administration");
     List<String> reimageCommand =
         List.of("touch", scratch.resolve("reimaged-{shard}-{slot}-{endpoint}").toString());

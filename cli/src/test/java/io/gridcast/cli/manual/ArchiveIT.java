@@ -19,13 +19,7 @@ class ArchiveIT {
 
   @BeforeAll
   static void unpackArchive() throws IOException, InterruptedException {
-    String archive = System.getProperty("gridcast.archive");
-    Process tar =
-        new ProcessBuilder("tar", "--extract", "--strip-components=1", "--file", archive)
-            .directory(directory.toFile())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    assertThat(tar.waitFor()).isZero();
+    extractArchive("gridcast.archive", directory);
   }
 
   @Test
@@ -45,9 +39,45 @@ class ArchiveIT {
   }
 
   @Test
+  void hostArchiveHasNoAttackCodeOrSimulator(@TempDir Path host) throws Exception {
+    extractArchive("gridcast.hostArchive", host);
+    assertThat(host.toFile().list()).containsOnly("gridcast", "lib", "packaging", "LICENSE");
+    assertThat(listEntryNames(host.resolve("lib")))
+        .contains("io/gridcast/host/Host.class")
+        .noneMatch(name -> name.matches("io/gridcast/(hostile|bench|simulator|audit|fuzz)/.*"));
+
+    Process demo = new ProcessBuilder(host.resolve("gridcast").toString(), "demo").start();
+    assertThat(demo.errorReader().lines())
+        .singleElement()
+        .asString()
+        .contains("not in a host's archive");
+    assertThat(demo.waitFor()).isEqualTo(2);
+  }
+
+  @Test
   void hasTheJavadocOfEachPublicModule() throws IOException {
+    assertThat(listEntryNames(directory.resolve("javadoc")))
+        .contains(
+            "io/gridcast/api/StateMachine.html",
+            "io/gridcast/client/GroupClient.html",
+            "io/gridcast/grid/client/GridClient.html",
+            "io/gridcast/testkit/TestGroup.html");
+  }
+
+  private static void extractArchive(String property, Path target)
+      throws IOException, InterruptedException {
+    String archive = System.getProperty(property);
+    Process tar =
+        new ProcessBuilder("tar", "--extract", "--strip-components=1", "--file", archive)
+            .directory(target.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    assertThat(tar.waitFor()).isZero();
+  }
+
+  private static List<String> listEntryNames(Path jarDirectory) throws IOException {
     List<String> entryNames = new ArrayList<>();
-    try (Stream<Path> jars = Files.list(directory.resolve("javadoc"))) {
+    try (Stream<Path> jars = Files.list(jarDirectory)) {
       for (Path jar : jars.toList()) {
         try (ZipFile zip = new ZipFile(jar.toFile())) {
           zip.stream().forEach(entry -> entryNames.add(entry.getName()));
@@ -55,11 +85,6 @@ class ArchiveIT {
       }
     }
 
-    assertThat(entryNames)
-        .contains(
-            "io/gridcast/api/StateMachine.html",
-            "io/gridcast/client/GroupClient.html",
-            "io/gridcast/grid/client/GridClient.html",
-            "io/gridcast/testkit/TestGroup.html");
+    return entryNames;
   }
 }
