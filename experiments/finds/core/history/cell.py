@@ -153,6 +153,8 @@ class Cell:
         self.hostile_options: list[str] = []
         self._table_numbers = itertools.count()
         self._cleanup = contextlib.ExitStack()
+        # The wormhole's sandbox shows /dev/shm, but not self.directory.
+        self._clock_directory = Path("/dev/shm", self.get_namespace("clocks"))
         self.correct_hosts = [host for host in ALL_HOSTS if host not in settings.hostile_hosts]
         # Held while a host's file system is unmounted, or files are copied to it.
         self._disk_lock = threading.RLock()
@@ -193,20 +195,23 @@ class Cell:
 
     def get_clock_environment(self, node: int) -> dict[str, str]:
         variables = {"LD_PRELOAD": "clock_step.so", "CLOCK_OFFSET_FILE": f"clock-offset-{node}"}
-        return os.environ | {name: str(self.directory / value) for name, value in variables.items()}
+        return os.environ | {name: str(self._clock_directory / value) for name, value in variables.items()}
 
     def _install_product(self) -> None:
         run_command(self.checkout / "gridcast", "--version")  # The launcher builds a checkout if necessary.
         shutil.copytree(self.checkout / "target/launcher/current/lib", self.directory / "product/lib")
         shutil.copy(self.checkout / "gridcast", self.launcher)
-        run_command("gcc", "-O2", "-shared", "-fPIC", "-o", self.directory / "clock_step.so", TOOL_DIRECTORY / "clock_step.c")
+        self._clock_directory.mkdir()
+        self._cleanup.callback(shutil.rmtree, self._clock_directory)
+        run_command("gcc", "-O2", "-shared", "-fPIC", "-o", self._clock_directory / "clock_step.so", TOOL_DIRECTORY / "clock_step.c")
         if self.settings.hostile_hosts or self.settings.has_hostile_clients:
             class_directory, java_bin = self.directory / "hostile-classes", find_java_home() / "bin"
             sources = [*(TOOL_DIRECTORY / "hostile").glob("*.java"), *self.settings.hostile_sources]
             run_command(java_bin / "javac", "-proc:none", "-cp", self._get_hostile_class_path(), "-d", class_directory, *sources)
             run_command(java_bin / "jar", "cf", self.directory / "product/lib/tools/history-hostile.jar", "-C", class_directory, ".")
         for node in [*ALL_HOSTS, CLIENT_NODE]:
-            (self.directory / f"clock-offset-{node}").write_bytes(bytes(8))
+            (self._clock_directory / f"clock-offset-{node}").write_bytes(bytes(8))
+        run_command("chmod", "-R", "a+rX", self._clock_directory)
 
     def _get_hostile_class_path(self) -> str:
         return f"{self.directory}/product/lib/*:{self.directory}/product/lib/tools/*"
@@ -340,7 +345,7 @@ class Cell:
         (self.directory / f"boot-id-{host}").write_text(f"{uuid.uuid4()}\n")
 
     def set_clock_offset(self, node: int, offset_s: float) -> None:
-        with (self.directory / f"clock-offset-{node}").open("r+b") as offset_file:
+        with (self._clock_directory / f"clock-offset-{node}").open("r+b") as offset_file:
             offset_file.write(struct.pack("q", int(offset_s * 1e9)))
 
     def start_hosts(self, hosts: Iterable[int]) -> None:

@@ -24,6 +24,8 @@ TRANSIENT_FAULTS = (
     "pause_replicas",
     "kill_wormholes",
     "pause_wormholes",
+    "pause_launchers",
+    "fence_hosts",
     "pause_hosts",
     "cut_control_links",
     "cut_control_links",
@@ -164,6 +166,26 @@ class FaultInjector:
         hosts = self._choose_hosts(1, 4)
         with pause_processes(self._cell.list_jvm_pids(hosts, WORMHOLE_CLASS)):
             self._hold_fault()
+        return f"{hosts=}"
+
+    def pause_launchers(self) -> str:
+        """The agents stop reporting, starting and killing, while their replicas and wormholes run."""
+        hosts = self._choose_hosts(1, 7)
+        with pause_processes([self._cell.processes[host].pid for host in hosts if self._cell.processes.get(host)]):
+            self._hold_fault()
+        return f"{hosts=}"
+
+    def fence_hosts(self) -> str:
+        """Ends the host links. Another fault can stop a wormhole meanwhile, so `unfence` is repeated."""
+        hosts = self._choose_hosts(1, self._random.choice([2, 7]))
+        self.wait_for_swap()
+        for host in hosts:
+            self._cell.run_host_command(host, "host", "fence")
+        self._hold_fault()
+        deadline = time.monotonic() + 120
+        for host in hosts:
+            while self._cell.run_host_command(host, "host", "unfence").returncode != 0 and time.monotonic() < deadline:
+                time.sleep(0.5)
         return f"{hosts=}"
 
     def pause_hosts(self) -> str:

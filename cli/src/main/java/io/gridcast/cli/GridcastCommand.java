@@ -21,6 +21,7 @@ import io.gridcast.cli.operations.DashboardCommand;
 import io.gridcast.cli.operations.DevCommand;
 import io.gridcast.cli.operations.FormatCommand;
 import io.gridcast.cli.operations.GroupCommand;
+import io.gridcast.cli.operations.HostCommand;
 import io.gridcast.cli.operations.ImageCommand;
 import io.gridcast.cli.operations.InitCommand;
 import io.gridcast.cli.operations.KeyCommand;
@@ -168,6 +169,7 @@ public final class GridcastCommand {
     subcommands.add(KeyCommand.class);
     subcommands.add(GroupCommand.class);
     subcommands.add(ImageCommand.class);
+    subcommands.add(HostCommand.class);
     subcommands.add(ColdStartCommand.class);
     subcommands.add(UpgradeCommand.class);
     subcommands.add(BackupCommand.class);

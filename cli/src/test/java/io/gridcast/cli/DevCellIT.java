@@ -136,6 +136,27 @@ class DevCellIT {
   }
 
   @Test
+  void fencedHostKeepsItsWormholeAndRunsNoReplica() throws Exception {
+    assertThat(gridcast.runCommand("host", "fence", "--dir", directory).errors())
+        .contains("expected one of [host-0,");
+
+    gridcast.getOutput("host", "fence", "--dir", directory, "--host", "host-4");
+    Installation.waitUntil(
+        "the alarm",
+        () ->
+            gridcast
+                .runCommand("status", "--dir", directory)
+                .output()
+                .contains("host=4 is fenced"));
+    assertThat(collectStatus().groups().get(0).replicas().get(4).pid()).isNull();
+    assertThat(getStatusJson().at("/wormholes/4").has("commit_index")).isTrue();
+    gridcast.getOutput("publish", "--dir", directory, "--substation", 1, "fenced", 1);
+
+    gridcast.getOutput("host", "unfence", "--dir", directory, "--host", "host-4");
+    Installation.waitUntil("all members", () -> collectStatus().isReady());
+  }
+
+  @Test
   void answersStatusAndRebuildsAfterRunDirectoryIsDeleted() throws Exception {
     Path runDirectory = directory.resolve("hosts/host-2/state/run");
     long replicaPid = listReplicaPids().get(2);

@@ -178,7 +178,8 @@ final class FileTargets {
             path,
             new SocketPaths(path),
             path,
-            Image.NONE);
+            Image.NONE,
+            1);
     return createPropertiesTarget(
         "wormhole-config",
         target -> ConfigWriter.writeConfig(config, target),

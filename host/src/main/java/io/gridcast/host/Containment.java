@@ -75,6 +75,7 @@ final class Containment implements AutoCloseable {
       PeriodicTasks tasks,
       HostAlarms alarms,
       AdminClient adminClient,
+      DirectoryReplacer replacer,
       Supplier<List<ProcessHandle>> wrappers)
       throws IOException {
     SandboxProcesses.KillListener onKill =
@@ -87,7 +88,7 @@ final class Containment implements AutoCloseable {
     ResourceMonitor monitor =
         new ResourceMonitor(
             bundle,
-            adminClient,
+            replacer,
             () -> statusClient.getStatus().cell(),
             this::readChargedMemoryBytes,
             onKill);

@@ -2,8 +2,8 @@ package io.gridcast.host;
 
 import io.gridcast.monitoring.status.DiskAlarms;
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.util.HashSet;
@@ -24,13 +24,17 @@ final class DirectoryRepair {
 
   /** Polls the wormhole until {@code isClosed}. */
   static void repairDirectories(
-      HostBundle bundle, AdminClient adminClient, BooleanSupplier isClosed, Consumer<String> log) {
+      HostBundle bundle,
+      AdminClient adminClient,
+      DirectoryReplacer replacer,
+      BooleanSupplier isClosed,
+      Consumer<String> log) {
     Set<Long> lostPids = Set.of();
     while (!isClosed.getAsBoolean()) {
       try {
-        lostPids = orderRebuilds(bundle, adminClient, lostPids, log);
-      } catch (IOException | RefusedException ignored) {
-        // The wormhole is down or has no coordinator, and the next poll tries again.
+        lostPids = orderRebuilds(bundle, adminClient, replacer, lostPids, log);
+      } catch (IOException ignored) {
+        // The wormhole is down, and the next poll tries again.
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS));
     }
@@ -38,7 +42,11 @@ final class DirectoryRepair {
 
   /** Acts at the second detection, so that the alarm is visible for an interval. */
   private static Set<Long> orderRebuilds(
-      HostBundle bundle, AdminClient adminClient, Set<Long> previousPids, Consumer<String> log)
+      HostBundle bundle,
+      AdminClient adminClient,
+      DirectoryReplacer replacer,
+      Set<Long> previousPids,
+      Consumer<String> log)
       throws IOException {
     WormholeStatus status = adminClient.getStatus();
     Set<Long> lostPids = new HashSet<>();
@@ -52,7 +60,7 @@ final class DirectoryRepair {
             "directory="
                 + bundle.getReplicaDirectory(replica.shard(), replica.endpoint())
                 + " was deleted or replaced; ordering a rebuild");
-        adminClient.replaceDirectory(replica.shard(), replica.endpoint());
+        replacer.replaceDirectory(new ReplicaEndpoint(replica.shard(), replica.endpoint()));
       }
     }
     return lostPids;

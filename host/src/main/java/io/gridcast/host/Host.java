@@ -108,7 +108,8 @@ public final class Host implements AutoCloseable {
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
     tasks.repeatTask(CapacityMonitor.POLL_INTERVAL, () -> capacityMonitor.updateRate(adminClient));
     if (containment != null) {
-      containment.startPolling(tasks, alarms, adminClient, this::listReplicaWrappers);
+      containment.startPolling(
+          tasks, alarms, adminClient, this::replaceDirectory, this::listReplicaWrappers);
     }
     tasks.repeatTask(WormholeSandbox.POLL_INTERVAL, this::restoreWormholeDirectories);
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
@@ -128,7 +129,7 @@ public final class Host implements AutoCloseable {
       startDaemonThread(
           () ->
               DirectoryRepair.repairDirectories(
-                  bundle, host.adminClient, host::isClosed, options.log()));
+                  bundle, host.adminClient, host::replaceDirectory, host::isClosed, options.log()));
       startDaemonThread(() -> ImageCaches.repairCaches(bundle, host::isClosed, options.log()));
       startDaemonThread(() -> host.generatedFiles.restoreFiles(host::isClosed, options.log()));
       return host;
@@ -212,7 +213,9 @@ public final class Host implements AutoCloseable {
     if (agent == null) {
       agent =
           Agent.start(
-              agentConfig, line -> options.log().accept(bundle.host().name() + ": " + line));
+              agentConfig,
+              capacityMonitor::getTransferRate,
+              line -> options.log().accept(bundle.host().name() + ": " + line));
     }
     startup = CompletableFuture.supplyAsync(() -> finishStartup(process), Host::startDaemonThread);
     if (options.restartWormhole()) {
@@ -340,6 +343,14 @@ public final class Host implements AutoCloseable {
     }
     FileTrees.syncPath(directory);
     FileTrees.syncPath(directory.resolve(".."));
+  }
+
+  void replaceDirectory(ReplicaEndpoint endpoint) throws IOException {
+    Agent current = agent;
+    if (current == null) {
+      throw new IOException(bundle.host().name() + " is stopped");
+    }
+    current.replaceDirectory(endpoint);
   }
 
   private List<ProcessHandle> listReplicaWrappers() {

@@ -4,6 +4,7 @@ import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.replica.ReplicaSettings;
@@ -55,7 +56,8 @@ final class HostConfigurator {
             bundle.getWatermarkDirectory(),
             bundle.getSocketPaths(),
             Files.createDirectories(bundle.getLogDirectory()),
-            bundle.getImageStore().readImage(bundle.image()));
+            bundle.getImageStore().readImage(bundle.image()),
+            RecoveryPlan.computeUsableRate(inventory.recovery().getLinkBytesPerSecond()));
     ConfigWriter.writeConfig(config, getConfigFile(bundle));
     return config;
   }

@@ -6,7 +6,6 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
-import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +32,7 @@ final class ResourceMonitor {
   private static final Path MEMORY_INFO = Path.of("/proc/meminfo");
 
   private final HostBundle bundle;
-  private final AdminClient adminClient;
+  private final DirectoryReplacer replacer;
   private final StatusSource statusSource;
   private final ToLongFunction<ReplicaEndpoint> chargedMemoryBytes;
   private final SandboxProcesses.KillListener onKill;
@@ -48,13 +47,13 @@ final class ResourceMonitor {
   /** Call it before the replicas start. {@code chargedMemoryBytes} returns 0 if unknown. */
   ResourceMonitor(
       HostBundle bundle,
-      AdminClient adminClient,
+      DirectoryReplacer replacer,
       StatusSource statusSource,
       ToLongFunction<ReplicaEndpoint> chargedMemoryBytes,
       SandboxProcesses.KillListener onKill)
       throws IOException {
     this.bundle = bundle;
-    this.adminClient = adminClient;
+    this.replacer = replacer;
     this.statusSource = statusSource;
     this.chargedMemoryBytes = chargedMemoryBytes;
     this.onKill = onKill;
@@ -95,7 +94,7 @@ final class ResourceMonitor {
     }
     eraseOversizedDirectories(sandboxes, usages);
     for (ReplicaEndpoint endpoint : List.copyOf(pendingRebuilds)) {
-      adminClient.replaceDirectory(endpoint.shard(), endpoint.index());
+      replacer.replaceDirectory(endpoint);
       pendingRebuilds.remove(endpoint);
     }
   }

@@ -159,12 +159,21 @@ class ContainmentTest {
     ResourceMonitor.StatusSource statusSource = () -> adminClient.getStatus().cell();
     ResourceMonitor earlierMonitor =
         new ResourceMonitor(
-            bundle, adminClient, statusSource, endpoint -> 0, (group, message) -> {});
+            bundle,
+            cell.getHosts().get(0)::replaceDirectory,
+            statusSource,
+            endpoint -> 0,
+            (group, message) -> {});
     Path file = createSparseFile(bundle, instance.getOther().getDirectoryName());
     List<SandboxProcesses> sandboxes =
         List.of(new SandboxProcesses(instance, ProcessHandle.current(), List.of()));
 
-    new ResourceMonitor(bundle, adminClient, statusSource, endpoint -> 0, (group, message) -> {})
+    new ResourceMonitor(
+            bundle,
+            cell.getHosts().get(0)::replaceDirectory,
+            statusSource,
+            endpoint -> 0,
+            (group, message) -> {})
         .enforceLimits(sandboxes);
     assertThat(file).as("stored before the monitor's start").exists();
     earlierMonitor.enforceLimits(List.of());
@@ -221,7 +230,7 @@ class ContainmentTest {
       HostBundle bundle, ResourceMonitor.StatusSource statusSource) throws IOException {
     return new ResourceMonitor(
         bundle,
-        cell.getHosts().get(0).getAdminClient(),
+        cell.getHosts().get(0)::replaceDirectory,
         statusSource,
         endpoint -> 0,
         (group, message) -> {

@@ -97,6 +97,8 @@ class HealthScenarioTest {
   @Test
   void reportsUndecidedStallOfIdleGroupUntilAMessageDecidesIt() {
     scenario.workload.setRate(0);
+    // A replica that joined after its peers has a longer timeout for its first 30 s.
+    scenario.cell.runFor(31 * Nanos.SECOND);
     scenario.cell.runFor(30 * Nanos.SECOND); // A slot that joined late has a longer timeout.
     compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
     SimulatedReplica paused = scenario.getReplica(2);

@@ -10,15 +10,20 @@ import java.util.function.Consumer;
 public interface AgentPorts {
   long MIN_FREE_BYTES = 16 << 20;
 
-  /** Returns whether the agent has reported every shard. Until then nothing is asked of it. */
+  /** Returns whether the agent has reported every shard. Only then are replicas started. */
   boolean isConnected();
+
+  HostState getHostState();
+
+  /** Notes that a replica has sent a call, which shows that the host runs. */
+  void recordCall(long nowNanos);
 
   /** Returns the image that a new cell pins. */
   Image getConfiguredImage();
 
   /**
    * Checks that this host can start the image, and later passes the reason why not, or an empty
-   * string.
+   * string. A host that does not answer has a reason too.
    */
   void checkImage(Digest image, Consumer<String> onChecked);
 

@@ -108,7 +108,7 @@ public final class ImageCommand {
     @Option(
         names = "--ignore-failures",
         description =
-            "Continue the rollout when a replica fails on the image, as a hostile one may on purpose.")
+            "Continue when up to 2 hosts refuse the image, or a replica fails on it, as hostile ones may.")
     private boolean ignoresFailures;
 
     @Override

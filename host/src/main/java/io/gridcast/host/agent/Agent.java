@@ -2,6 +2,7 @@ package io.gridcast.host.agent;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.link.AgentFrame;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +29,29 @@ public final class Agent implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
 
   private final AgentConfig config;
+  private final LongSupplier transferRate;
   private final Consumer<String> log;
   private final Thread thread = Workers.createThread("agent", this::serveConnections);
   private volatile @Nullable ReplicaSupervisor supervisor;
   private @Nullable SocketChannel channel;
+
+  /** The last connection on which the wormhole has sent a request. */
+  private volatile @Nullable SocketChannel acceptedChannel;
+
   private volatile boolean isClosed;
 
-  private Agent(AgentConfig config, Consumer<String> log) {
+  private Agent(AgentConfig config, LongSupplier transferRate, Consumer<String> log) {
     this.config = config;
+    this.transferRate = transferRate;
     this.log = log;
   }
 
-  /** Returns at once, and connects as soon as the wormhole listens. */
-  public static Agent start(AgentConfig config, Consumer<String> log) {
-    Agent agent = new Agent(config, log);
+  /**
+   * Returns at once, and connects as soon as the wormhole listens. {@code transferRate} is in bytes
+   * a second, or 0 until it is measured.
+   */
+  public static Agent start(AgentConfig config, LongSupplier transferRate, Consumer<String> log) {
+    Agent agent = new Agent(config, transferRate, log);
     agent.thread.start();
     return agent;
   }
@@ -49,6 +60,15 @@ public final class Agent implements AutoCloseable {
   public List<ProcessHandle> listProcesses() {
     ReplicaSupervisor current = supervisor;
     return current == null ? List.of() : current.listProcesses();
+  }
+
+  /** Sends {@link AgentFrame.ReplaceDirectory}, or throws if the link is down. */
+  public void replaceDirectory(ReplicaEndpoint endpoint) throws IOException {
+    SocketChannel connection = acceptedChannel;
+    if (connection == null) {
+      throw new IOException("the agent is not connected to its wormhole");
+    }
+    connection.write(ByteBuffer.wrap(new AgentFrame.ReplaceDirectory(endpoint).encodeFrame()));
   }
 
   /** Kills the replicas, and returns when they have exited and no directory is being changed. */
@@ -125,10 +145,12 @@ public final class Agent implements AutoCloseable {
               started.claimDirectories(),
               config.shards(),
               started,
+              transferRate,
               frame -> writeFrame(connection, frame));
       started.repeatEvent(POLL_INTERVAL, () -> core.poll(BootClock.getNanos()));
       while (true) {
         byte[] frame = readFrame(connection);
+        acceptedChannel = connection;
         synchronized (coreLock) {
           core.onFrame(frame);
         }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The agent's end of one connection to its wormhole, without I/O. It is not thread-safe. */
 public final class AgentCore {
@@ -23,6 +24,7 @@ public final class AgentCore {
 
   private final List<Integer> shards;
   private final Supervisor supervisor;
+  private final LongSupplier transferRate;
   private final Consumer<AgentFrame> sender;
 
   /** The incarnations whose exit is not reported yet. */
@@ -35,9 +37,11 @@ public final class AgentCore {
       CellId markedCellId,
       List<Integer> shards,
       Supervisor supervisor,
+      LongSupplier transferRate,
       Consumer<AgentFrame> sender) {
     this.shards = shards;
     this.supervisor = supervisor;
+    this.transferRate = transferRate;
     this.sender = sender;
     sender.accept(new AgentFrame.Hello(AgentFrame.VERSION, markedCellId));
   }
@@ -104,6 +108,6 @@ public final class AgentCore {
       directoryMask |= supervisor.hasDirectory(new ReplicaEndpoint(shard, index)) ? 1 << index : 0;
     }
     long freeBytes = Math.min(MAX_FREE_BYTES, supervisor.getFreeBytes());
-    sender.accept(new AgentFrame.Report(shard, directoryMask, freeBytes));
+    sender.accept(new AgentFrame.Report(shard, directoryMask, freeBytes, transferRate.getAsLong()));
   }
 }

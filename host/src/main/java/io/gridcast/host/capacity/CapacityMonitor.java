@@ -45,7 +45,7 @@ public final class CapacityMonitor implements AutoCloseable {
 
   private long nextRepeatNanos = BootClock.getNanos() + REPEAT_INTERVAL.toNanos();
   private long nextLinkProbeNanos = BootClock.getNanos();
-  private long loggedBytesPerSecond;
+  private volatile long transferBytesPerSecond;
   private long nextOverdueCheckNanos = BootClock.getNanos();
   private boolean wasOverdue;
 
@@ -103,7 +103,11 @@ public final class CapacityMonitor implements AutoCloseable {
     }
   }
 
-  /** Sends the rate at every call, since the wormhole may have been restarted. */
+  /** Returns the rate at which this host can receive and store state, or 0. Thread-safe. */
+  public long getTransferRate() {
+    return transferBytesPerSecond;
+  }
+
   public void updateRate(AdminClient adminClient) throws IOException {
     long nowNanos = BootClock.getNanos();
     long diskRate = writtenBytes.sampleRate(nowNanos);
@@ -136,13 +140,12 @@ public final class CapacityMonitor implements AutoCloseable {
       nextLinkProbeNanos = BootClock.getNanos() + LinkProbe.MIN_INTERVAL.toNanos();
     }
     long rate = capacity.updateTransferRate();
-    if (rate != loggedBytesPerSecond) {
-      loggedBytesPerSecond = rate;
+    if (rate != transferBytesPerSecond) {
+      transferBytesPerSecond = rate;
       computePlan(bundle, rate)
           .violations()
           .forEach(violation -> logWarning("has " + capacity.describeRates() + ": " + violation));
     }
-    adminClient.setTransferRate(rate);
   }
 
   @Override

@@ -59,7 +59,8 @@ public final class ProcessCell implements AutoCloseable {
               base.resolve("replicas/wormhole"),
               new SocketPaths(base.resolve("run")),
               Files.createDirectories(base.resolve("log")),
-              image);
+              image,
+              1L << 30);
       agentConfigs.add(
           new AgentConfig(
               config.cellId(),
@@ -114,17 +115,20 @@ public final class ProcessCell implements AutoCloseable {
     return root.resolve("h" + host).resolve("wormhole.properties");
   }
 
+  Path getOutputFile(int host) {
+    return root.resolve("output-" + host);
+  }
+
   void startHost(int host, List<String> javaCommand) throws IOException {
     List<String> command = new ArrayList<>(javaCommand);
     command.addAll(List.of("--exit-on-stdin-eof", getConfigFile(host).toString()));
     processes[host] =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(root.resolve("output-" + host).toFile()))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getOutputFile(host).toFile()))
             .start();
     if (agents[host] == null) {
-      agents[host] = Agent.start(agentConfigs.get(host), System.err::println);
+      agents[host] = Agent.start(agentConfigs.get(host), () -> 0, System.err::println);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.host.agent.Agent;
 import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.host.agent.ProcessTree;
 import io.gridcast.provisioning.bundle.ImageStore;
@@ -14,13 +15,19 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.link.AgentFrame;
 import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -28,7 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each test uses another host of one cell, whose replicas run under a wrapper shell. */
+/** The tests use the hosts of one cell, whose replicas run under a wrapper shell. */
 class WormholeProcessTest {
   private static final List<String> WORMHOLE_COMMAND =
       ProcessCell.getJavaCommand(WormholeMain.class);
@@ -166,6 +173,54 @@ class WormholeProcessTest {
   }
 
   @Test
+  void malformedFrameAndFloodEndOnlyTheLink() throws Exception {
+    int host = 6;
+    WormholeConfig config = cell.configs.get(host);
+    long incarnation = getIncarnation(host);
+    cell.agents[host].close();
+    waitUntil(() -> getIncarnation(host) == 0);
+    byte[] hello = new AgentFrame.Hello(AgentFrame.VERSION, config.cellId()).encodeFrame();
+    byte[] garbage = new byte[AgentFrame.FRAME_BYTES];
+    Arrays.fill(garbage, (byte) -1);
+
+    sendUntilClosed(config, hello, garbage, 1);
+    sendUntilClosed(config, hello, new AgentFrame.Running(5, 0, 0).encodeFrame(), 1_000_000);
+
+    waitUntil(
+        () -> Files.readString(cell.getOutputFile(host)).contains("exceeded framesPerSecond"));
+    assertThat(cell.getOutputFile(host)).content().contains("malformed frame: frameType=255");
+    waitUntil(() -> !cell.getClient(0).getStatus().cell().shards().get(0).view().isMember(host));
+    assertThat(cell.getClient(host).getStatus().cell().log().voter()).isTrue();
+    cell.agents[host] = Agent.start(cell.agentConfigs.get(host), () -> 0, System.err::println);
+    waitForMember(host, incarnation + 1);
+  }
+
+  @Test
+  void fenceKillsTheReplicaAndOutlastsARestart() throws Exception {
+    int host = 0;
+    long incarnation = getIncarnation(host);
+    cell.getClient(host).setFence(true);
+    waitUntil(() -> cell.agents[host].listProcesses().isEmpty());
+    cell.killHost(host);
+    cell.startHost(host, WORMHOLE_COMMAND);
+    waitUntil(
+        () ->
+            "is fenced"
+                .equals(
+                    cell.getClient(host)
+                        .getStatus()
+                        .cell()
+                        .diagnostics()
+                        .unreachableHosts()
+                        .get(host)));
+    waitUntil(() -> !cell.getClient(1).getStatus().cell().shards().get(0).view().isMember(host));
+    assertThat(cell.agents[host].listProcesses()).isEmpty();
+
+    cell.getClient(host).setFence(false);
+    waitForMember(host, incarnation + 1);
+  }
+
+  @Test
   void secondProcessExitsWithOneLine() throws Exception {
     List<String> command = new ArrayList<>(WORMHOLE_COMMAND);
     command.add(cell.getConfigFile(6).toString());
@@ -174,6 +229,28 @@ class WormholeProcessTest {
         .contains("cannot bind control_address")
         .doesNotContain("\tat ");
     assertThat(second.waitFor()).isEqualTo(2);
+  }
+
+  /**
+   * Connects as the agent, sends {@code frame} up to {@code maxCount} times, and awaits the end.
+   */
+  private static void sendUntilClosed(
+      WormholeConfig config, byte[] hello, byte[] frame, int maxCount) throws IOException {
+    SocketChannel link =
+        SocketChannel.open(UnixDomainSocketAddress.of(config.sockets().getAgentSocket()));
+    try (link) {
+      link.write(ByteBuffer.wrap(hello));
+      for (int count = 0; count < maxCount; count++) {
+        link.write(ByteBuffer.wrap(frame));
+      }
+      assertThat(link.read(ByteBuffer.allocate(1))).isNegative();
+    } catch (IOException closedByTheWormhole) {
+      // The test reads the reason from the wormhole's log.
+    }
+  }
+
+  private static long getIncarnation(int host) throws IOException {
+    return cell.getClient(host).getStatus().cell().shards().get(0).local().incarnation();
   }
 
   private static void waitForMember(int host, long minIncarnation) throws Exception {

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.host.agent.AgentCore;
 import io.gridcast.host.agent.Supervisor;
@@ -9,6 +10,7 @@ import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.link.AgentFrame;
+import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.ImageError;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +41,7 @@ final class SimulatedAgent implements Supervisor {
         new SimulatedProcess(
             environment.getScheduler(), host.getMachine(), "agent" + host.getIndex());
     List<Integer> shards = environment.getSettings().toCoreSettings(host.getIndex()).shards();
-    core = new AgentCore(Cell.ID, shards, this, this::sendFrame);
+    core = new AgentCore(Cell.ID, shards, this, () -> 0, this::sendFrame);
     process.setPoller(core::poll);
     process.addExitAction(() -> List.copyOf(replicas.keySet()).forEach(this::killReplica));
   }
@@ -49,7 +51,13 @@ final class SimulatedAgent implements Supervisor {
   }
 
   void receiveFrame(byte[] frame) {
-    core.onFrame(frame);
+    AgentFrame answer =
+        host.getLinkFaults().handleRequest(AgentRequest.readFrom(new Decoder(frame)));
+    if (answer == null) {
+      core.onFrame(frame);
+    } else {
+      sendBytes(answer.encodeFrame());
+    }
   }
 
   @Override
@@ -117,7 +125,13 @@ final class SimulatedAgent implements Supervisor {
   }
 
   private void sendFrame(AgentFrame frame) {
-    byte[] bytes = frame.encodeFrame();
+    AgentFrame filtered = host.getLinkFaults().filterFrame(frame);
+    if (filtered != null) {
+      sendBytes(filtered.encodeFrame());
+    }
+  }
+
+  void sendBytes(byte[] bytes) {
     process.sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> wormhole.receiveFrame(this, bytes));
   }
 }

@@ -28,6 +28,7 @@ public final class SimulatedHost {
   private final Machine machine;
   private final DiskDevice device;
   private final Signer signer;
+  private final HostLinkFaults linkFaults = new HostLinkFaults();
   private final List<List<ReplicaDirectory>> replicaDirectories = new ArrayList<>();
   private SimulatedDirectory wormholeDirectory;
   private SimulatedDirectory wormholeBackup;
@@ -74,6 +75,10 @@ public final class SimulatedHost {
 
   public DiskDevice getDevice() {
     return device;
+  }
+
+  public HostLinkFaults getLinkFaults() {
+    return linkFaults;
   }
 
   /** Returns the directory of each endpoint. */

@@ -1,6 +1,7 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One boot of a wormhole: the production core on simulated ports. */
 public final class SimulatedWormhole implements WormholePorts, LinkTransport {
+  public static final long MAX_TRANSFER_BYTES_PER_SECOND = 1_000_000_000;
+
+  private static final long RECONNECT_DELAY_NANOS = 500 * Nanos.MILLISECOND;
+
   private final Environment environment;
   private final Cell cell;
   private final SimulatedHost host;
@@ -60,7 +65,12 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
     CoreSettings settings = environment.getSettings().toCoreSettings(host.getIndex());
     link =
         new HostLink(
-            settings, Cell.ID, cell.getImages().getConfiguredImage(), this::getNanos, this);
+            settings,
+            Cell.ID,
+            cell.getImages().getConfiguredImage(),
+            MAX_TRANSFER_BYTES_PER_SECOND,
+            this::getNanos,
+            this);
     core =
         new WormholeCore(
             settings,
@@ -73,6 +83,7 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
                 (task, syncCount) ->
                     process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task)));
     link.setCore(core);
+    link.setFenced(host.getLinkFaults().isFenced());
     process.setPoller(nowNanos -> pollCore());
 
     process.addExitAction(
@@ -103,6 +114,35 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
             environment.getTrace().recordEvent(process, "refused: " + refusal.getMessage());
           }
         });
+  }
+
+  /**
+   * Ends the agent and its replicas. If {@code isSilent}, the wormhole is told of none of those
+   * exits, as when a separate host loses power.
+   */
+  public void killAgent(boolean isSilent) {
+    SimulatedAgent killed = agent;
+    if (isSilent) {
+      sockets.values().forEach(WormholeSocket::disconnect);
+      sockets.clear();
+    }
+    stopAgent();
+    process.submitEvent(
+        () -> {
+          if (!isSilent && killed != null && killed.equals(agent)) {
+            link.closeConnection("the agent closed its socket");
+          }
+        });
+  }
+
+  /** Sends {@code frame} on the agent's connection, if there is one, as root on the host can. */
+  public void injectFrame(byte[] frame) {
+    Optional.ofNullable(agent).ifPresent(sender -> sender.sendBytes(frame));
+  }
+
+  public void setFenced(boolean isFenced) {
+    host.getLinkFaults().setFenced(isFenced);
+    process.submitEvent(() -> link.setFenced(isFenced));
   }
 
   /** Returns the status, after checking it for a fork and adding its counts to the coverage. */
@@ -207,7 +247,11 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
 
   @Override
   public void closeConnection(String reason) {
-    throw new IllegalStateException("the host link ended: " + reason);
+    environment.getTrace().recordEvent(process, "the host link ended: " + reason);
+    environment.addCoverage("HOST_LINK_ENDED", 1);
+    stopAgent();
+    agent = null;
+    process.sendEvent(process, RECONNECT_DELAY_NANOS, this::connectAgent);
   }
 
   void receiveFrame(SimulatedAgent sender, byte[] frame) {
@@ -234,15 +278,16 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
   }
 
   private void connectAgent() {
-    if (link.tryAcceptConnection()) {
+    if (!host.getLinkFaults().isDown() && link.tryAcceptConnection()) {
       agent = new SimulatedAgent(environment, cell, host, this);
+    } else {
+      process.sendEvent(process, RECONNECT_DELAY_NANOS, this::connectAgent);
     }
   }
 
   private void stopAgent() {
     if (agent != null) {
       agent.getProcess().kill();
-      agent = null;
     }
   }
 

@@ -32,6 +32,7 @@ public final class BoundedFaultSchedule {
           FaultKind.PAUSE_HOST,
           FaultKind.PARTITION_HOST,
           FaultKind.KILL_WORMHOLE,
+          FaultKind.CUT_HOST_LINK,
           FaultKind.PAUSE_WORMHOLE);
   private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
 

@@ -156,6 +156,7 @@ public final class FaultInjector {
         yield faults.stallJoiners(shard, host);
       }
       case KILL_WORMHOLE -> faults.killWormhole(host);
+      case CUT_HOST_LINK -> faults.cutHostLink(host, random.nextBoolean(0.5));
       case PAUSE_WORMHOLE -> faults.pauseWormhole(host);
       case PAUSE_HOST -> faults.pauseHost(host);
       case POWER_OFF_HOST,

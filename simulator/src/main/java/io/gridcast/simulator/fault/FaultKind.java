@@ -13,6 +13,8 @@ public enum FaultKind {
   /** Every incarnation of a slot is frozen before it can join. */
   STALL_JOINER,
   KILL_WORMHOLE,
+  /** A host's agent and replicas end, noticed or not, while its wormhole runs on. */
+  CUT_HOST_LINK,
   PAUSE_WORMHOLE,
   PAUSE_HOST,
   POWER_OFF_HOST,

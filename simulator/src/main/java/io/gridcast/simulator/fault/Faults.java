@@ -180,6 +180,13 @@ public final class Faults {
     return trackDisturbance(List.of(host), cell.getHost(host)::endOutage);
   }
 
+  /** Ends the host's agent and replicas, while its wormhole runs on. */
+  public Fault cutHostLink(int host, boolean isSilent) {
+    Fault outage = applyChange(cell.getHost(host).getLinkFaults()::changeOutageCount);
+    cell.getHost(host).getWormhole().ifPresent(wormhole -> wormhole.killAgent(isSilent));
+    return trackDisturbance(List.of(host), outage);
+  }
+
   /** Cuts a host's power. Each unsynced write survives with {@code survivalProbability}. */
   public Fault cutPower(int host, double survivalProbability) {
     cell.getHost(host).cutPower(survivalProbability);

@@ -26,7 +26,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public WormholeStatus getStatus() throws IOException {
     WormholeStatus status =
         sendRequest(
-            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE, 0),
+            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE),
             WormholeStatus.class);
     return Alarms.addAlarms(status, Alarms.listAlarms(status.cell()));
   }
@@ -42,18 +42,7 @@ public record AdminClient(Path socket, Duration timeout) {
   public long orderRebuild(int shard, int slot, boolean queueIfUnsafe) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Image.NONE, 0),
-        Long.class);
-  }
-
-  /**
-   * Orders a rebuild of this host's slot that discards the directory of {@code endpoint}, also if
-   * that belongs to the joiner of an earlier order. It waits until it is safe.
-   */
-  public void replaceDirectory(int shard, int endpoint) throws IOException {
-    sendRequest(
-        new AdminRequest(
-            AdminRequest.Operation.REPLACE_DIRECTORY, shard, endpoint, false, Image.NONE, 0),
+            AdminRequest.Operation.ORDER_REBUILD, shard, slot, queueIfUnsafe, Image.NONE),
         Long.class);
   }
 
@@ -61,12 +50,13 @@ public record AdminClient(Path socket, Duration timeout) {
    * Proposes the image that each slot gets at its next rebuild. {@link RolloutStatus} has the
    * outcome.
    *
-   * @param ignoresFailures whether the rollout continues after a slot has failed on the image
+   * @param ignoresFailures whether 2 hosts may fail their check, and the rollout continues after a
+   *     slot has failed on the image
    * @return the cell's {@code pinCount} once the proposal is committed
    */
   public long pinImage(Image image, boolean ignoresFailures) throws IOException {
     return sendRequest(
-        new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, ignoresFailures, image, 0),
+        new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, ignoresFailures, image),
         Long.class);
   }
 
@@ -76,14 +66,14 @@ public record AdminClient(Path socket, Duration timeout) {
    */
   public void orderReplay(int shard) throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Image.NONE, 0),
+        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, shard, 0, false, Image.NONE),
         Long.class);
   }
 
   /** Starts the cell from the reachable hosts' best log. Committed entries may be lost. */
   public void forceColdStart() throws IOException {
     sendRequest(
-        new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Image.NONE, 0),
+        new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Image.NONE),
         Long.class);
   }
 
@@ -94,16 +84,14 @@ public record AdminClient(Path socket, Duration timeout) {
   public ShardRecovery recoverShard(int shard, boolean acceptsDataLoss) throws IOException {
     return sendRequest(
         new AdminRequest(
-            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Image.NONE, 0),
+            AdminRequest.Operation.RECOVER_SHARD, shard, 0, acceptsDataLoss, Image.NONE),
         ShardRecovery.class);
   }
 
-  /** Reports the rate at which this host can receive and store state. */
-  public void setTransferRate(long bytesPerSecond) throws IOException {
+  /** Disconnects the wormhole's host and refuses it, also after a restart, or ends that. */
+  public void setFence(boolean isFenced) throws IOException {
     sendRequest(
-        new AdminRequest(
-            AdminRequest.Operation.SET_TRANSFER_RATE, 0, 0, false, Image.NONE, bytesPerSecond),
-        Long.class);
+        new AdminRequest(AdminRequest.Operation.SET_FENCE, 0, 0, isFenced, Image.NONE), Long.class);
   }
 
   /**
@@ -114,7 +102,7 @@ public record AdminClient(Path socket, Duration timeout) {
    */
   public int reloadKeys() throws IOException {
     return sendRequest(
-            new AdminRequest(AdminRequest.Operation.RELOAD_KEYS, 0, 0, false, Image.NONE, 0),
+            new AdminRequest(AdminRequest.Operation.RELOAD_KEYS, 0, 0, false, Image.NONE),
             Long.class)
         .intValue();
   }

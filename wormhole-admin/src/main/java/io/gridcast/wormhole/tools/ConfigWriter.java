@@ -50,6 +50,7 @@ public final class ConfigWriter {
     values.put("watermark_directory", config.watermarkDirectory());
     values.put("run_directory", config.sockets().runDirectory());
     values.put("log_directory", config.logDirectory());
+    values.put("max_transfer_bytes_per_s", config.maxTransferBytesPerSecond());
     ImageManifest manifest = config.image().manifest();
     values.put("image_digest", config.image().digest());
     values.put("image_state_version", manifest.stateVersion());

@@ -52,7 +52,8 @@ class WormholeConfigTest {
             directory.resolve("log"),
             new Image(
                 new Digest(1, 2, 3, 4),
-                new ImageManifest(5, List.of(new Digest(1, 0, 0, 0), Digest.ZERO))));
+                new ImageManifest(5, List.of(new Digest(1, 0, 0, 0), Digest.ZERO))),
+            1000);
     ConfigWriter.writeConfig(config, file);
   }
 

@@ -61,8 +61,7 @@ public final class AdminCodec {
       if (manifest.applications().isEmpty()) {
         throw new MalformedDataException("the manifest has no application");
       }
-      return new AdminRequest(
-          operation, shard, slot, force, new Image(digest, manifest), in.getLong());
+      return new AdminRequest(operation, shard, slot, force, new Image(digest, manifest));
     } catch (MalformedDataException e) {
       throw new IOException("malformed admin request: " + e.getMessage(), e);
     }

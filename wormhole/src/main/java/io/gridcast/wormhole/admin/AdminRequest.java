@@ -5,13 +5,11 @@ import io.gridcast.wormhole.Image;
 /**
  * One request on the admin socket. Fields that its operation does not use are zero.
  *
- * @param slot for {@code REPLACE_DIRECTORY}, an endpoint of this host's slot
  * @param force whether a rebuild that would cost the quorum waits instead of being refused, a
- *     rollout continues after a failure, or a recovery may lose data
+ *     rollout continues after a failure, a recovery may lose data, or the host is fenced
  * @param image with the manifest, which the caller has read from the verified image
  */
-public record AdminRequest(
-    Operation operation, int shard, int slot, boolean force, Image image, long bytesPerSecond) {
+public record AdminRequest(Operation operation, int shard, int slot, boolean force, Image image) {
 
   /** The methods of {@code AdminClient}. */
   public enum Operation {
@@ -20,9 +18,8 @@ public record AdminRequest(
     PIN_IMAGE,
     FORCE_COLD_START,
     ORDER_REPLAY,
-    SET_TRANSFER_RATE,
+    SET_FENCE,
     RECOVER_SHARD,
-    REPLACE_DIRECTORY,
     RELOAD_KEYS
   }
 }

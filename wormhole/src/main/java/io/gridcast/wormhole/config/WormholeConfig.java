@@ -25,6 +25,7 @@ import java.util.function.Function;
  * @param watermarkDirectory on the replicas' disk, where a restore of the cell log leaves it
  * @param logDirectory the audit log
  * @param image the image that is used until another is pinned in the cell log
+ * @param maxTransferBytesPerSecond the inventory's rate, which caps what the host reports
  */
 public record WormholeConfig(
     CoreSettings core,
@@ -35,7 +36,8 @@ public record WormholeConfig(
     Path watermarkDirectory,
     SocketPaths sockets,
     Path logDirectory,
-    Image image) {
+    Image image,
+    long maxTransferBytesPerSecond) {
   /** Of this file and the key file. */
   public static final String VERSION = "1";
 
@@ -80,7 +82,8 @@ public record WormholeConfig(
                   file.getValue("image_digest", Digest::parseHex),
                   new ImageManifest(
                       file.getValue("image_state_version", Integer::parseInt),
-                      file.getList("image_application", Digest::parseHex))));
+                      file.getList("image_application", Digest::parseHex))),
+              file.getValue("max_transfer_bytes_per_s", Long::parseLong));
       file.rejectUnreadKeys();
       return config;
     } catch (IllegalArgumentException e) {

@@ -113,9 +113,7 @@ public final class AdminCommands {
 
   /** Returns when to call again. */
   long sendIfDue(long nowNanos) {
-    if (context.agent().isConnected()) {
-      checkProposedImage();
-    }
+    checkProposedImage();
     if (transferRate != null && !isCommitted(transferRate)) {
       pending.add(transferRate);
     }

@@ -41,7 +41,7 @@ final class DataRecovery {
     int servingCount = 0;
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       ReplicaInstance instance = shard.slots[slot].current;
-      boolean isCurrentBoot = instance.lastBootId == log.getLastBootId(slot);
+      boolean isCurrentBoot = instance.lastBootId == log.getConnectionId(slot);
       if (log.isReachable(slot) || instance.bootId != 0) {
         missingIndexes.put(slot, isCurrentBoot ? getMissingIndex(slot) : 0);
         servingCount +=

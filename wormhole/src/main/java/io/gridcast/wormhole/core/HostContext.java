@@ -4,7 +4,7 @@ import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.log.CellLog;
 
-/** What all of one host's replicas share. */
+/** What all of one host's replicas share. {@code bootId} is the id of the agent's connection. */
 record HostContext(
     int host,
     long bootId,

@@ -40,6 +40,12 @@ final class RebuildScheduler {
   /** A joiner gets at most T_D times 2 to this power. */
   static final int MAX_JOIN_BACKOFF_SHIFT = 4;
 
+  /**
+   * News of a host waits for its agent's report and its wormhole's probe. A dead host has been
+   * silent for twice as long when its replicas are accused.
+   */
+  private static final long MAX_HOST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   private record SlotId(int shard, int slot) {}
 
   /** A rebuild that is due. {@code turnMicros} is the planned turn that it uses up, or 0. */
@@ -155,7 +161,7 @@ final class RebuildScheduler {
       if (state.rollout.canActivate(shard)) {
         proposeCommand(new Command.Activate(shard.id));
       }
-      if (shard.hasRunningQuorum(log::getLastBootId)) {
+      if (shard.hasRunningQuorum(log::getConnectionId)) {
         addPlannedCandidates(shard, candidates);
         addUnplannedCandidates(shard, candidates);
       }
@@ -198,7 +204,7 @@ final class RebuildScheduler {
           && shard.getMemberState(slotIndex, instance) != Member.State.MEMBER
           && getJoinMicros(instance) > deadlineMicros << shift) {
         StopCause cause =
-            instance.bootId == log.getLastBootId(slotIndex)
+            instance.bootId == log.getConnectionId(slotIndex)
                 ? StopCause.JOIN_TIMEOUT
                 : StopCause.HOST_RESTARTED;
         proposeCommand(new Command.Stop(shard.id, slotIndex, instance.incarnation, cause));
@@ -223,11 +229,11 @@ final class RebuildScheduler {
         getTally.apply(shard).findAccusation(shard, slotIndex, nowNanos);
     if (reason.isEmpty() || !slot.suspicion.isEmpty()) {
       accusedSinceNanos.remove(id);
-    } else if (log.getHeardAtNanos(slotIndex)
-        > accusedSinceNanos.computeIfAbsent(id, key -> nowNanos)) {
+    } else if (log.isHeardSince(
+        slotIndex, accusedSinceNanos.computeIfAbsent(id, key -> nowNanos), MAX_HOST_LAG_NANOS)) {
       long incarnation = slot.current.incarnation;
       proposeCommand(
-          slot.current.bootId == log.getLastBootId(slotIndex)
+          slot.current.bootId == log.getConnectionId(slotIndex)
               ? new Command.MarkSuspect(shard.id, slotIndex, incarnation, reason.get())
               : new Command.Stop(shard.id, slotIndex, incarnation, StopCause.HOST_RESTARTED));
     }

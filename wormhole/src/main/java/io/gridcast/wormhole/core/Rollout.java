@@ -34,6 +34,7 @@ final class Rollout implements Encodable {
   private Image previousImage = Image.NONE;
 
   private int confirmedHostMask;
+  private int failedCheckCount;
   private boolean proposalIgnoresFailures;
   private boolean ignoresFailures;
 
@@ -63,12 +64,15 @@ final class Rollout implements Encodable {
         proposedImage = pin.image();
         proposalIgnoresFailures = pin.ignoresFailures();
         confirmedHostMask = 0;
+        failedCheckCount = 0;
       }
     } else if (command instanceof Command.ImageChecked check
         && check.pinCount() == pinCount
         && awaitsHost(check.host())) {
       confirmedHostMask |= 1 << check.host();
-      if (!check.error().isEmpty()) {
+      // Hostile hosts could otherwise veto every pin.
+      if (!check.error().isEmpty()
+          && (!proposalIgnoresFailures || ++failedCheckCount > Thresholds.MAX_HOSTILE)) {
         endProposal("host=" + check.host() + ": " + check.error(), shards);
       }
     } else if (command instanceof Command.CommitPin commit
@@ -164,6 +168,7 @@ final class Rollout implements Encodable {
     rollout.proposedImage = Image.readFrom(decoder);
     rollout.pinCount = decoder.getLong();
     rollout.confirmedHostMask = decoder.getByte();
+    rollout.failedCheckCount = decoder.getByte();
     rollout.proposalIgnoresFailures = decoder.getBoolean();
     rollout.ignoresFailures = decoder.getBoolean();
     rollout.refusal = getText(decoder);
@@ -175,7 +180,10 @@ final class Rollout implements Encodable {
   @Override
   public void writeTo(Encoder encoder) {
     encoder.put(pinnedImage).put(proposedImage).putLong(pinCount).putByte(confirmedHostMask);
-    encoder.putBoolean(proposalIgnoresFailures).putBoolean(ignoresFailures);
+    encoder
+        .putByte(failedCheckCount)
+        .putBoolean(proposalIgnoresFailures)
+        .putBoolean(ignoresFailures);
     putText(encoder, refusal);
     putText(encoder, failure);
     encoder.put(previousImage);

@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.HostState;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -173,7 +174,8 @@ final class ShardState implements Encodable {
     lastTurnMicros += stepMicros;
     for (SlotState slot : slots) {
       for (ReplicaInstance instance : slot.listInstances()) {
-        if (survivingBoots.stream().noneMatch(boot -> boot.bootId() == instance.bootId)) {
+        if (survivingBoots.stream()
+            .noneMatch(boot -> HostState.isOfBoot(instance.bootId, boot.bootId()))) {
           instance.createdAtMicros += stepMicros;
         }
       }
@@ -215,10 +217,10 @@ final class ShardState implements Encodable {
   }
 
   /** After a cold start, the view still names the members that ended with their hosts' boots. */
-  boolean hasRunningQuorum(IntToLongFunction getLastBootId) {
+  boolean hasRunningQuorum(IntToLongFunction getConnectionId) {
     int memberCount = 0;
     for (int slot = 0; slot < slots.length; slot++) {
-      if (view.isMember(slot) && slots[slot].current.bootId == getLastBootId.applyAsLong(slot)) {
+      if (view.isMember(slot) && slots[slot].current.bootId == getConnectionId.applyAsLong(slot)) {
         memberCount++;
       }
     }

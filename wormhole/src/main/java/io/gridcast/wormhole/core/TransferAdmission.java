@@ -46,7 +46,7 @@ final class TransferAdmission {
     deadlineMicros = settings.rebuildDeadline().toMillis() * 1000;
     bytesPerSecond = measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
     maxJoinerCount = settings.maxTransfersPerHost();
-    maxBytes = bytesPerSecond * settings.rebuildDeadline().toMillis() / 3000;
+    maxBytes = (long) (bytesPerSecond * (deadlineMicros / 3e6)); // The cast saturates.
   }
 
   /**

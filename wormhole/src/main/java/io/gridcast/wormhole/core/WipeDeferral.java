@@ -42,7 +42,7 @@ final class WipeDeferral {
   }
 
   boolean hasRunningQuorum(ShardState shard) {
-    return shard.hasRunningQuorum(context.log()::getLastBootId);
+    return shard.hasRunningQuorum(context.log()::getConnectionId);
   }
 
   private boolean mayHoldOnlyCopy(ShardState shard, int endpoint) {

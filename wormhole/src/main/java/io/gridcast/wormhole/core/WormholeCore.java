@@ -61,20 +61,8 @@ public final class WormholeCore {
     log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
     barriers = new Barriers(outbox, log.getLastBootId(settings.host()));
-    HostContext context =
-        new HostContext(
-            settings.host(),
-            log.getLastBootId(settings.host()),
-            settings.getSwapDelay().toNanos(),
-            log,
-            ports,
-            agent,
-            state,
-            outbox,
-            barriers,
-            new LaunchAdmission(settings, log, state, agent));
-    adminCommands = new AdminCommands(context, settings);
-    settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
+    log.setHostStateSource(agent::getHostState);
+    adminCommands = new AdminCommands(createReplicas(), settings);
   }
 
   public CellLog getLog() {
@@ -84,7 +72,9 @@ public final class WormholeCore {
   /** Takes a call from the socket of that incarnation. Any content is safe. */
   public void onReplicaCall(int shard, long incarnation, WormholeCall call) {
     LocalReplica replica = getReplica(shard);
-    replica.onCall(incarnation, call, ports.getNanos());
+    long nowNanos = ports.getNanos();
+    agent.recordCall(nowNanos);
+    replica.onCall(incarnation, call, nowNanos);
     requestPoll(replica);
   }
 
@@ -93,6 +83,13 @@ public final class WormholeCore {
     LocalReplica replica = getReplica(shard);
     replica.listSessions().forEach(session -> session.writable = true);
     requestPoll(replica);
+  }
+
+  /** Reports that the agent's connection has ended, and with it those of all replicas. */
+  public void onConnectionEnded() {
+    createReplicas();
+    replicasToPoll.clear();
+    replicas.values().forEach(this::requestPoll);
   }
 
   public void onMalformedCall(int shard, long incarnation) {
@@ -158,6 +155,24 @@ public final class WormholeCore {
   public CellStatus getStatus(List<CellStatus.Alarm> alarms) {
     return new StatusBuilder(settings, log, state, adminCommands)
         .buildStatus(replicas.values(), alarms);
+  }
+
+  /** Each connection is a boot of the host, whose directories may have changed since the last. */
+  private HostContext createReplicas() {
+    HostContext context =
+        new HostContext(
+            settings.host(),
+            log.getConnectionId(settings.host()),
+            settings.getSwapDelay().toNanos(),
+            log,
+            ports,
+            agent,
+            state,
+            outbox,
+            barriers,
+            new LaunchAdmission(settings, log, state, agent));
+    settings.shards().forEach(shard -> replicas.put(shard, new LocalReplica(context, shard)));
+    return context;
   }
 
   /** Returns the earliest deadline. A stale one would wake the process for nothing. */

@@ -5,6 +5,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 
 /**
  * What a host's agent tells its wormhole. The agent is not trusted, so a frame has a fixed size,
@@ -27,11 +28,14 @@ public sealed interface AgentFrame extends Encodable {
    *
    * @param directoryMask has the bit of each endpoint that has a directory
    * @param freeBytes the space on the replicas' file system that they can use
+   * @param bytesPerSecond the rate at which the host can receive and store state, or 0
    */
-  record Report(int shard, int directoryMask, long freeBytes) implements AgentFrame {
+  record Report(int shard, int directoryMask, long freeBytes, long bytesPerSecond)
+      implements AgentFrame {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(1).putInt(shard).putByte(directoryMask).putLong(freeBytes);
+      encoder.putLong(bytesPerSecond);
     }
   }
 
@@ -59,17 +63,30 @@ public sealed interface AgentFrame extends Encodable {
     }
   }
 
+  /**
+   * Asks for a rebuild that discards the directory, also if that belongs to the joiner of an
+   * earlier one. It waits until it is safe.
+   */
+  record ReplaceDirectory(ReplicaEndpoint endpoint) implements AgentFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(5).put(endpoint);
+    }
+  }
+
   static AgentFrame readFrom(Decoder in) {
-    return switch (Decoder.checkRange("frameType", in.getByte(), 4)) {
+    return switch (Decoder.checkRange("frameType", in.getByte(), 5)) {
       case 0 -> new Hello(in.getInt(), CellId.readFrom(in));
       case 1 ->
           new Report(
               in.getInt(),
               Decoder.checkRange("directoryMask", in.getByte(), (1 << Member.ENDPOINT_COUNT) - 1),
+              in.getCounter(),
               in.getCounter());
       case 2 -> new Running(in.getInt(), in.getCounter(), in.getCounter());
       case 3 -> new Exited(in.getInt(), in.getCounter(), in.getEnum(ImageError.values()));
-      default -> new ImageChecked(in.getCounter(), in.getEnum(ImageError.values()));
+      case 4 -> new ImageChecked(in.getCounter(), in.getEnum(ImageError.values()));
+      default -> new ReplaceDirectory(ReplicaEndpoint.readFrom(in));
     };
   }
 

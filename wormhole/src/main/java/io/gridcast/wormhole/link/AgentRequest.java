@@ -5,7 +5,6 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.ReplicaLaunch;
-import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 
 /**
@@ -27,7 +26,7 @@ public sealed interface AgentRequest extends Encodable {
   record Watch(ReplicaEndpoint endpoint) implements AgentRequest {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(1).putInt(endpoint.shard()).putByte(endpoint.index());
+      encoder.putByte(1).put(endpoint);
     }
   }
 
@@ -35,7 +34,7 @@ public sealed interface AgentRequest extends Encodable {
   record Kill(ReplicaEndpoint endpoint) implements AgentRequest {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putInt(endpoint.shard()).putByte(endpoint.index());
+      encoder.putByte(2).put(endpoint);
     }
   }
 
@@ -43,7 +42,7 @@ public sealed interface AgentRequest extends Encodable {
   record Erase(ReplicaEndpoint endpoint) implements AgentRequest {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(3).putInt(endpoint.shard()).putByte(endpoint.index());
+      encoder.putByte(3).put(endpoint);
     }
   }
 
@@ -62,23 +61,19 @@ public sealed interface AgentRequest extends Encodable {
               new ReplicaLaunch(
                   in.getInt(),
                   in.getCounter(),
-                  readEndpointIndex(in),
+                  ReplicaEndpoint.readIndex(in),
                   in.getBoolean(),
                   in.getBoolean(),
                   Digest.readFrom(in)),
               in.getLong());
-      case 1 -> new Watch(new ReplicaEndpoint(in.getInt(), readEndpointIndex(in)));
-      case 2 -> new Kill(new ReplicaEndpoint(in.getInt(), readEndpointIndex(in)));
-      case 3 -> new Erase(new ReplicaEndpoint(in.getInt(), readEndpointIndex(in)));
+      case 1 -> new Watch(ReplicaEndpoint.readFrom(in));
+      case 2 -> new Kill(ReplicaEndpoint.readFrom(in));
+      case 3 -> new Erase(ReplicaEndpoint.readFrom(in));
       default -> new CheckImage(in.getCounter(), Digest.readFrom(in));
     };
   }
 
   default byte[] encodeFrame() {
     return new Encoder(AgentFrame.FRAME_BYTES).put(this).toPaddedBytes();
-  }
-
-  private static int readEndpointIndex(Decoder in) {
-    return Decoder.checkRange("endpoint", in.getByte(), Member.ENDPOINT_COUNT - 1);
   }
 }

@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.wormhole.HostState;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
@@ -38,6 +39,7 @@ sealed interface ControlMessage extends Encodable {
       boolean syncHung,
       boolean stalled,
       int heardHostMask,
+      HostState hostState,
       StoredPosition watermark,
       StoredPosition earlierStored,
       LogPosition last)
@@ -49,7 +51,7 @@ sealed interface ControlMessage extends Encodable {
       encoder.putBoolean(hasCoordinator).putBoolean(forced);
       encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
       encoder.putBoolean(syncHung).putBoolean(stalled);
-      encoder.putByte(heardHostMask).put(watermark).put(earlierStored).put(last);
+      encoder.putByte(heardHostMask).put(hostState).put(watermark).put(earlierStored).put(last);
     }
   }
 
@@ -196,6 +198,7 @@ sealed interface ControlMessage extends Encodable {
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getByte(),
+              HostState.readFrom(decoder),
               StoredPosition.readFrom(decoder),
               StoredPosition.readFrom(decoder),
               LogPosition.readFrom(decoder));

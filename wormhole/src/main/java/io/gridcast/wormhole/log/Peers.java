@@ -1,11 +1,13 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.HostState;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ping;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,11 @@ final class Peers {
     long probedAtNanos;
     long reportNumber;
     @Nullable Probe probe;
+
+    /** From the probes, which may be reordered. */
+    HostState hostState = HostState.INITIAL;
+
+    long hostHeardAtNanos = Long.MIN_VALUE;
     @Nullable Ping ping;
     long pingedAtNanos;
 
@@ -35,6 +42,7 @@ final class Peers {
   }
 
   final int[] otherHosts;
+  Supplier<HostState> hostStateSource = () -> HostState.INITIAL;
 
   private final Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
 
@@ -66,6 +74,10 @@ final class Peers {
     if (frame.message() instanceof Probe probe) {
       peer.probe = probe;
       peer.probedAtNanos = nowNanos;
+      if (probe.hostState().endedConnectionCount() >= peer.hostState.endedConnectionCount()) {
+        peer.hostState = probe.hostState();
+        peer.hostHeardAtNanos = nowNanos - probe.hostState().silenceNanos();
+      }
     }
     if (peer.probe != null && peer.probe.halted()) {
       peer.failure = "has halted with the alarm fork";

@@ -77,6 +77,7 @@ final class Prober {
         writer.isSyncHung(nowNanos),
         isStalled(nowNanos),
         getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
+        peers.hostStateSource.get(),
         writer.watermark,
         writer.earlierStored,
         store.getLast());

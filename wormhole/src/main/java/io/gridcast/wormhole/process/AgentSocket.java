@@ -14,12 +14,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The host link on Unix sockets. All methods run under the event loop's lock. */
@@ -40,8 +43,8 @@ final class AgentSocket implements LinkTransport {
 
   private @Nullable HostLink link;
   private @Nullable WormholeCore core;
+  private @Nullable ServerSocketChannel listener;
   private @Nullable SelectionKey key;
-  private boolean hasSentStart;
 
   AgentSocket(SocketPaths paths, EventLoop loop, ReplicaSockets sockets) {
     this.paths = paths;
@@ -53,20 +56,8 @@ final class AgentSocket implements LinkTransport {
     this.link = link;
     this.core = core;
     SocketFiles.deleteSockets(paths.getReplicaSocketsDirectory());
-    ServerSocketChannel listener = SocketFiles.bindSocket(paths.getAgentSocket(), "rw-------");
-    loop.register(
-        listener,
-        SelectionKey.OP_ACCEPT,
-        listenerKey -> {
-          SocketChannel connection = listener.accept();
-          if (connection != null && link.tryAcceptConnection()) {
-            input.clear();
-            output.clear();
-            key = loop.register(connection, SelectionKey.OP_READ, this::onReady);
-          } else if (connection != null) {
-            connection.close();
-          }
-        });
+    registerListener(SocketFiles.bindSocket(paths.getAgentSocket(), "rw-------"));
+    worker.execute(this::restoreListener);
   }
 
   @Override
@@ -76,7 +67,6 @@ final class AgentSocket implements LinkTransport {
     ReplicaSocket socket =
         sockets.createSocket(
             endpoint, launch.incarnation(), Objects.requireNonNull(core), onClosed);
-    hasSentStart = true;
     long token = random.nextLong();
     Path file = paths.getReplicaSocket(token);
     socketFiles.put(endpoint, file);
@@ -112,14 +102,47 @@ final class AgentSocket implements LinkTransport {
 
   @Override
   public void closeConnection(String reason) {
-    if (hasSentStart) { // The core has no state for a host that returns.
-      throw new IllegalStateException("the host link ended: " + reason);
-    }
     SystemPorts.enqueueLogLine("the host link ended: " + reason);
     try {
       Objects.requireNonNull(key).channel().close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void registerListener(ServerSocketChannel bound) {
+    try {
+      if (listener != null) {
+        listener.close();
+      }
+      listener = bound;
+      loop.register(bound, SelectionKey.OP_ACCEPT, listenerKey -> acceptConnection(bound));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Binds a deleted socket file again. It runs on the worker, once a second. */
+  private void restoreListener() {
+    try {
+      if (Files.notExists(paths.getAgentSocket())) {
+        ServerSocketChannel bound = SocketFiles.bindSocket(paths.getAgentSocket(), "rw-------");
+        loop.execute(() -> registerListener(bound));
+      }
+    } catch (IOException ignored) {
+      // The disk is full, or the launcher has not restored the directory yet.
+    }
+    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, worker).execute(this::restoreListener);
+  }
+
+  private void acceptConnection(ServerSocketChannel bound) throws IOException {
+    SocketChannel connection = bound.accept();
+    if (connection != null && getLink().tryAcceptConnection()) {
+      input.clear();
+      output.clear();
+      key = loop.register(connection, SelectionKey.OP_READ, this::onReady);
+    } else if (connection != null) {
+      connection.close();
     }
   }
 

@@ -7,6 +7,7 @@ import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
 import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -17,6 +18,7 @@ import io.gridcast.wormhole.link.HostLink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +43,6 @@ public final class Wormhole {
   private final HostLink link;
   private final FileStorage storage;
   private final WormholeCore core;
-  private long transferBytesPerSecond;
 
   Wormhole(WormholeConfig config, IntPredicate filter) throws IOException {
     this.config = config;
@@ -78,9 +79,16 @@ public final class Wormhole {
                         })));
     agentSocket = new AgentSocket(config.sockets(), loop, sockets);
     link =
-        new HostLink(config.core(), config.cellId(), config.image(), ports::getNanos, agentSocket);
+        new HostLink(
+            config.core(),
+            config.cellId(),
+            config.image(),
+            config.maxTransferBytesPerSecond(),
+            ports::getNanos,
+            agentSocket);
     core = new WormholeCore(config.core(), config.cellId(), ports, link, storage);
     link.setCore(core);
+    link.setFenced(!Files.notExists(getFenceFile()));
     if (!core.getStatus().log().halted()) {
       CellId owner = CellMarker.claimDirectory(config.watermarkDirectory(), config.cellId());
       if (!owner.equals(config.cellId())) {
@@ -121,9 +129,7 @@ public final class Wormhole {
           callOnLoop(() -> adminCommands.orderRebuild(shard, request.slot(), force));
       case PIN_IMAGE -> callOnLoop(() -> adminCommands.pinImage(request.image(), force));
       case ORDER_REPLAY -> runOnLoop(() -> adminCommands.orderReplay(shard));
-      case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
-      case REPLACE_DIRECTORY ->
-          runOnLoop(() -> adminCommands.replaceDirectory(shard, request.slot()));
+      case SET_FENCE -> setFence(force);
       case RECOVER_SHARD -> callOnLoop(() -> adminCommands.recoverShard(shard, force));
       case RELOAD_KEYS -> reloadKeys();
       case FORCE_COLD_START -> runOnLoop(core.getLog()::forceColdStart);
@@ -150,9 +156,25 @@ public final class Wormhole {
     return files;
   }
 
-  private void setTransferRate(long bytesPerSecond) {
-    transferBytesPerSecond = bytesPerSecond;
-    core.getOrders().setTransferRate(bytesPerSecond);
+  /** Fences first, so that a failing disk does not leave the host connected. */
+  private long setFence(boolean isFenced) {
+    try {
+      if (isFenced) {
+        runOnLoop(() -> link.setFenced(true));
+        Files.write(
+            getFenceFile(), new byte[0], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      } else {
+        Files.deleteIfExists(getFenceFile());
+      }
+      DataFile.syncDirectory(config.dataDirectory());
+    } catch (IOException e) {
+      throw new RefusedException("the host is fenced, but a restart may change that: " + e);
+    }
+    return runOnLoop(() -> link.setFenced(isFenced));
+  }
+
+  private Path getFenceFile() {
+    return config.dataDirectory().resolve("fence");
   }
 
   private WormholeStatus getStatus() {
@@ -179,7 +201,7 @@ public final class Wormhole {
         replicas,
         channel.getStatus(),
         loop.getLateness(),
-        transferBytesPerSecond);
+        link.getTransferRate());
   }
 
   private ReplicaProcess describeProcess(ReplicaEndpoint endpoint, ShardStatus.Local local) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.HostState;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
@@ -183,6 +184,14 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
   public boolean isConnected() {
     return true;
   }
+
+  @Override
+  public HostState getHostState() {
+    return HostState.INITIAL;
+  }
+
+  @Override
+  public void recordCall(long nowNanos) {}
 
   @Override
   public Image getConfiguredImage() {

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.HostState;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.log.ControlMessage.Append;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
@@ -29,7 +30,23 @@ class FrameSizeTest {
 
     assertThatMessageFits(
         new Probe(
-            0, 0, 0, 0, true, true, true, true, true, true, true, true, true, 0, stored, stored,
+            0,
+            0,
+            0,
+            0,
+            true,
+            true,
+            true,
+            true,
+            true,
+            true,
+            true,
+            true,
+            true,
+            0,
+            HostState.INITIAL,
+            stored,
+            stored,
             last));
   }
 
