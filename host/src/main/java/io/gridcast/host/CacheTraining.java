@@ -40,7 +40,8 @@ final class CacheTraining {
   private CacheTraining() {}
 
   /** Throws if the training run fails; replicas then still work, without an archive. */
-  static void fillCache(Path cache, Path image, IsolationSpec spec) throws IOException {
+  static void fillCache(Path cache, Path image, IsolationSpec spec, List<String> jvmFlags)
+      throws IOException {
     // A replica may start at any time, and must not find a library that it cannot read yet.
     Path partialCache = Path.of(cache + ".partial");
     FileTrees.deleteTree(partialCache);
@@ -53,6 +54,7 @@ final class CacheTraining {
       List<String> command = new ArrayList<>(List.of("sh", "-c", SCRIPT));
       command.add(scratch.resolve(StartupCache.ARCHIVE_NAME).toString());
       command.add(JavaCommands.JAVA_PROGRAM);
+      command.addAll(jvmFlags);
       command.addAll(
           StartupCache.getTrainingArguments(
               cache, JavaCommands.getClassPath(image.toString()), image, scratch, createUpdates()));

@@ -157,6 +157,7 @@ final class HostConfigurator {
     ResourceLimits limits = ResourceLimits.compute(bundle);
     List<String> flags = new ArrayList<>(JvmProfile.getSizingFlags(countShardSubstations(bundle)));
     flags.add("-Xmx" + limits.getReplicaHeapMib() + "m");
+    flags.addAll(JvmProfile.getReferenceFlags(limits.getReplicaHeapMib()));
     flags.add("-D" + WorkerPool.HEAP_MIB_PROPERTY + "=" + limits.getWorkerHeapMib());
     return flags;
   }

@@ -7,6 +7,7 @@ import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.replica.process.JvmProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -105,7 +106,7 @@ public final class ImageCaches {
       if (!Files.exists(getLockFile(directory))) {
         continue; // It was never prepared, and may still be being copied.
       }
-      String stamp = computeStamp(directory);
+      String stamp = computeStamp(directory, listJvmFlags(bundle));
       if (!hasStamp(directory, stamp) && findFailure(directory, stamp).isEmpty()) {
         try {
           prepareImage(bundle, image, log, reason -> log.accept(SLOW_START_WARNING + reason));
@@ -140,7 +141,7 @@ public final class ImageCaches {
             FileChannel.open(
                 getLockFile(directory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock lock = channel.lock()) {
-      String stamp = computeStamp(directory);
+      String stamp = computeStamp(directory, listJvmFlags(bundle));
       if (hasStamp(directory, stamp)) {
         return;
       }
@@ -149,30 +150,34 @@ public final class ImageCaches {
         if (Files.exists(cache.resolve(STAMP_NAME))) {
           log.accept("cache=" + cache + " is damaged or out of date; building it again");
         }
-        failure = buildCache(directory, bundle.inventory().isolation());
+        failure = buildCache(directory, bundle.inventory().isolation(), listJvmFlags(bundle));
       }
       failure.ifPresent(onTrainingFailure);
     }
   }
 
   /** Returns the cause if the training run fails. Meanwhile replicas start without an archive. */
-  private static Optional<String> buildCache(Path imageDirectory, IsolationSpec spec)
-      throws IOException {
+  private static Optional<String> buildCache(
+      Path imageDirectory, IsolationSpec spec, List<String> jvmFlags) throws IOException {
     Path cache = getCacheDirectory(imageDirectory);
     FileTrees.deleteTree(cache);
     try {
-      CacheTraining.fillCache(cache, imageDirectory, spec);
+      CacheTraining.fillCache(cache, imageDirectory, spec, jvmFlags);
     } catch (IOException e) {
       String reason = String.valueOf(e.getMessage());
       long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
       TRAINING_FAILURES.put(
-          cache, new TrainingFailure(computeStamp(imageDirectory), reason, retryNanos));
+          cache, new TrainingFailure(computeStamp(imageDirectory, jvmFlags), reason, retryNanos));
       return Optional.of(reason);
     }
     TRAINING_FAILURES.remove(cache);
     FileTrees.syncTree(cache); // Otherwise the start after a power failure would train again.
-    FileTrees.writePrivateFile(cache.resolve(STAMP_NAME), computeStamp(imageDirectory));
+    FileTrees.writePrivateFile(cache.resolve(STAMP_NAME), computeStamp(imageDirectory, jvmFlags));
     return Optional.empty();
+  }
+
+  private static List<String> listJvmFlags(HostBundle bundle) {
+    return JvmProfile.getReferenceFlags(ResourceLimits.compute(bundle).getReplicaHeapMib());
   }
 
   private static Optional<String> findFailure(Path imageDirectory, String stamp) {
@@ -195,10 +200,11 @@ public final class ImageCaches {
    * Lists what the JVM compares before it uses a class archive, and the cache's checksums, which it
    * does not. The JDK is the installed one, which may be newer than the running one.
    */
-  private static String computeStamp(Path imageDirectory) throws IOException {
+  private static String computeStamp(Path imageDirectory, List<String> jvmFlags)
+      throws IOException {
     List<Path> inputs = new ArrayList<>(FileTrees.listDirectory(imageDirectory));
     inputs.add(JavaCommands.JAVA_HOME.resolve("lib/modules"));
-    StringBuilder stamp = new StringBuilder();
+    StringBuilder stamp = new StringBuilder(jvmFlags + "\n");
     for (Path file : inputs) {
       stamp.append(file + " " + Files.size(file) + " " + Files.getLastModifiedTime(file) + "\n");
     }

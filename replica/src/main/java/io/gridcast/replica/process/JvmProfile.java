@@ -16,6 +16,8 @@ public final class JvmProfile {
 
   static final int BUSY_INITIAL_HEAP_MIB = 320;
 
+  private static final int MAX_COMPRESSED_HEAP_MIB = 31 << 10;
+
   /**
    * C1 alone: at low rates C2 takes minutes to reach the hot code, which runs 40% slower until
    * then.
@@ -129,6 +131,15 @@ public final class JvmProfile {
     return substationCount < MIN_BUSY_SUBSTATION_COUNT
         ? List.of()
         : Stream.concat(C2_FLAGS.stream(), LARGE_HEAP_FLAGS.stream()).toList();
+  }
+
+  /**
+   * Returns the flags that a replica with a heap of {@code maxHeapMib} shares with the run that
+   * trains its {@link StartupCache}. An archive suits one size of references, and the JVM cannot
+   * compress them from about 32 GiB.
+   */
+  public static List<String> getReferenceFlags(long maxHeapMib) {
+    return maxHeapMib > MAX_COMPRESSED_HEAP_MIB ? List.of("-XX:-UseCompressedOops") : List.of();
   }
 
   /** No C2: a change of role would invalidate its code. See journal/coordinator-handover.md. */
