@@ -32,10 +32,7 @@ public interface BatchLog {
   /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
   void append(Digest digest, byte[] batch);
 
-  /** Returns whether the caller waits for writes and syncs. */
-  default boolean blocksCaller() {
-    return true;
-  }
+
 
   /**
    * Returns whether an earlier write is still in progress on another thread. The caller then lets

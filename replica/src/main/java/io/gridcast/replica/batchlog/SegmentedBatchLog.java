@@ -182,10 +182,7 @@ public final class SegmentedBatchLog implements BatchLog {
     return queue != null && queue.isBusy();
   }
 
-  @Override
-  public boolean blocksCaller() {
-    return queue == null;
-  }
+
 
   @Override
   public void sync() {

@@ -77,9 +77,6 @@ final class Voter {
     if (unsentVotes.isEmpty() || ports.batchLog().isWriting()) {
       return;
     }
-    if (ports.batchLog().blocksCaller()) {
-      ports.network().flush(); // Proposals and replies do not wait for the disk.
-    }
     ports.batchLog().sync();
     for (WormholeCall.Vote vote : unsentVotes) {
       ports.wormhole().send(vote);

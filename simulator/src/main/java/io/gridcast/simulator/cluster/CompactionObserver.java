@@ -1,4 +1,5 @@
 package io.gridcast.simulator.cluster;
+import io.gridcast.simulator.runtime.SimulatedProcess;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
@@ -41,8 +42,8 @@ public final class CompactionObserver {
   }
 
   /** A member stores each record before it votes for it. */
-  BatchLog observeBatchLog(BatchLog batchLog) {
-    return new ObservedBatchLog(batchLog, this::recordBatch);
+  BatchLog observeBatchLog(BatchLog batchLog, SimulatedProcess process) {
+    return new ObservedBatchLog(batchLog, process, this::recordBatch);
   }
 
   void recordCall(SimulatedReplica replica, WormholeCall call) {

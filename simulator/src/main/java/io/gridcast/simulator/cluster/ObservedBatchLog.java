@@ -1,4 +1,5 @@
 package io.gridcast.simulator.cluster;
+import io.gridcast.simulator.runtime.SimulatedProcess;
 
 import io.gridcast.base.Digest;
 import io.gridcast.replica.batchlog.BatchLog;
@@ -7,8 +8,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Passes every call to {@code delegate}, and each appended batch to {@code appendListener} too. */
-record ObservedBatchLog(BatchLog delegate, BiConsumer<Digest, byte[]> appendListener)
+/**
+ * Passes every call to {@code delegate}, and each appended batch to {@code appendListener} too. As in
+ * a real replica, a sync delays the later calls to the wormhole, but not {@code process}.
+ */
+record ObservedBatchLog(
+    BatchLog delegate, SimulatedProcess process, BiConsumer<Digest, byte[]> appendListener)
     implements BatchLog {
   @Override
   public void append(Digest digest, byte[] batch) {
@@ -38,7 +43,16 @@ record ObservedBatchLog(BatchLog delegate, BiConsumer<Digest, byte[]> appendList
 
   @Override
   public void sync() {
-    delegate.sync();
+    process.runOnWriter(delegate::sync);
+  }
+
+  @Override
+  public boolean isWriting() {
+    long delayNanos = process.getWriterDelayNanos();
+    if (delayNanos > 0) {
+      process.sendEvent(process, delayNanos, () -> {});
+    }
+    return delayNanos > 0;
   }
 
   @Override

@@ -376,7 +376,7 @@ public final class SimulatedReplica {
             ioThreads.createCores(
                 environment.getLinks().createNetwork(orderingThread, getKey(), shard::getAddress)),
             call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
-            shard.getCompactions().observeBatchLog(batchLog),
+            shard.getCompactions().observeBatchLog(batchLog, orderingThread),
             Objects.requireNonNull(stateService).getStore(),
             this::verifySignature,
             Runnable::run,

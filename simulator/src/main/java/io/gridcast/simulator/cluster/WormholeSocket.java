@@ -67,7 +67,8 @@ final class WormholeSocket implements WormholePort {
       shard.checkCall(replica, call);
       byte[] frame = call.encodeFrame();
       replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
-      replica.getProcess().sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> receiveCall(frame));
+      long delayNanos = replica.getProcess().getWriterDelayNanos() + DELAY_NANOS;
+      replica.getProcess().sendEvent(wormhole.getProcess(), delayNanos, () -> receiveCall(frame));
     }
   }
 

@@ -33,6 +33,7 @@ public final class SimulatedProcess {
         throw failure;
       };
   private long busyUntilNanos;
+  private long writerBusyUntilNanos;
   private long roundCpuNanos;
   private long enqueuedNanos;
   private long runQueueDelayNanos;
@@ -102,6 +103,23 @@ public final class SimulatedProcess {
   /** Accounts for a blocking call. */
   public void blockFor(long durationNanos) {
     busyUntilNanos = getSimulatedNanos() + durationNanos;
+  }
+
+  /** Runs {@code task} as a writer thread would: its blocking calls delay only later such tasks. */
+  public void runOnWriter(Runnable task) {
+    long ownNanos = busyUntilNanos;
+    blockFor(getWriterDelayNanos());
+    long startNanos = busyUntilNanos;
+    task.run();
+    if (busyUntilNanos > startNanos) {
+      writerBusyUntilNanos = busyUntilNanos;
+    }
+    busyUntilNanos = ownNanos;
+  }
+
+  /** Returns the time until the tasks of {@link #runOnWriter} have finished. */
+  public long getWriterDelayNanos() {
+    return Math.max(0, writerBusyUntilNanos - getSimulatedNanos());
   }
 
   /** Accounts for work on {@code byteCount} bytes in the current round. */
