@@ -32,8 +32,6 @@ public interface BatchLog {
   /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
   void append(Digest digest, byte[] batch);
 
-
-
   /**
    * Returns whether an earlier write is still in progress on another thread. The caller then lets
    * batches gather for one larger write, and is polled once that is possible.

@@ -182,8 +182,6 @@ public final class SegmentedBatchLog implements BatchLog {
     return queue != null && queue.isBusy();
   }
 
-
-
   @Override
   public void sync() {
     writeBatches();

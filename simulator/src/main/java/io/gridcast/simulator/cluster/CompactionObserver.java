@@ -1,10 +1,10 @@
 package io.gridcast.simulator.cluster;
-import io.gridcast.simulator.runtime.SimulatedProcess;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.replica.batchlog.BatchLog;
+import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;

@@ -1,16 +1,16 @@
 package io.gridcast.simulator.cluster;
-import io.gridcast.simulator.runtime.SimulatedProcess;
 
 import io.gridcast.base.Digest;
 import io.gridcast.replica.batchlog.BatchLog;
+import io.gridcast.simulator.runtime.SimulatedProcess;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes every call to {@code delegate}, and each appended batch to {@code appendListener} too. As in
- * a real replica, a sync delays the later calls to the wormhole, but not {@code process}.
+ * Passes every call to {@code delegate}, and each appended batch to {@code appendListener} too. As
+ * in a real replica, a sync delays the later calls to the wormhole, but not {@code process}.
  */
 record ObservedBatchLog(
     BatchLog delegate, SimulatedProcess process, BiConsumer<Digest, byte[]> appendListener)

@@ -35,6 +35,9 @@ final class LinkMonitor {
 
   long pingAtNanos;
 
+  /** What this host's own lateness adds to its wait for a quorum's answers. */
+  private long answerMarginNanos;
+
   private final long timeoutNanos;
   private final Peers peers;
 
@@ -73,6 +76,17 @@ final class LinkMonitor {
     long extendedNanos = timeoutNanos + PAUSE_FACTOR * (latenessNanos - timeoutNanos / 2);
     electionTimeoutNanos =
         Math.max(electionTimeoutNanos, Math.min(extendedNanos, MAX_TIMEOUT_FACTOR * timeoutNanos));
+    long marginNanos = PAUSE_FACTOR * (latenessNanos - timeoutNanos / 25);
+    answerMarginNanos = Math.max(answerMarginNanos, Math.min(marginNanos, 2 * timeoutNanos));
+  }
+
+  /**
+   * Returns how long a coordinator waits for a quorum's answers. A late one waits longer, since its
+   * followers are probably as busy. That delays no election, which the followers begin by
+   * themselves.
+   */
+  long getAnswerTimeoutNanos() {
+    return electionTimeoutNanos * 3 / 2 + answerMarginNanos;
   }
 
   /** Returns the host's last ping, if the link works in both directions. */
@@ -105,12 +119,15 @@ final class LinkMonitor {
     pingAtNanos = nowNanos + intervalNanos + randomValue % (intervalNanos / 4);
     long[] roundTrips = new long[Thresholds.SLOT_COUNT];
     long peerDelayNanos = 0;
+    int queuedCount = 0;
     linkCount = 0;
     for (int host = 0; host < roundTrips.length; host++) {
       Ping ping = findRecentPing(host, nowNanos);
       roundTrips[host] = ping == null ? 2 * timeoutNanos : peers.get(host).roundTripNanos;
       if (ping != null) {
         linkCount++;
+        long queueNanos = roundTrips[host] - peers.get(host).baseRoundTripNanos;
+        queuedCount += queueNanos > timeoutNanos / 10 ? 1 : 0;
         peerDelayNanos += ping.linkCount() < Thresholds.QUORUM ? 0 : ping.quorumDelayNanos();
       }
     }
@@ -121,7 +138,10 @@ final class LinkMonitor {
     long roundTripNanos =
         Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
     // An extension lasts while the cell is slow, but must not delay a failover after that.
-    long keptNanos = electionTimeoutNanos * (3 * roundTripNanos > timeoutNanos ? 31 : 16) / 32;
+    boolean isQueueing = queuedCount >= Thresholds.QUORUM - 1 && 10 * roundTripNanos > timeoutNanos;
+    boolean isSlow = isQueueing || 3 * roundTripNanos > timeoutNanos;
+    long keptNanos = electionTimeoutNanos * (isSlow ? 31 : 16) / 32;
+    answerMarginNanos /= 2;
     electionTimeoutNanos = Math.max(timeoutNanos, Math.max(3 * roundTripNanos, keptNanos));
     quorumDelayNanos = medianNanos + syncNanos;
   }
