@@ -1,6 +1,6 @@
 # A snapshot omits the alarms before a group's first answer
 
-Found by an independent tester (a model), in a check of [the fix for unlisted points](resumed-snapshot-omits-alarms.md). Fixed for a running follower, and for one that restarts after `unreachable`. It is **open** for a cursor that has neither a position nor an outage of the group.
+Found by an independent tester (a model), in a check of [the fix for unlisted points](resumed-snapshot-omits-alarms.md). Fixed for a running follower, and for one that restarts after `unreachable`. A later change fixed it for a cursor that has neither a position nor an outage of the group.
 
 **Symptom.** `watch --snapshot` started while its group was down. A point tripped and reset before the follower's first answer. It printed the point's state, and neither alarm nor a `gap`.
 
@@ -18,5 +18,9 @@ and [a group that never answered has given no agreed time](resume-loses-alarms-o
 
 **Rejected**, by reading. Starting at the oldest event would repeat the alarms from before the first subscription, and read the whole stream. The other groups' positions advance, so they do not date the start.
 
-**Tests.** `LapsedSnapshotTest.alarmBeforeTheFirstAnswerPrecedesTheSnapshot` and `groupThatWasUnreachableBeforeItsFirstAnswerResumesWithAGap` failed before. `groupThatTheCursorLacksHasAGapBeforeItsSnapshot` is expected to fail.
+**Tests.** `LapsedSnapshotTest.alarmBeforeTheFirstAnswerPrecedesTheSnapshot` and `groupThatWasUnreachableBeforeItsFirstAnswerResumesWithAGap` failed before. `groupThatTheCursorLacksHasAGapBeforeItsSnapshot` failed until the change below.
 The script `clients/snapshot-omits-alarms-before-first-answer` has one running follower and two that resume. That over HTTP has an id from before `unreachable`, so it still exits with 1.
+
+**Closed.** While only some groups have started, the cursor holds the subscription's start, in the agreed time of the first group that answered (`SubscriptionStart`). A restart asks that group how long ago this was,
+and searches the other streams for the same duration, so no two cells' clocks are compared. If that group is silent or in another epoch, or the cursor has no start, the others begin with a `gap`.
+So does a group that a restart adds to the selection. `restartBeforeAGroupHasStartedGivesItsAlarmsOrAGap` tests both outcomes.

@@ -6,6 +6,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.client.FleetCursor;
 import io.gridcast.grid.client.FleetEvent;
+import io.gridcast.grid.client.FleetListener;
 import io.gridcast.grid.client.FleetSelection;
 import io.gridcast.grid.message.ConnectionStatus;
 import io.gridcast.grid.message.GridUpdate;
@@ -18,13 +19,16 @@ import io.gridcast.grid.message.SnapshotPoint;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Outcome;
-import io.gridcast.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot of the points 1 and 2, whose gateway has missed its heartbeats. */
 class LapsedSnapshotTest extends FleetFixture {
@@ -136,7 +140,6 @@ class LapsedSnapshotTest extends FleetFixture {
   }
 
   @Test
-  @ExpectedFailure("snapshot-omits-alarms-before-first-answer")
   void groupThatTheCursorLacksHasAGapBeforeItsSnapshot() throws Exception {
     emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));
     FleetCursor saved = FleetCursor.parse(FleetCursor.START.toString());
@@ -144,6 +147,44 @@ class LapsedSnapshotTest extends FleetFixture {
     createFleet(bundle).subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, saved, this::addLine);
 
     expectLines("gap", "1 not_topical", "2 not_topical", "end");
+  }
+
+  /** The first cursor has the position of only one group. Both groups have the same events. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartBeforeAGroupHasStartedGivesItsAlarmsOrAGap(boolean hasNewEpoch) throws Exception {
+    emitUpdate(new PointUpdate(PointId.ofNumber(2), 1).withAlarm(true));
+    runInGroup(() -> group.cellOffsetMicros += 60_000_000);
+    BlockingQueue<FleetCursor> cursors = new LinkedBlockingQueue<>();
+    FleetListener saver =
+        new FleetListener() {
+          @Override
+          public void onEvent(FleetEvent event, FleetCursor cursor) {}
+
+          @Override
+          public void onProgress(FleetCursor cursor) {
+            cursors.add(cursor);
+          }
+        };
+    Subscription first =
+        createFleet(fleetBundle)
+            .subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, FleetCursor.START, saver);
+    FleetCursor saved = FleetCursor.parse(takeElement(cursors).toString());
+    first.close();
+    Thread.sleep(500);
+    emitUpdate(new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true));
+    Thread.sleep(500);
+    runInGroup(() -> group.epochMicros = hasNewEpoch ? group.getCellMicros() : 0);
+
+    createFleet(fleetBundle).subscribe(FleetSelection.SNAPSHOT_AND_CHANGES, saved, this::addLine);
+
+    List<String> received = new ArrayList<>();
+    while (Collections.frequency(received, "end") < 2) {
+      received.add(takeElement(lines));
+    }
+    assertThat(received)
+        .filteredOn(line -> line.equals("change") || line.equals("gap"))
+        .containsExactlyInAnyOrder("change", hasNewEpoch ? "gap" : "change");
   }
 
   private Subscription takeSnapshot(FleetCursor start) throws InterruptedException {

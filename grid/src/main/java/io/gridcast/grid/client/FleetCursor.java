@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ public final class FleetCursor {
   static final long NO_SNAPSHOT = 0;
 
   /** Has no position, so each group starts as the {@link FleetSelection} says. */
-  public static final FleetCursor START = new FleetCursor(NO_SNAPSHOT, List.of(), List.of());
+  public static final FleetCursor START = new FleetCursor(NO_SNAPSHOT, List.of(), List.of(), null);
 
   private static final Comparator<GroupPosition> BY_GROUP =
       Comparator.comparingInt(position -> position.stream().group());
@@ -32,7 +33,15 @@ public final class FleetCursor {
   /** The groups whose last report was {@link FleetEvent.Unreachable}. */
   private final List<Integer> unreachableGroups;
 
-  FleetCursor(long snapshotId, List<GroupPosition> positions, List<Integer> unreachableGroups) {
+  /** Null unless the subscription has a snapshot, and only some of its groups have started. */
+  private final @Nullable SubscriptionStart start;
+
+  FleetCursor(
+      long snapshotId,
+      List<GroupPosition> positions,
+      List<Integer> unreachableGroups,
+      @Nullable SubscriptionStart start) {
+    this.start = start;
     this.unreachableGroups = unreachableGroups;
     this.snapshotId = snapshotId;
     this.positions = positions;
@@ -50,14 +59,14 @@ public final class FleetCursor {
    */
   public static FleetCursor parse(String text) {
     String stripped = text.strip();
-    return stripped.matches("v[12]/\\p{Graph}{1,300}")
+    return stripped.matches("v[123]/\\p{Graph}{1,300}")
         ? ofStream(StreamCursor.parse(stripped))
         : FleetCursorFormat.parseCursor(stripped);
   }
 
   @Override
   public String toString() {
-    return FleetCursorFormat.formatCursor(snapshotId, positions, unreachableGroups);
+    return FleetCursorFormat.formatCursor(snapshotId, positions, unreachableGroups, start);
   }
 
   /** Any other cursor is from a subscription, even if no group had started by then. */
@@ -73,6 +82,11 @@ public final class FleetCursor {
         .orElse(null);
   }
 
+  boolean hasPositions(Set<Integer> groups) {
+    return positions.stream().filter(each -> groups.contains(each.stream().group())).count()
+        == groups.size();
+  }
+
   FleetCursor withPosition(GroupPosition position) {
     List<GroupPosition> copy = new ArrayList<>(positions);
     int index = Collections.binarySearch(copy, position, BY_GROUP);
@@ -81,7 +95,15 @@ public final class FleetCursor {
     } else {
       copy.add(-index - 1, position);
     }
-    return new FleetCursor(snapshotId, copy, unreachableGroups);
+    return new FleetCursor(snapshotId, copy, unreachableGroups, start);
+  }
+
+  @Nullable SubscriptionStart findStart() {
+    return start;
+  }
+
+  FleetCursor withStart(@Nullable SubscriptionStart value) {
+    return new FleetCursor(snapshotId, positions, unreachableGroups, value);
   }
 
   boolean isUnreachable(int group) {
@@ -94,7 +116,7 @@ public final class FleetCursor {
     if (!isReachable) {
       groups.add(group);
     }
-    return new FleetCursor(snapshotId, positions, groups);
+    return new FleetCursor(snapshotId, positions, groups, start);
   }
 
   /** A snapshot for another filter may lack points, so each group then takes a new one. */
@@ -107,7 +129,8 @@ public final class FleetCursor {
             positions.stream()
                 .map(position -> new GroupPosition(position.stream(), unlisted, false))
                 .toList(),
-            unreachableGroups);
+            unreachableGroups,
+            start);
   }
 
   /**

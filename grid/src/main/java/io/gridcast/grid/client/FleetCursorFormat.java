@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The text of a {@link FleetCursor}: a version, and Base64 with a checksum. It must fit an HTTP
@@ -23,6 +24,10 @@ import java.util.zip.CRC32C;
  */
 final class FleetCursorFormat {
   private static final String PREFIX = "f1.";
+
+  /** The content of such a cursor begins with a {@link SubscriptionStart}. */
+  private static final String START_PREFIX = "f2.";
+
   private static final int MAX_GROUP_COUNT = 65_536;
   private static final int NUMBER_COUNT = 7;
   private static final int HISTORY_FLAG = 1;
@@ -35,9 +40,15 @@ final class FleetCursorFormat {
   private FleetCursorFormat() {}
 
   static String formatCursor(
-      long snapshotId, List<GroupPosition> positions, List<Integer> unreachableGroups) {
-    Encoder encoder =
-        new Encoder(32 + 16 * positions.size()).putLong(snapshotId).putInt(positions.size());
+      long snapshotId,
+      List<GroupPosition> positions,
+      List<Integer> unreachableGroups,
+      @Nullable SubscriptionStart start) {
+    Encoder encoder = new Encoder(64 + 16 * positions.size());
+    if (start != null) {
+      encoder.putInt(start.group()).putLong(start.epochMicros()).putLong(start.startMicros());
+    }
+    encoder.putLong(snapshotId).putInt(positions.size());
     long[] previous = new long[NUMBER_COUNT];
     HistoryId history = null;
     for (GroupPosition position : positions) {
@@ -70,11 +81,13 @@ final class FleetCursorFormat {
     }
     unreachableGroups.forEach(encoder::putInt);
     encoder.putInt(computeChecksum(encoder.toBytes()));
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(encoder.toBytes());
+    return (start == null ? PREFIX : START_PREFIX)
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(encoder.toBytes());
   }
 
   static FleetCursor parseCursor(String text) {
-    if (!text.startsWith(PREFIX)) {
+    boolean hasStart = text.startsWith(START_PREFIX);
+    if (!hasStart && !text.startsWith(PREFIX)) {
       throw new IllegalArgumentException("the text is not a cursor: it lacks prefix=" + PREFIX);
     }
     try {
@@ -85,13 +98,22 @@ final class FleetCursorFormat {
       }
       return Decoder.decode(
           content,
-          fields ->
-              new FleetCursor(
-                  fields.getLong(), readPositions(fields), readUnreachableGroups(fields)));
+          fields -> {
+            SubscriptionStart start = hasStart ? readStart(fields) : null;
+            return new FleetCursor(
+                fields.getLong(), readPositions(fields), readUnreachableGroups(fields), start);
+          });
     } catch (MalformedDataException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "the cursor is truncated or damaged: " + e.getMessage(), e);
     }
+  }
+
+  private static SubscriptionStart readStart(Decoder decoder) {
+    return new SubscriptionStart(
+        decoder.getBoundedInt("group", Integer.MAX_VALUE),
+        decoder.getCounter(),
+        decoder.getCounter());
   }
 
   private static List<GroupPosition> readPositions(Decoder decoder) {

@@ -3,6 +3,7 @@ package io.gridcast.grid.client;
 import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.StreamCursor;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.StreamFilters;
 import io.gridcast.protocol.StreamFilter;
@@ -76,6 +77,12 @@ final class FleetSubscription implements Subscription {
   /** Only the dispatch thread changes it. */
   private FleetCursor cursor;
 
+  /** Whether the first position must give the cursor its {@link SubscriptionStart}. */
+  private boolean needsStart;
+
+  /** When the subscription of the resumed cursor began, or null if that does not say. */
+  private volatile @Nullable CompletableFuture<Long> resumedStartNanos;
+
   FleetSubscription(
       FleetClient fleet, FleetSelection selection, GroupSelector selector, FleetListener listener) {
     this.fleet = fleet;
@@ -91,11 +98,19 @@ final class FleetSubscription implements Subscription {
     cursor =
         start.withSnapshotId(
             selection.hasSnapshot() ? (filter.computeId() | 1) : FleetCursor.NO_SNAPSHOT);
+    needsStart = start.isStart() && selection.hasSnapshot() && !selection.startsAtOldest();
     // The subscription that gave the cursor may have ended before this group had started.
     GroupFollower.Start first =
         start.isStart() ? GroupFollower.Start.NOW : GroupFollower.Start.NOW_WITH_GAP;
     boolean isDeferred = selector.needsAssignments(); // The caller must not block.
     try {
+      SubscriptionStart resumed = start.findStart();
+      if (resumed != null
+          && selection.hasSnapshot()
+          && fleet.listGroups().contains(resumed.group())) {
+        GroupClient client = fleet.connectGroup(resumed.group()).getGroupClient();
+        resumedStartNanos = resumed.locateNanos(client, selection.stream(), filter);
+      }
       List<GroupFollower> followers =
           isDeferred
               ? List.of()
@@ -125,10 +140,7 @@ final class FleetSubscription implements Subscription {
     followAssignments(); // It reports the groups that are not allowed.
   }
 
-  /**
-   * {@code first} applies unless the selection starts at the oldest event. With a snapshot, it only
-   * gives the gap of an outage that the cursor has recorded.
-   */
+  /** {@code first} applies unless the selection starts at the oldest event. */
   private GroupFollower addGroup(int group, GroupFollower.Start first) {
     GridClient grid = fleet.connectGroup(group);
     GroupClient client = grid.getGroupClient();
@@ -137,10 +149,11 @@ final class FleetSubscription implements Subscription {
     members.put(group, new Member(grid, new Reachability(client, deadlineNanos)));
     resetRevocationCheck(group);
     followedGroups.add(group);
-    boolean resumesOutage =
-        first == GroupFollower.Start.NOW_WITH_GAP && cursor.isUnreachable(group);
-    GroupFollower.Start unlessOldest =
-        selection.hasSnapshot() && !resumesOutage ? GroupFollower.Start.NOW : first;
+    boolean hasKnownStart =
+        first == GroupFollower.Start.NOW_WITH_GAP
+            && resumedStartNanos != null
+            && !cursor.isUnreachable(group);
+    GroupFollower.Start unlessOldest = hasKnownStart ? GroupFollower.Start.RESUMED : first;
     return new GroupFollower(
         this,
         client,
@@ -168,6 +181,10 @@ final class FleetSubscription implements Subscription {
 
   long getSubscribedAtNanos() {
     return subscribedAtNanos;
+  }
+
+  CompletableFuture<Long> getResumedStartNanos() {
+    return Objects.requireNonNull(resumedStartNanos);
   }
 
   StreamFilter getFilter() {
@@ -278,11 +295,24 @@ final class FleetSubscription implements Subscription {
     }
     if (item.position() != null) {
       cursor = cursor.withPosition(item.position());
+      updateStart(item.position().stream());
     }
     if (event == null) {
       listener.onProgress(cursor);
     } else {
       listener.onEvent(event, cursor);
+    }
+  }
+
+  private void updateStart(StreamCursor position) {
+    if (needsStart) {
+      needsStart = false;
+      cursor =
+          cursor.withStart(
+              SubscriptionStart.create(getClient(position.group()), position, subscribedAtNanos));
+    }
+    if (cursor.findStart() != null && cursor.hasPositions(followedGroups)) {
+      cursor = cursor.withStart(null);
     }
   }
 

@@ -25,6 +25,8 @@ final class GroupFollower implements EventListener {
   enum Start {
     NOW,
     NOW_WITH_GAP,
+    /** At the start of the subscription that gave the cursor, or else like the previous. */
+    RESUMED,
     OLDEST
   }
 
@@ -61,16 +63,20 @@ final class GroupFollower implements EventListener {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Either outcome subscribes.
   void startFollowing() {
+    if (position == null && first == Start.RESUMED) {
+      owner
+          .getResumedStartNanos()
+          .whenComplete(
+              (startNanos, failure) -> {
+                first = failure == null ? Start.NOW : Start.NOW_WITH_GAP;
+                subscribeSince(failure == null ? startNanos : owner.getSubscribedAtNanos());
+              });
+      return;
+    }
     // With a snapshot, a gap ends at the subscription's start, so the later alarms are delivered.
     if (position == null
         && (first == Start.NOW || (first == Start.NOW_WITH_GAP && selection.hasSnapshot()))) {
-      new StartLocator(client, selection.stream(), getFilter(), owner.getSubscribedAtNanos())
-          .locateStart()
-          .whenComplete(
-              (start, failure) -> {
-                first = failure == null ? first : Start.NOW_WITH_GAP;
-                subscribeAt(failure == null ? StreamStart.at(start) : StreamStart.NOW);
-              });
+      subscribeSince(owner.getSubscribedAtNanos());
       return;
     }
     StreamStart unsaved = first == Start.OLDEST ? StreamStart.OLDEST : StreamStart.NOW;
@@ -159,6 +165,17 @@ final class GroupFollower implements EventListener {
   public void onSkip(long nextSequence) {
     reachedSequence = nextSequence;
     emitPages();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Either outcome subscribes.
+  private void subscribeSince(long startNanos) {
+    new StartLocator(client, selection.stream(), getFilter(), startNanos)
+        .locateStart()
+        .whenComplete(
+            (start, failure) -> {
+              first = failure == null ? first : Start.NOW_WITH_GAP;
+              subscribeAt(failure == null ? StreamStart.at(start) : StreamStart.NOW);
+            });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Each outcome reaches the owner.

@@ -31,6 +31,10 @@ record StartLocator(
 
   /** The client must not follow {@code stream} until the returned future is complete. */
   CompletableFuture<StreamCursor> locateStart() {
+    return locateEnd().thenCompose(this::searchFromEnd);
+  }
+
+  CompletableFuture<StreamCursor> locateEnd() {
     CompletableFuture<StreamCursor> end = new CompletableFuture<>();
     EventListener listener =
         new EventListener() {
@@ -47,7 +51,7 @@ record StartLocator(
             return filter;
           }
         };
-    return followUntil(StreamStart.NOW, listener, end).thenCompose(this::searchFromEnd);
+    return followUntil(StreamStart.NOW, listener, end);
   }
 
   private CompletableFuture<StreamCursor> searchFromEnd(StreamCursor end) {

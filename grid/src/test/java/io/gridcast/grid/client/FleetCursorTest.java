@@ -67,6 +67,14 @@ class FleetCursorTest {
   }
 
   @Test
+  void readsTheTextOfAStreamCursor() {
+    String text = "v3/" + DEPLOYMENT + "/0000000000000001/4/console-0/ROLE/17/5/17/900/3/5/800";
+
+    assertThat(FleetCursor.parse(FleetCursor.parse(text).toString()).findPosition(4))
+        .isEqualTo(new GroupPosition(StreamCursor.parse(text), null, false));
+  }
+
+  @Test
   void refusesEveryTruncation() {
     String text =
         FleetCursor.parse("v1/" + DEPLOYMENT + "/0000000000000000/4/console-0/ROLE/17/5")
