@@ -102,7 +102,7 @@ class UpgradeIT {
       assertRecordsAreIntact();
       assertRevokedBundleIsRefused();
       assertThat(gridcast.getOutput("command", "--dir", "grid", "--substation", 0, 2001, "on"))
-          .startsWith("command 5 ");
+          .containsPattern("^command (\\d{10}00000)?5 "); // The upgrade may begin an epoch.
       if (fixture != ReleaseFixture.V0_1_0) {
         assertLoadAndPendingCommandsAreKept();
       }

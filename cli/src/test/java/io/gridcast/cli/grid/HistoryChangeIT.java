@@ -100,6 +100,9 @@ class HistoryChangeIT {
   @ParameterizedTest
   @EnumSource
   void numberNeverNamesAnotherCommand(Outage outage) throws Exception {
+    if (outage == Outage.FORMAT) { // The restore has given the numbers a base.
+      restartCell(outage);
+    }
     int substation = outage.ordinal();
     int loadedSubstation = 10 + substation;
     GridClient console = connectClient(runtime, ClientId.ofConsole(0));
@@ -116,16 +119,16 @@ class HistoryChangeIT {
     BlockingQueue<GridEvent> commands = subscribeToCommands(worker);
     GridEvent.CommandIssued breaker = (GridEvent.CommandIssued) commands.take();
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    long numberBase;
     try (ClientRuntime slowRuntime = ClientRuntime.start(1, callbacks::add)) {
       GridClient reader = connectClient(slowRuntime, ClientId.ofConsole(1));
       callbacks.take().run(); // The client is ready.
       CompletableFuture<List<PointState>> points = reader.listPoints(substation);
       Runnable firstPage = callbacks.take();
 
-      cell.close();
-      applyOutage(outage);
-      startCell();
+      restartCell(outage);
       Command.Receipt receipt = sendNewCommand(substation);
+      numberBase = receipt.commandNumber() / 1_000_000 * 1_000_000;
       GridEvent.CommandIssued earthSwitch = (GridEvent.CommandIssued) commands.take();
       firstPage.run();
       while (!points.isDone()) {
@@ -141,14 +144,10 @@ class HistoryChangeIT {
             .contains("earth-switch");
         waiter.expectExitCode(0);
       } else {
-        assertThat(receipt.commandNumber()).isEqualTo(breaker.commandNumber());
+        assertThat(receipt.commandNumber()).isEqualTo(numberBase + breaker.commandNumber());
+        assertThat(numberBase > 0).isEqualTo(outage == Outage.RESTORE);
         assertThatThrownBy(points::join).hasCauseInstanceOf(HistoryChangedException.class);
-        for (GridClient client : List.of(worker, publisher)) {
-          assertThatThrownBy(client.submitUpdate(new CommandClaim(1))::join)
-              .hasCauseInstanceOf(HistoryChangedException.class);
-          assertThatThrownBy(client.submitUpdate(new CommandClaim(breaker))::join)
-              .hasCauseInstanceOf(RejectedException.class);
-        }
+        List.of(worker, publisher).forEach(client -> assertClaimsFail(client, breaker, outage));
         GridClient newProcess = connectClient(slowRuntime, ClientId.ofSubstation(substation));
         CompletableFuture<?> claim = newProcess.submitUpdate(new CommandClaim(1));
         while (!claim.isDone()) {
@@ -167,7 +166,23 @@ class HistoryChangeIT {
         waiter.expectExitCode(2);
       }
     }
-    checkLoad(loadedSubstation);
+    checkLoad(loadedSubstation, numberBase);
+  }
+
+  /** A restore raises the base of the numbers, whereas a format repeats them. */
+  private static void assertClaimsFail(
+      GridClient client, GridEvent.CommandIssued withdrawn, Outage outage) {
+    assertThatThrownBy(client.submitUpdate(new CommandClaim(withdrawn.commandNumber()))::join)
+        .hasCauseInstanceOf(
+            outage == Outage.FORMAT ? HistoryChangedException.class : RejectedException.class);
+    assertThatThrownBy(client.submitUpdate(new CommandClaim(withdrawn))::join)
+        .hasCauseInstanceOf(RejectedException.class);
+  }
+
+  private void restartCell(Outage outage) throws Exception {
+    cell.close();
+    applyOutage(outage);
+    startCell();
   }
 
   @Test
@@ -254,13 +269,13 @@ class HistoryChangeIT {
   }
 
   /** Each command that the group has must be delivered, and may have no other command's result. */
-  private void checkLoad(int substation) throws Exception {
+  private void checkLoad(int substation, long numberBase) throws Exception {
     GridClient console = connectClient(runtime, ClientId.ofConsole(2));
-    while (console.readCommand(substation, 5).join().isEmpty()) {
+    while (console.readCommand(substation, numberBase + 5).join().isEmpty()) {
       Thread.sleep(50);
     }
     sender.cancel(false);
-    for (long number = 1; ; number++) {
+    for (long number = numberBase + 1; ; number++) {
       Optional<CommandState> state = console.readCommand(substation, number).join();
       if (state.isEmpty()) {
         return;
