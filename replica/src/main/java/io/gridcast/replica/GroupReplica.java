@@ -156,7 +156,7 @@ final class GroupReplica implements GroupStatus {
       if (isCurrent()) {
         adopter.releaseUnknownFiles();
       }
-    } else if (context.getNextPollNanos() <= nowNanos) {
+    } else if (context.getStore().pollFinishedLoad() || context.getNextPollNanos() <= nowNanos) {
       context.clearDeadline();
       roundDriver.poll(nowNanos);
       clients.serveClients(nowNanos);

@@ -204,7 +204,7 @@ class DeliveryTest {
     }
     assertThat(readValues).isEqualTo(keys);
     assertThat(store.getDeviceReadCount()).isGreaterThanOrEqualTo(KEY_COUNT);
-    assertThat(orderingReadCount).isLessThan(KEY_COUNT / 10);
+    assertThat(orderingReadCount).isZero();
     assertThat(maxTaskCount).isGreaterThan(1);
   }
 
@@ -478,9 +478,10 @@ class DeliveryTest {
   }
 
   private void runUntilIdle() {
-    for (int round = 0; round < 20; round++) {
+    for (int idleCount = 0; idleCount < 20; idleCount++) {
       stateService.poll(nowNanos);
       core.poll(nowNanos);
+      idleCount = workerTasks.isEmpty() ? idleCount : 0;
       while (!workerTasks.isEmpty()) {
         workerTasks.remove().run();
       }

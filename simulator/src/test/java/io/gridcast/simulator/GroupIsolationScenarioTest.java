@@ -79,6 +79,34 @@ class GroupIsolationScenarioTest {
     assertOthersTimely(scenario);
   }
 
+  /** Each key depends on the previous value, so no prediction finds it. A call waits for 0.4 s. */
+  @Test
+  void callsThatReadOneColdRowAfterAnother() {
+    Scenario scenario = new Scenario(SETTINGS.withCheckpointIntervalMicros(1_000_000));
+    AtomicLong maxRowCount = new AtomicLong();
+    installUpdate(
+        scenario,
+        replica ->
+            (message, transaction) -> {
+              byte[] value = transaction.get(new byte[] {-2, 0});
+              for (byte row = 0; value == null && row < 80; row++) {
+                transaction.put(
+                    new byte[] {-2, row}, Arrays.copyOf(new byte[] {(byte) (row + 1)}, 200));
+              }
+              while (value != null) {
+                maxRowCount.accumulateAndGet(value[0], Math::max);
+                value = transaction.get(new byte[] {-2, value[0]});
+              }
+            });
+    scenario.cell.getHosts().forEach(host -> host.getDevice().setReadNanos(5 * Nanos.MILLISECOND));
+
+    runDisruptors(scenario, 1, 1, 5);
+
+    assertThat(maxRowCount).hasValue(80);
+    assertThat(scenario.getReplica(0).getMissCount(0)).isGreaterThan(400);
+    assertOthersTimely(scenario);
+  }
+
   /**
    * Each small request writes 256 KiB, so the log's own limits would never make a checkpoint due.
    */

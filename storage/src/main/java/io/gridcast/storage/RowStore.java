@@ -15,7 +15,24 @@ public interface RowStore {
    */
   List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount);
 
+  /**
+   * Starts to load what that {@link #scan} would read, for a reader that cannot repeat its work.
+   */
+  default void prefetchRange(byte[] fromKey, byte[] toKey, int maxCount) {}
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
+
+  /** Like {@link #delete}, for a row that exists, which spares the store a read. */
+  default void deleteExisting(byte[] key) {
+    delete(key);
+  }
+
+  /**
+   * Precedes a change that the work of a {@link NonBlockingReader} could not repeat. It runs {@code
+   * reads}, which may still miss, and lets the work's later reads wait. Outside such work it does
+   * nothing.
+   */
+  default void endRepeatableWork(Runnable reads) {}
 }

@@ -38,6 +38,11 @@ public interface StateStore extends RowStore {
   /** Returns how many reads of the state, by any thread, have waited for the device. */
   long getDeviceReadCount();
 
+  /** Returns how often a {@link NonBlockingReader} has had to load. It differs between replicas. */
+  default long getMissCount() {
+    return 0;
+  }
+
   /** Returns how many deleted keys scans have stepped over. It differs between replicas. */
   long getSkippedKeyCount();
 
@@ -46,6 +51,16 @@ public interface StateStore extends RowStore {
    * once that has ended. Groups take turns, and those that wait for a command go first.
    */
   BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand);
+
+  /** Returns a reader for one piece of work at a time. */
+  default NonBlockingReader createNonBlockingReader() {
+    return NonBlockingReader.IMMEDIATE;
+  }
+
+  /** Returns whether a load of a {@link NonBlockingReader} has ended since the last call. */
+  default boolean pollFinishedLoad() {
+    return false;
+  }
 
   /**
    * Returns the size of the writes that the next checkpoint would take. It depends on the state and

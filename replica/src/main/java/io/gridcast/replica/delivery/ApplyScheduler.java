@@ -17,7 +17,7 @@ public final class ApplyScheduler {
   /** Steps per poll, so that a backlog does not hold up votes. */
   private static final int MAX_STEPS_PER_POLL = 256;
 
-  /** The same in time, since a request that reads from the disk takes a hundred times as long. */
+  /** The same in time, since one request can take a hundred times as long as another. */
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** An entry that has taken this long yields after its current operation. */

@@ -46,6 +46,7 @@ public final class GroupQueue {
     int ownBytes;
 
     boolean hasCommand;
+    Prefetcher.@Nullable Prefetch prefetch;
 
     Queued(LogEntry entry, ShardLogState shard, long arrivalNanos) {
       this.entry = entry;
@@ -97,7 +98,7 @@ public final class GroupQueue {
     this.listener = listener;
     batchLoader = new BatchLoader(context.getShard().getPorts().batchLog(), fetcher);
     chunkLoader = new BatchLoader(context.getShard().getPorts().batchLog(), fetcher);
-    prefetcher = new Prefetcher(context, executor);
+    prefetcher = new Prefetcher(context.getStore(), executor);
   }
 
   /** Returns when the oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
@@ -215,19 +216,21 @@ public final class GroupQueue {
     }
     loadEntries(nowNanos);
     Queued oldest = loaded.peek();
-    boolean isOldestStarted = executor.isWithinEntry();
-    if (oldest == null || !(isOldestStarted || prefetcher.mayApplyOldest(nowNanos))) {
+    if (oldest == null
+        || executor.isWaitingForRead()
+        || (oldest.prefetch != null && !oldest.prefetch.isLoaded().getAsBoolean())) {
       return false;
     }
-    if (isOldestStarted) {
+    long missCount = context.getStore().getMissCount();
+    if (executor.isWithinEntry()) {
       executor.continueEntry(listener);
-    } else if (startEntry(oldest, nowNanos)) {
-      prefetcher.onOldestStarted();
-    } else {
+    } else if (!startEntry(oldest, nowNanos)) {
       return false;
     }
     if (!executor.isWithinEntry()) {
       removeOldest(nowNanos);
+    } else if (oldest.prefetch == null && context.getStore().getMissCount() > missCount) {
+      startPrefetch(oldest); // Its other reads then overlap with the one that has missed.
     }
     context.requestPoll();
     return true;
@@ -273,8 +276,12 @@ public final class GroupQueue {
       if (!needsPrefetch) {
         return;
       }
-      prefetcher.startPrefetch(next.entry, next.requests, hasCommand(), nowNanos);
+      startPrefetch(next);
     }
+  }
+
+  private void startPrefetch(Queued queued) {
+    queued.prefetch = prefetcher.startPrefetch(queued.entry, queued.requests, hasCommand());
   }
 
   private boolean loadContent(Queued queued, long nowNanos) {
@@ -336,6 +343,9 @@ public final class GroupQueue {
 
   private void removeOldest(long nowNanos) {
     Queued applied = loaded.removeFirst();
+    if (applied.prefetch != null) {
+      prefetcher.releasePrefetch(applied.prefetch);
+    }
     queuedBytes -= applied.ownBytes;
     commandEntryCount -= applied.hasCommand ? 1 : 0;
     CommittedBatch content = applied.content;

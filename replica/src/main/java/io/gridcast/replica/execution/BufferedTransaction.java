@@ -55,13 +55,17 @@ public final class BufferedTransaction implements Transaction {
   private final Effects effects;
   private long effectBytes;
   private boolean keepsEffectsOnRejection;
+  private boolean hasLoadedUsage;
   private @Nullable TimerAccount timerAccount;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
   private byte @Nullable [] lastReadKey;
   private byte @Nullable [] lastReadValue;
 
-  /** A local failure of the store. It ends the replica even if the application catches it. */
+  /**
+   * A local failure of the store, or a miss of its cache. It ends the call even if the application
+   * catches it.
+   */
   private @Nullable RuntimeException storeFailure;
 
   /**
@@ -318,9 +322,23 @@ public final class BufferedTransaction implements Transaction {
     effects.growthBytes +=
         StateQuota.getRowBytes(storeKey, value == Effects.DELETED ? null : value)
             - StateQuota.getRowBytes(storeKey, readValue(storeKey));
+    if (effects.growthBytes != 0 && !hasLoadedUsage) {
+      loadUsage();
+    }
     effects.writes.put(storeKey, value);
     if (deletedRanges != null && value != Effects.DELETED) {
       deletedRanges.excludeKey(storeKey);
+    }
+  }
+
+  /** Applying the effects reads these rows, and cannot be repeated after a miss. */
+  private void loadUsage() {
+    try {
+      quota.getTotalUsage();
+      quota.getClientUsage(origin.sender());
+      hasLoadedUsage = true;
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
     }
   }
 
@@ -426,6 +444,7 @@ public final class BufferedTransaction implements Transaction {
   }
 
   private void checkLimits() {
+    throwStoreFailure();
     if (rejection != null) {
       throw rejection;
     }

@@ -42,6 +42,9 @@ public final class Effects implements Encodable {
    */
   static final Effects DEFERRED = createRejection("the application deferred the call");
 
+  /** Marks a call that must be repeated after a read; compared by identity. */
+  public static final Effects LOADING = createRejection("the call waits for a read");
+
   /** The limit of a transaction, its topics and the outcome. */
   public static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
 

@@ -202,7 +202,7 @@ public final class Executor {
     for (boolean isFirst = true;
         runningRequest != null || releasedRequest != null || unstartedRequests.hasNext();
         isFirst = false) {
-      if (!isFirst && listener.shouldYield()) {
+      if (isWaitingForRead() || (!isFirst && listener.shouldYield())) {
         return false;
       }
       if (runningRequest == null) {
@@ -218,6 +218,11 @@ public final class Executor {
     }
     unstartedRequests = Collections.emptyIterator();
     return finishEntry(started, listener);
+  }
+
+  /** Returns whether the started entry has yielded for rows that are still being loaded. */
+  public boolean isWaitingForRead() {
+    return runner.isWaitingForRead();
   }
 
   /** Like {@link #applyEntry}, for an entry whose record {@link Rounds#awaitsRecord} accepts. */
@@ -396,7 +401,7 @@ public final class Executor {
       rounds.startNextRound(started);
     } else if (!isExtended) {
       rounds.invalidateRound(); // A direct version has replaced a verified one.
-      rounds.startQueue(started, call -> runner.computeEffects(application, call));
+      rounds.startQueue(started, call -> runner.computeQueuedEffects(application, call));
     } else if (!rounds.hasOpenRound()) {
       rounds.invalidateRound(); // Direct calls have changed the rows that a worker has cached.
       rounds.startQueue(started, call -> runner.tryComputeEffects(application, call, listener));
@@ -405,7 +410,7 @@ public final class Executor {
 
   /** Applies the entry's decision, if any, and then the queue. Returns false if either yields. */
   private boolean finishEntry(LogEntry finished, ApplyListener listener) {
-    if (!rounds.continueQueue(listener)) {
+    if (isWaitingForRead() || !rounds.continueQueue(listener)) {
       return false;
     }
     if (!hasStartedQueue && rounds.hasWork()) {

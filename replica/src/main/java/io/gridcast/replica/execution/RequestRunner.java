@@ -11,6 +11,7 @@ import io.gridcast.replica.execution.session.Sessions;
 import io.gridcast.replica.execution.snapshot.AdoptionState;
 import io.gridcast.replica.execution.stream.Streams;
 import io.gridcast.replica.execution.timer.Timers;
+import io.gridcast.storage.NonBlockingReader;
 import io.gridcast.storage.StateStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class RequestRunner {
   private final WorkQuota workQuota;
   private final Timers timers;
   private final StateStore store;
+  private final NonBlockingReader reader;
   private long chargedNanos;
 
   RequestRunner(
@@ -73,6 +75,7 @@ public final class RequestRunner {
     this.workQuota = workQuota;
     this.timers = timers;
     operationRunner = new OperationRunner(store, sessions, streams, quota, timers, adoption);
+    reader = store.createNonBlockingReader();
     callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
   }
 
@@ -80,8 +83,14 @@ public final class RequestRunner {
     return timers;
   }
 
+  /** Returns whether the last operation or call must be repeated, and cannot be yet. */
+  boolean isWaitingForRead() {
+    return reader.isLoading();
+  }
+
   /**
-   * Runs and applies one more operation, and returns whether the request is complete or deferred.
+   * Runs and applies one more operation, unless it waits for a read, and returns whether the
+   * request is complete or deferred.
    */
   boolean runNextOperation(
       StateMachine application, RunningRequest running, ApplyListener listener) {
@@ -96,7 +105,7 @@ public final class RequestRunner {
               ? runOperation(application, operation, running.origin)
               : READ_ONLY;
       isDeferred = outcome == null;
-      if (outcome != null) {
+      if (outcome != null && !isLoading(outcome)) {
         outcomes.add(outcome);
       }
       running.workNanos += getWorkNanos() - startNanos;
@@ -108,18 +117,24 @@ public final class RequestRunner {
     return hasEnded;
   }
 
-  /** Applies an operation that needs no call. */
-  public Outcome runBuiltIn(Operation operation, Origin origin, ApplyListener listener) {
+  /** Applies an operation that needs no call. Returns null if it must be repeated after a read. */
+  public @Nullable Outcome runBuiltIn(Operation operation, Origin origin, ApplyListener listener) {
     long startNanos = getWorkNanos();
     Outcome outcome = Objects.requireNonNull(runOperation(null, operation, origin));
     reportWork(Objects.requireNonNull(origin.sender()), getWorkNanos() - startNanos, listener);
-    return outcome;
+    return isLoading(outcome) ? null : outcome;
   }
 
   /** Makes a direct call that is charged to nobody, and does not apply its effects. */
   Effects computeEffects(StateMachine application, Call call) {
     meter.startOperation(WorkMeter.MAX_CALL_NANOS);
     return callRunner.runCall(application, call);
+  }
+
+  /** The same for a queued call, which gets {@link Effects#LOADING} instead of waiting. */
+  Effects computeQueuedEffects(StateMachine application, Call call) {
+    meter.startOperation(WorkMeter.MAX_CALL_NANOS);
+    return runCall(application, call);
   }
 
   /**
@@ -131,7 +146,7 @@ public final class RequestRunner {
     Effects effects =
         isCharged
             ? computeChargedEffects(application, call, listener)
-            : computeEffects(application, call);
+            : computeQueuedEffects(application, call);
     return effects == Effects.DEFERRED ? null : effects;
   }
 
@@ -160,9 +175,11 @@ public final class RequestRunner {
     }
     long startNanos = getWorkNanos();
     meter.startOperation(limitNanos);
-    Effects effects = callRunner.runCall(application, call);
-    meter.chargeReply(effects.outcome.value().length);
-    chargedNanos += workQuota.chargeOperation(sender, meter.getUsedNanos());
+    Effects effects = runCall(application, call);
+    if (effects != Effects.LOADING) {
+      meter.chargeReply(effects.outcome.value().length);
+      chargedNanos += workQuota.chargeOperation(sender, meter.getUsedNanos());
+    }
     reportWork(sender, getWorkNanos() - startNanos, listener);
     return effects;
   }
@@ -191,15 +208,21 @@ public final class RequestRunner {
     }
     meter.startOperation(limitNanos);
     Outcome outcome;
-    if (kind == null) {
+    if (scansOutbox) {
+      outcome = reader.tryRead(() -> operationRunner.runBuiltIn(operation, sender, origin));
+    } else if (kind == null) {
       outcome = operationRunner.runBuiltIn(operation, sender, origin);
     } else {
       Call call = Call.createUnqueued(kind, origin, operation.payload());
-      Effects effects = callRunner.runCall(Objects.requireNonNull(application), call);
+      Effects effects = runCall(Objects.requireNonNull(application), call);
       if (effects == Effects.DEFERRED) {
         return null;
       }
-      outcome = operationRunner.applyEffects(call, effects, origin);
+      outcome =
+          effects == Effects.LOADING ? null : operationRunner.applyEffects(call, effects, origin);
+    }
+    if (outcome == null) {
+      return Effects.LOADING.outcome;
     }
     meter.chargeReply(outcome.value().length);
     long operationNanos = workQuota.chargeOperation(sender, meter.getUsedNanos());
@@ -208,6 +231,19 @@ public final class RequestRunner {
     }
     chargedNanos += operationNanos;
     return outcome;
+  }
+
+  /**
+   * Returns {@link Effects#LOADING}, with nothing changed or charged, if a row is not in memory.
+   */
+  private Effects runCall(StateMachine application, Call call) {
+    Effects loaded = reader.tryRead(() -> callRunner.runCall(application, call));
+    return loaded == null ? Effects.LOADING : loaded;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An application's rejection may have the same text.
+  private static boolean isLoading(Outcome outcome) {
+    return outcome == Effects.LOADING.outcome;
   }
 
   private static void reportWork(ClientId sender, long workNanos, ApplyListener listener) {

@@ -112,7 +112,7 @@ public final class WorkMeter {
 
   /** Returns the local price of all reads of the device, and of all skipped keys, so far. */
   public static long getStoreNanos(StateStore store) {
-    return DEVICE_READ_NANOS * store.getDeviceReadCount()
+    return DEVICE_READ_NANOS * (store.getDeviceReadCount() + store.getMissCount())
         + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
   }
 

@@ -178,6 +178,7 @@ public final class RoundDriver implements DecisionListener {
     clock.advanceTo(nowNanos);
     supervisor.maintainWorker();
     speculation.setGeneration(rounds.getGeneration());
+    supervisor.answerPendingRead();
     Round round = context.isMember() ? rounds.findOpenRound() : null;
     long openIndex = round == null ? 0 : round.index();
     if (openIndex != roundIndex) {

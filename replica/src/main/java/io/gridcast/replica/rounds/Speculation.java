@@ -76,6 +76,9 @@ final class Speculation implements WorkerSupervisor.RunListener {
   private List<Call> interruptedCalls = List.of();
   private @Nullable String interruptionCause;
 
+  /** The read for whose rows the worker and this replica wait. */
+  private WorkerMessages.@Nullable Read unansweredRead;
+
   Speculation(
       WorkerSupervisor supervisor, RowServer rowServer, RunningClock clock, Listener listener) {
     this.supervisor = supervisor;
@@ -175,6 +178,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
       continuedBytes = 0;
     }
     List<Call> calls = selectCalls(round);
+    unansweredRead = null;
     runningCalls.clear();
     runningCalls.addAll(calls);
     long lastNumber = runningCalls.getLast().number();
@@ -224,6 +228,11 @@ final class Speculation implements WorkerSupervisor.RunListener {
   }
 
   @Override
+  public WorkerMessages.@Nullable Rows pollAnswer() {
+    return unansweredRead == null ? null : answerRead(unansweredRead);
+  }
+
+  @Override
   public void onWorkerLost(String cause) {
     interruptedCalls = List.copyOf(runningCalls);
     interruptionCause = cause;
@@ -247,7 +256,8 @@ final class Speculation implements WorkerSupervisor.RunListener {
     }
   }
 
-  private WorkerMessages.Rows answerRead(WorkerMessages.Read read) {
+  private WorkerMessages.@Nullable Rows answerRead(WorkerMessages.Read read) {
+    unansweredRead = null;
     if (isPartlyDecided && read.namesEvents()) {
       discardResultsFrom(0); // The stored events may no longer match the overlay's count of them.
     }
@@ -256,6 +266,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
     }
     long startNanos = rowServer.getWorkNanos();
     WorkerMessages.Rows answer = rowServer.answerRead(read);
+    unansweredRead = answer == null ? read : null;
     if (!read.isPrefetch()) {
       chargeWork(runningCalls.peek(), rowServer.getWorkNanos() - startNanos);
     }

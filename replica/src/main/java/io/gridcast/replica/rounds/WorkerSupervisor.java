@@ -24,8 +24,13 @@ final class WorkerSupervisor implements Worker.Listener {
 
   /** Receives the events of one run. */
   interface RunListener {
-    /** Returns the answer if the report's status is {@code READING}, and otherwise null. */
+    /** Returns the answer if the status is {@code READING} and the rows are in memory, or null. */
     WorkerMessages.@Nullable Rows onReport(WorkerMessages.Report report);
+
+    /** Returns, once, the answer that {@link #onReport} did not have, or null. */
+    default WorkerMessages.@Nullable Rows pollAnswer() {
+      return null;
+    }
 
     /** The worker has ended, or was ended, before the run did. */
     void onWorkerLost(String cause);
@@ -106,6 +111,18 @@ final class WorkerSupervisor implements Worker.Listener {
     if (worker == null && version != null && isNeeded && clock.isDue(restartNanos)) {
       worker = applications.startWorker(group, version, this);
       isLoaded = worker.isPreloaded();
+    }
+  }
+
+  /** Sends the worker the rows for which it waits, if they have been loaded. */
+  void answerPendingRead() {
+    try {
+      WorkerMessages.Rows answer = runListener == null ? null : runListener.pollAnswer();
+      if (answer != null) {
+        Objects.requireNonNull(worker).send(answer.encode());
+      }
+    } catch (MalformedDataException e) {
+      onExit("protocol");
     }
   }
 

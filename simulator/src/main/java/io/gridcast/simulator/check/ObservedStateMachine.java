@@ -14,6 +14,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupOrigin;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
+import io.gridcast.storage.CacheMissException;
 import io.gridcast.storage.DamagedStateException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -225,8 +226,8 @@ public final class ObservedStateMachine implements StateMachine {
       byte[] result = call.get();
       reporter.accept(result);
       return result;
-    } catch (DamagedStateException damage) {
-      throw damage; // The incarnation ends without a result.
+    } catch (DamagedStateException | CacheMissException unfinished) {
+      throw unfinished; // The incarnation ends without a result, or repeats the call.
     } catch (RuntimeException refusal) {
       reporter.accept(null);
       throw refusal;

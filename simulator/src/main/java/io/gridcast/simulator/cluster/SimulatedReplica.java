@@ -112,6 +112,7 @@ public final class SimulatedReplica {
     ioThreads =
         new SimulatedIoThreads(
             orderingThread, signer.getKey(), environment.hasIoThreads(), this::createThread);
+    workerThread.markAsThreadPool();
   }
 
   private void addStateMachine(SimulatedGroup group) {
@@ -228,6 +229,10 @@ public final class SimulatedReplica {
 
   public long getUnsavedBytes(int group) {
     return Objects.requireNonNull(core).getExecutor(group).getUnsavedBytes();
+  }
+
+  public long getMissCount(int group) {
+    return Objects.requireNonNull(stateService).getStore().getGroupStore(group).getMissCount();
   }
 
   public boolean isWriteThrottled() {
@@ -506,7 +511,10 @@ public final class SimulatedReplica {
     host.getMachine()
         .getRunningProcess()
         .sendEvent(
-            workerThread, random.nextLogUniform(Nanos.MICROSECOND, MAX_TASK_DELAY_NANOS), task);
+            workerThread,
+            random.nextLogUniform(Nanos.MICROSECOND, MAX_TASK_DELAY_NANOS)
+                + getDevice().getReadNanos(),
+            task);
   }
 
   private void wakeTransferThread() {

@@ -13,6 +13,7 @@ public final class DiskDevice {
   private final SeededRandom random;
   private final long baseSyncNanos;
   private long extraSyncNanos;
+  private long readNanos;
   private @Nullable Runnable armedFault;
   private @Nullable Runnable replacementFault;
   private @Nullable Runnable syncFault;
@@ -33,6 +34,22 @@ public final class DiskDevice {
     this.machine = machine;
     this.baseSyncNanos = baseSyncNanos;
     this.random = random;
+  }
+
+  /** Sets the duration of each read of a state's block. */
+  public void setReadNanos(long nanos) {
+    readNanos = nanos;
+  }
+
+  public long getReadNanos() {
+    return readNanos;
+  }
+
+  /** A pool's reads overlap, so it delays its tasks instead of blocking. */
+  void blockForRead() {
+    if (readNanos > 0 && !machine.getRunningProcess().isThreadPool()) {
+      machine.getRunningProcess().blockForDiskRequest(readNanos);
+    }
   }
 
   /** Changes the bound on the random extra duration of a sync. */

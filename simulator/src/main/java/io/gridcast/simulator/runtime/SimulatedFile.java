@@ -77,6 +77,12 @@ final class SimulatedFile implements DiskFile {
     return cached.readBytes(position, target, offset, length);
   }
 
+  @Override
+  public boolean readThroughCache(long position, byte[] target) {
+    device.blockForRead();
+    return DiskFile.super.readThroughCache(position, target);
+  }
+
   /** Like a direct read, it sees the dirty pages, but not those that a failed sync marked clean. */
   @Override
   public boolean readDirect(long position, ByteBuffer target) {

@@ -41,6 +41,7 @@ public final class SimulatedProcess {
   private boolean isInRunQueue;
   private boolean hasPriority;
   private int pauseCount;
+  private boolean isThreadPool;
   private boolean isAlive = true;
 
   public SimulatedProcess(Scheduler scheduler, Machine machine, String name) {
@@ -140,6 +141,15 @@ public final class SimulatedProcess {
     blockFor(durationNanos + runQueueDelayNanos);
     coreWaitNanos += runQueueDelayNanos;
     chargeCpu(CpuCost.WAKE_UP, 0);
+  }
+
+  /** Makes this process stand for several threads. */
+  public void markAsThreadPool() {
+    isThreadPool = true;
+  }
+
+  boolean isThreadPool() {
+    return isThreadPool;
   }
 
   /** Queues {@code event} for the next round. A dead process drops it. */

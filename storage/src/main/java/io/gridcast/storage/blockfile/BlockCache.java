@@ -24,7 +24,7 @@ public final class BlockCache implements RangeReader {
   private long byteCount;
 
   /** The methods are written out, since a record's own are cheap only under C2. */
-  private record Key(Digest file, int position, int length) {
+  record Key(Digest file, int position, int length) {
     @Override
     public boolean equals(Object other) {
       return other instanceof Key that

@@ -1,9 +1,11 @@
 package io.gridcast.storage.engine;
 
+import io.gridcast.storage.CacheMissException;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.EmptyRanges;
 import io.gridcast.storage.RowStore;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.blockfile.PinnedRanges;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.storage.memtable.LayeredScan;
 import io.gridcast.storage.memtable.Memtable;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ final class LayeredRows implements RowStore {
   /** Tombstones outlive checkpoints, so what scans have learned of them is kept up to this size. */
   private static final int MAX_EMPTY_RANGE_COUNT = 4096;
 
+  /** Bounds the time for which the load after one miss of a scan occupies a worker. */
+  private static final int MAX_LOADED_ROWS = 1024;
+
   private static final Memtable UNUSED_MEMTABLE = new Memtable(0);
 
   private final long hashSeed;
@@ -38,6 +44,9 @@ final class LayeredRows implements RowStore {
   private long skippedKeyCount;
   private Memtable memtable;
   private Snapshot snapshot;
+
+  /** Null while reads may wait for the disk. */
+  private @Nullable RepeatingReader reader;
 
   LayeredRows(Snapshot snapshot, long hashSeed) {
     this.snapshot = snapshot;
@@ -54,12 +63,64 @@ final class LayeredRows implements RowStore {
     if (value == null) {
       value = getFromFrozenMemtables(key);
     }
-    return value == null ? snapshot.get(key) : filterTombstone(value);
+    return value == null ? getFromSnapshot(key) : filterTombstone(value);
   }
 
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+    try {
+      scanInto(entries, fromKey, toKey, maxCount);
+    } catch (CacheMissException e) {
+      Snapshot source = snapshot;
+      RepeatingReader waiting = Objects.requireNonNull(reader);
+      PinnedRanges pinned = waiting.getPinnedRanges();
+      byte[] nextKey =
+          entries.isEmpty()
+              ? fromKey
+              : StateStore.getNextKey(entries.get(entries.size() - 1).getKey());
+      int rowCount = Math.min(MAX_LOADED_ROWS, maxCount - entries.size());
+      waiting.startLoad(
+          source, unused -> source.loadRows(nextKey, toKey, rowCount, pinned::createPinningReader));
+      throw e;
+    }
+    return entries;
+  }
+
+  /** Returns false if {@code load} meets a file that is damaged, or was released meanwhile. */
+  static boolean tryLoad(Runnable load) {
+    try {
+      load.run();
+      return true;
+    } catch (DamagedStateException | UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  void setReader(@Nullable RepeatingReader newReader) {
+    reader = newReader;
+  }
+
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  private byte @Nullable [] getFromSnapshot(byte[] key) {
+    RepeatingReader waiting = reader;
+    if (waiting == null) {
+      return snapshot.get(key);
+    }
+    Snapshot source = snapshot;
+    try {
+      return source.readValue(key, waiting.getPinnedRanges());
+    } catch (CacheMissException e) {
+      waiting.startLoad(source, pinning -> source.readValue(key, pinning));
+      throw e;
+    }
+  }
+
+  private void scanInto(
+      List<Map.Entry<byte[], byte[]>> entries, byte[] fromKey, byte[] toKey, int maxCount) {
     LayeredScan scan = startScan(fromKey, toKey);
     byte[] runStartKey = fromKey;
     long runStartCount = skippedKeyCount;
@@ -81,7 +142,6 @@ final class LayeredRows implements RowStore {
       runStartCount = skippedKeyCount;
       entries.add(entry);
     }
-    return entries;
   }
 
   long getSkippedKeyCount() {
@@ -90,25 +150,17 @@ final class LayeredRows implements RowStore {
 
   BooleanSupplier startPrefetch(
       List<byte[]> keys, boolean hasCommand, ReadScheduler.GroupQueue readQueue) {
-    Snapshot reader = snapshot;
+    Snapshot source = snapshot;
     List<byte[]> uncachedKeys =
         keys.stream()
             .filter(
                 key ->
                     !rowCache.containsKey(key)
                         && memtable.get(key) == null
-                        && !reader.isCached(key))
+                        && !source.isCached(key))
             .toList();
     return readQueue.startReads(
-        uncachedKeys,
-        hasCommand,
-        key -> {
-          try {
-            reader.prefetchKey(key);
-          } catch (DamagedStateException | UncheckedIOException e) {
-            // It may have been released meanwhile. The ordering thread reports real damage.
-          }
-        });
+        uncachedKeys, hasCommand, key -> tryLoad(() -> source.prefetchKey(key)));
   }
 
   @Override
@@ -143,6 +195,24 @@ final class LayeredRows implements RowStore {
       memtable.putTombstone(key);
     } else {
       memtable.remove(key);
+    }
+  }
+
+  @Override
+  public void deleteExisting(byte[] key) {
+    if (memtable.get(key) == null) {
+      rowCache.removeRow(key);
+      memtable.putTombstone(key);
+    } else {
+      delete(key);
+    }
+  }
+
+  @Override
+  public void endRepeatableWork(Runnable reads) {
+    if (reader != null) {
+      reads.run();
+      reader = null;
     }
   }
 
@@ -185,7 +255,8 @@ final class LayeredRows implements RowStore {
       for (Memtable frozen : frozenNewestFirst) {
         scan.addLayer(frozen.iterateRange(fromKey, toKey));
       }
-      scan.addLayer(snapshot.iterateRange(fromKey, toKey));
+      scan.addLayer(
+          snapshot.iterateRange(fromKey, toKey, reader == null ? null : reader.getPinnedRanges()));
     }
     return scan;
   }

@@ -1,6 +1,7 @@
 package io.gridcast.storage.engine;
 
 import io.gridcast.base.Decoder;
+import io.gridcast.storage.NonBlockingReader;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.TransferStore;
 import io.gridcast.storage.blockfile.FileCatalog;
@@ -93,8 +94,43 @@ public final class LsmStateStore implements StateStore {
   }
 
   @Override
+  public void deleteExisting(byte[] key) {
+    getRows().deleteExisting(key);
+  }
+
+  @Override
+  public void endRepeatableWork(Runnable reads) {
+    getRows().endRepeatableWork(reads);
+  }
+
+  @Override
   public BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand) {
     return getRows().startPrefetch(keys, hasCommand, readQueue);
+  }
+
+  @Override
+  public void prefetchRange(byte[] fromKey, byte[] toKey, int maxCount) {
+    Snapshot snapshot = getRows().getSnapshot();
+    readQueue.startReads(
+        List.of(fromKey),
+        false,
+        key ->
+            LayeredRows.tryLoad(() -> snapshot.loadRows(key, toKey, maxCount, reader -> reader)));
+  }
+
+  @Override
+  public NonBlockingReader createNonBlockingReader() {
+    return new RepeatingReader(this::getRows, engine.getContext().cache(), readQueue);
+  }
+
+  @Override
+  public boolean pollFinishedLoad() {
+    return readQueue.pollFinishedRead();
+  }
+
+  @Override
+  public long getMissCount() {
+    return readQueue.getAwaitedReadCount();
   }
 
   @Override

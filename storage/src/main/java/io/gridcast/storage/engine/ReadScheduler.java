@@ -1,11 +1,12 @@
 package io.gridcast.storage.engine;
 
 import io.gridcast.storage.BoundedExecutor;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * for which the ordering thread would wait while a worker is preempted.
  */
 public final class ReadScheduler {
-  /** A disk shares its time by request, so few reads at once would lose to a state transfer. */
-  private static final int MAX_CONCURRENT_READS = 12;
+  /** With reads of 5 ms, a joiner then replays 7 times as fast as a shard usually commits. */
+  public static final int MAX_CONCURRENT_READS = 64;
 
   /**
    * A worker then returns to the pool, so that a storm does not delay checkpoints and transfers.
@@ -36,10 +37,33 @@ public final class ReadScheduler {
 
   /** One group's reads. They keep their order, since a command waits for the entries before it. */
   final class GroupQueue {
-    private final Queue<Runnable> reads = new ConcurrentLinkedQueue<>();
+    private final Deque<Runnable> reads = new ConcurrentLinkedDeque<>();
 
     /** The queued lists that belong to a command. */
     private final AtomicInteger commandCount = new AtomicInteger();
+
+    private final AtomicBoolean hasFinishedRead = new AtomicBoolean();
+    private long awaitedReadCount;
+
+    /** Runs {@code read} before the group's prefetches, and then wakes the ordering thread. */
+    void startAwaitedRead(Runnable read) {
+      awaitedReadCount++;
+      reads.addFirst(
+          () -> {
+            read.run();
+            hasFinishedRead.set(true);
+            wakeOrdering.run();
+          });
+      startTask(1);
+    }
+
+    long getAwaitedReadCount() {
+      return awaitedReadCount;
+    }
+
+    boolean pollFinishedRead() {
+      return hasFinishedRead.get() && hasFinishedRead.getAndSet(false);
+    }
 
     /**
      * Runs {@code read} for each key, and then wakes the ordering thread. Returns a condition that

@@ -3,6 +3,7 @@ package io.gridcast.storage.lsm;
 import io.gridcast.storage.blockfile.BlockCache;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.PinnedRanges;
 import io.gridcast.storage.blockfile.RangeReader;
 import io.gridcast.storage.blockfile.ScanReader;
 import io.gridcast.storage.memtable.Memtable;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +32,16 @@ public final class Snapshot {
   /** The merged rows of hot scans may take this fraction of the block cache's size. */
   private static final int SCAN_CACHE_DIVISOR = 4;
 
+  /** Ends a load within a long range of tombstones. */
+  private static final int MAX_LOADED_KEYS = 4096;
+
   private final List<SortedRun> runs = new ArrayList<>();
   private final FileCatalog catalog;
   private final BlockCache cache;
   private final ScanCache scanCache;
+
+  /** Those of the current scan, or null if it may wait for the disk. */
+  private @Nullable PinnedRanges scanRanges;
 
   /**
    * By key hash, where keys were last found, so that a hot one is not sought in every run. Threads
@@ -47,7 +55,7 @@ public final class Snapshot {
   public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
     this.catalog = catalog;
     this.cache = cache;
-    scanCache = new ScanCache(MergingIterator::new, cache.getMaxBytes() / SCAN_CACHE_DIVISOR);
+    scanCache = new ScanCache(this::openScanSource, cache.getMaxBytes() / SCAN_CACHE_DIVISOR);
     for (Run run : runsNewestFirst) {
       runs.addAll(run.openInputs(catalog));
       if (!run.tables().isEmpty()) {
@@ -94,14 +102,57 @@ public final class Snapshot {
    * must be taken while the catalog holds the files.
    */
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
+    return iterateRange(fromKey, toKey, null);
+  }
+
+  /** The same from memory alone, unless {@code pinned} is null. It ends any earlier iteration. */
+  public Iterator<Map.Entry<byte[], byte[]>> iterateRange(
+      byte[] fromKey, byte[] toKey, @Nullable PinnedRanges pinned) {
+    scanRanges = pinned;
     return scanCache.iterateRange(fromKey, toKey);
+  }
+
+  /**
+   * Reads the first {@code maxCount} values of a range, on any thread, through readers that {@code
+   * wrapper} has wrapped.
+   */
+  public void loadRows(
+      byte[] fromKey, byte[] toKey, int maxCount, UnaryOperator<RangeReader> wrapper) {
+    RangeReader reader = wrapper.apply(cache::prefetchRange);
+    MergingCursor cursor =
+        new MergingCursor(
+            runs,
+            run -> isDense(run) ? wrapper.apply(new ScanReader(cache, () -> {})) : reader,
+            fromKey,
+            toKey);
+    int valueCount = 0;
+    for (int keyCount = 0; keyCount < MAX_LOADED_KEYS && cursor.getVersionCount() > 0; keyCount++) {
+      Row row = cursor.getVersion(0);
+      if (row.kind() == Row.Kind.REFERENCE) {
+        row.readValue(catalog, reader);
+      }
+      if (row.kind() != Row.Kind.TOMBSTONE && ++valueCount >= maxCount) {
+        return;
+      }
+      cursor.skipKey();
+    }
+  }
+
+  /** Only the oldest run, which has no filters, is dense enough for reading ahead. */
+  private static boolean isDense(SortedRun run) {
+    return !run.tables().get(0).hasFilters();
+  }
+
+  private MergingIterator openScanSource(byte[] fromKey, byte[] toKey) {
+    return new MergingIterator(fromKey, toKey, scanRanges);
   }
 
   private boolean isValueCached(ValueReference value) {
     return cache.findRange(catalog.getFile(value.file()), value.position(), value.length()) != null;
   }
 
-  private byte @Nullable [] readValue(byte[] key, RangeReader reader) {
+  /** Like {@link #get}, through {@code reader}. */
+  public byte @Nullable [] readValue(byte[] key, RangeReader reader) {
     Row row = findLiveRow(key, reader);
     return row == null ? null : row.readValue(catalog, reader);
   }
@@ -139,24 +190,29 @@ public final class Snapshot {
   /** It is hot until it misses the block cache, so scattered scans evict no merged rows. */
   private final class MergingIterator implements ScanCache.SourceIterator, RangeReader {
     private final MergingCursor cursor;
+    private final @Nullable PinnedRanges pinned;
     private boolean hasMissedCache;
 
     /** The cursor moves only on demand, so that a scan reads no block beyond its last row. */
     private boolean isKeyTaken;
 
-    MergingIterator(byte[] fromKey, byte[] toKey) {
+    MergingIterator(byte[] fromKey, byte[] toKey, @Nullable PinnedRanges pinned) {
+      this.pinned = pinned;
+      hasMissedCache = pinned != null && !pinned.isEmpty();
       cursor = new MergingCursor(runs, this::createReader, fromKey, toKey);
     }
 
-    /** Only the oldest run, which has no filters, is dense enough for reading ahead. */
     private RangeReader createReader(SortedRun run) {
-      return run.tables().get(0).hasFilters()
-          ? this
-          : new ScanReader(cache, () -> hasMissedCache = true);
+      return pinned == null && isDense(run)
+          ? new ScanReader(cache, () -> hasMissedCache = true)
+          : this;
     }
 
     @Override
     public byte[] readRange(BlockFile file, int position, int length) {
+      if (pinned != null) {
+        return pinned.readRange(file, position, length);
+      }
       byte[] bytes = cache.findRange(file, position, length);
       hasMissedCache |= bytes == null;
       return bytes == null ? cache.readRange(file, position, length) : bytes;

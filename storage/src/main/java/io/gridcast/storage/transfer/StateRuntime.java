@@ -9,6 +9,7 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.engine.ReadScheduler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LsmService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
-  /** Most of them wait for the disk. */
-  private static final int MAX_WORKERS = 16;
+  /** Most of them wait for the disk. Each kind of task has a limit of its own within this. */
+  private static final int MAX_WORKERS = 16 + ReadScheduler.MAX_CONCURRENT_READS;
 
   private final EventLoop loop;
   private final LsmService service;
@@ -137,8 +138,7 @@ public final class StateRuntime implements AutoCloseable {
 
   /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */
   private static Executor createWorkers(EventLoop loop) {
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    ElasticThreadPool pool = new ElasticThreadPool(Math.min(MAX_WORKERS, 2 * processorCount));
+    ElasticThreadPool pool = new ElasticThreadPool(MAX_WORKERS);
     return task -> {
       if (loop.isLoopThread()) {
         pool.execute(task);

@@ -24,7 +24,7 @@ public abstract class EventStream implements Encodable {
   /** Whether the current entry has appended to it. */
   boolean isGrown;
 
-  private final RowStore store;
+  final RowStore store;
 
   EventStream(RowStore store, StreamKey key) {
     this.store = store;
@@ -91,7 +91,7 @@ public abstract class EventStream implements Encodable {
   }
 
   final void deletePage(long lastSequence) {
-    store.delete(StateKeys.getEventKey(key, lastSequence));
+    store.deleteExisting(StateKeys.getEventKey(key, lastSequence));
   }
 
   public static int getStoredBytes(Event event) {

@@ -46,6 +46,7 @@ public final class Outbox extends EventStream {
   /** Returns whether it can take that much more, after dropping the expired events if needed. */
   boolean makeRoom(int addedCount, long addedBytes, Origin origin) {
     if (!hasRoom(addedCount, addedBytes) && hasExpired(minIssuedMicros, minExpiryMicros, origin)) {
+      store.endRepeatableWork(() -> loadEvents(nextSequence));
       minIssuedMicros = Long.MAX_VALUE;
       minExpiryMicros = Transaction.NO_EXPIRY;
       dropEvents(
@@ -69,6 +70,7 @@ public final class Outbox extends EventStream {
         return false;
       }
     }
+    store.endRepeatableWork(() -> loadEvents(lastSequence));
     dropEvents(lastSequence, event -> acknowledgement.coversEvent(event) && isRemoved.test(event));
     return true;
   }
@@ -87,6 +89,14 @@ public final class Outbox extends EventStream {
     super.writeTo(encoder);
     encoder.putInt(eventCount).putLong(payloadBytes);
     encoder.putLong(minIssuedMicros).putLong(minExpiryMicros);
+  }
+
+  /** Reads the pages that {@link #dropEvents} will examine. */
+  private void loadEvents(long lastSequence) {
+    long sequence = firstSequence;
+    for (int count = eventCount; count > 0 && sequence <= lastSequence; count--) {
+      sequence = readPage(sequence).get(0).sequence() + 1;
+    }
   }
 
   private void dropEvents(long lastSequence, Predicate<Event> isObsolete) {

@@ -4,6 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.replica.execution.StateKeys;
 import io.gridcast.storage.RowStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +41,10 @@ public final class SharedStream extends EventStream {
   /** What examining a smaller page counts as. */
   private static final int MIN_TRIM_BYTES = 1024;
 
+  private static final int READ_AHEAD_PAGES = 16;
+
   private final Supplier<GroupLimits> limits;
+  private long trimmedPageCount;
   private List<Event> openPage = new ArrayList<>();
   private int openPageBytes;
 
@@ -186,7 +190,7 @@ public final class SharedStream extends EventStream {
     if (sparedIds.isEmpty()) {
       replacePage(page, List.of());
     } else if (sparedIds.size() < page.shareIds().length) {
-      List<Event> spared = new ArrayList<>(readPage(page.lastSequence()));
+      List<Event> spared = new ArrayList<>(readTrimmedPage(page.lastSequence()));
       spared.removeIf(event -> !sparedIds.contains(PageSummary.getShareId(event)));
       replacePage(page, spared);
     }
@@ -214,7 +218,18 @@ public final class SharedStream extends EventStream {
 
   private PageSummary getSummary(long fromSequence) {
     return summaries.computeIfAbsent(
-        fromSequence, sequence -> PageSummary.summarizePage(readPage(sequence)));
+        fromSequence, sequence -> PageSummary.summarizePage(readTrimmedPage(sequence)));
+  }
+
+  /** Trimming cannot be repeated after a miss, but it reads in order, so the store reads ahead. */
+  private List<Event> readTrimmedPage(long sequence) {
+    if (trimmedPageCount++ % READ_AHEAD_PAGES == 0) {
+      store.prefetchRange(
+          StateKeys.getEventKey(key, sequence),
+          StateKeys.getEventKey(key, nextSequence),
+          2 * READ_AHEAD_PAGES);
+    }
+    return readPage(sequence);
   }
 
   private void countPage(PageSummary page, long sign) {

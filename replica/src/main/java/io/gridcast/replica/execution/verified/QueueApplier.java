@@ -39,7 +39,9 @@ public final class QueueApplier {
   private static final Set<Operation.Kind> ROSTER_CHANGES =
       EnumSet.of(Operation.Kind.REVOKE, Operation.Kind.PROVISION, Operation.Kind.UPDATE_ROSTER);
 
-  /** Supplies the effects of the next call, or null if that is not decided. */
+  /**
+   * Supplies the effects of the next call, null if that is not decided, or {@link Effects#LOADING}.
+   */
   public interface EffectsSource {
     @Nullable Effects takeEffects(Call call);
   }
@@ -133,8 +135,8 @@ public final class QueueApplier {
           continue; // The timer stays pending, and a later record queues it again.
         }
         Effects effects = source.takeEffects(call);
-        if (effects == null) {
-          return true;
+        if (effects == null || effects == Effects.LOADING) {
+          return effects == null;
         }
         runner.applyEffects(call, effects, origin);
         if (item.isTimer() && listener.shouldYield()) {
@@ -186,11 +188,18 @@ public final class QueueApplier {
         if (effects == null) {
           queue.finishHeadPart(origin);
           return false;
+        } else if (effects == Effects.LOADING) {
+          hasYielded = true;
+          return false;
         }
         outcomes.add(runner.applyEffects(call, effects, origin));
       } else if (Call.Kind.findFor(operation) == null
           && request.credential().permitsOperation(operation.kind())) {
         Outcome outcome = runner.runBuiltIn(operation, origin, listener);
+        if (outcome == null) {
+          hasYielded = true;
+          return false;
+        }
         outcomes.add(outcome);
         if (outcome.succeeded() && ROSTER_CHANGES.contains(operation.kind())) {
           revocations.revokeSuccessors(

@@ -8,6 +8,7 @@ import io.gridcast.replica.execution.StateQuota;
 import io.gridcast.replica.execution.WorkMeter;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.execution.stream.Streams;
+import io.gridcast.storage.NonBlockingReader;
 import io.gridcast.storage.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,29 +29,26 @@ public final class RowServer {
   private final StateStore store;
   private final Streams streams;
   private final StateQuota quota;
-  private long deviceReadCount;
+  private final NonBlockingReader reader;
 
   public RowServer(StateStore store, Streams streams, StateQuota quota) {
     this.store = store;
     this.streams = streams;
     this.quota = quota;
+    reader = store.createNonBlockingReader();
   }
 
-  /** Throws {@link MalformedDataException} if {@code read} names a row that no call can read. */
-  public WorkerMessages.Rows answerRead(WorkerMessages.Read read) {
-    List<WorkerMessages.Row> rows = new ArrayList<>();
-    if (read.isPrefetch() && hasReadDeviceSinceLastCheck()) {
-      store.startPrefetch(read.keys(), false); // In parallel, and not on the ordering thread.
-    } else {
-      for (int byteCount = 0; byteCount < MAX_ANSWER_BYTES && rows.size() < read.keys().size(); ) {
-        byte[] key = read.keys().get(rows.size());
-        WorkerMessages.Row row = new WorkerMessages.Row(key, readValue(key));
-        rows.add(row);
-        byteCount += row.getByteCount();
-      }
+  /**
+   * Returns null if it must be asked again after a load. Throws {@link MalformedDataException} if
+   * {@code read} names a row that no call can read.
+   */
+  public WorkerMessages.@Nullable Rows answerRead(WorkerMessages.Read read) {
+    WorkerMessages.Rows answer = reader.tryRead(() -> readRows(read));
+    if (answer == null && read.isPrefetch()) {
+      store.startPrefetch(read.keys(), false); // In parallel, while the worker makes its calls.
+      return new WorkerMessages.Rows(false, List.of(), read.fromKey());
     }
-    byte[] endKey = read.rowCount() == 0 ? read.fromKey() : scanRange(read, rows);
-    return new WorkerMessages.Rows(false, rows, endKey);
+    return answer;
   }
 
   /** Returns the price of the store's work so far. */
@@ -58,10 +56,16 @@ public final class RowServer {
     return WorkMeter.getStoreNanos(store);
   }
 
-  private boolean hasReadDeviceSinceLastCheck() {
-    long previousCount = deviceReadCount;
-    deviceReadCount = store.getDeviceReadCount();
-    return deviceReadCount > previousCount;
+  private WorkerMessages.Rows readRows(WorkerMessages.Read read) {
+    List<WorkerMessages.Row> rows = new ArrayList<>();
+    for (int byteCount = 0; byteCount < MAX_ANSWER_BYTES && rows.size() < read.keys().size(); ) {
+      byte[] key = read.keys().get(rows.size());
+      WorkerMessages.Row row = new WorkerMessages.Row(key, readValue(key));
+      rows.add(row);
+      byteCount += row.getByteCount();
+    }
+    byte[] endKey = read.rowCount() == 0 ? read.fromKey() : scanRange(read, rows);
+    return new WorkerMessages.Rows(false, rows, endKey);
   }
 
   private byte @Nullable [] readValue(byte[] key) {

@@ -9,6 +9,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.MemoryStateStore;
 import io.gridcast.replica.execution.Origin;
 import java.util.Collections;
+import java.util.Objects;
 
 /** Loads and compiles a worker's own code on a state in memory, before any group waits for it. */
 public final class WorkerWarmUp implements WorkerSession.Channel {
@@ -47,6 +48,6 @@ public final class WorkerWarmUp implements WorkerSession.Channel {
 
   @Override
   public byte[] receive() {
-    return rowServer.answerRead(lastRead).encode();
+    return Objects.requireNonNull(rowServer.answerRead(lastRead)).encode();
   }
 }
