@@ -195,6 +195,7 @@ written from the protocol: nothing checks that the code refines them.
 | `branches.pml` | the branch table contains a position exactly if the log has its entry | 3 entries, 3 forks, 1 backup, any stale lease | 843,000 |
 | `tally_room.pml` | a batch commits although the tally evicts votes | 6 votes a voter | 8,600 |
 | `rebuild_durability.pml` | a current or kept directory has each committed batch | 7 slots, 1 batch; any number of swaps, power failures and moves | 278,000 |
+| `deferred_verification.pml` | a state file survives restarts that verify later, and damage ends one incarnation | the 4 voters of a checkpoint, 1 file | 3,162 |
 | `rebuild_removals.pml` | removals leave 4 members, and nothing blocks a kill at the bound | 7 slots, 2 commands in flight | 26,000 |
 | `rebuild_ages.pml` | no directory outlives the bound, and a correct member is swapped before it | 7 slots, 2 of them hostile | 53,000 |
 | `client_replies.pml` | across swaps, no wrong reply gets 3 copies and no expired key counts | the 3 slots of a ballot | 313,000 |
@@ -216,6 +217,7 @@ The log is not checked at its real size of 7 hosts; only the simulator runs that
 | `early_requests.pml`, `tally_room.pml` | an early commit is final, or is retried at once; only its own commit closes a batch; more open votes than tally room |
 | `branches.pml` | an id is a time; a time dates an entry; a rollback leaves no fork; a member names no branch; a position lacks the committing branch, or that ignores a replay |
 | `rebuild_durability.pml` | a vote or an erasure before the log records the sync; no kept directory, or the wrong one; a successor that votes; a fault that stops counting early; a fourth fault |
+| `deferred_verification.pml` | a fault ends at the admission; a fourth fault; the marker survives damage, or is written at the start |
 | `rebuild_removals.pml` | no minimum of members, or one checked only at the decision; a predecessor that never restarts; concurrent removals; a kill that waits |
 | `rebuild_ages.pml` | a restart or a swap resets the age; only members are killed; a turn goes to a slot with a successor |
 | `client_replies.pml` | replies outlast a swap; no lease; no nonce; joiners or predecessors do not count as hostile |

@@ -50,6 +50,7 @@ public final class HostileReplica {
                 ports.predecessorDisk(),
                 transfer.wrapNetwork(ports.network()),
                 ports.workers(),
+                ports.readers(),
                 ports.wakeOrdering(),
                 ports.wakeTransfer(),
                 ports.seed())));

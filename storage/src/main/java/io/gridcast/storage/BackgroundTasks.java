@@ -18,7 +18,12 @@ public final class BackgroundTasks implements Executor {
   /** Runs {@code task} concurrently with others. After a failure, no task runs. */
   @Override
   public void execute(Runnable task) {
-    workers.execute(
+    executeOn(workers, task);
+  }
+
+  /** Like {@link #execute}, on other threads. */
+  public void executeOn(Executor threads, Runnable task) {
+    threads.execute(
         () -> {
           try {
             if (failure == null) {

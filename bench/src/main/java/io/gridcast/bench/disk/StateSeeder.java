@@ -15,6 +15,7 @@ import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.lsm.BulkLoader;
 import io.gridcast.storage.lsm.ShardManifest;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.HistoryId;
@@ -120,6 +121,7 @@ final class StateSeeder {
         roots.put(group, template.root);
       }
     }
+    LsmService.markVerified(FileSystemDisk.openWritable(directory));
     return new ShardManifest(
             roots, ShardLogState.encodeInitial(host.inventory().recovery().getGroupLimits()))
         .publishFile(FileSystemDisk.openWritable(directory), LsmOptions.DEFAULT);

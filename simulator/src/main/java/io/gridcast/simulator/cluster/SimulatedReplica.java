@@ -75,6 +75,7 @@ public final class SimulatedReplica {
   private final SimulatedProcess transferThread;
   private final SimulatedProcess workerThread;
   private final SimulatedIoThreads ioThreads;
+  private final SimulatedProcess readerThread;
   private final Map<Integer, ObservedStateMachine> stateMachines = new TreeMap<>();
   private final Map<Integer, SimulatedProcess> applicationWorkers = new TreeMap<>();
   private final List<SimulatedProcess> sharedWorkerProcesses = new ArrayList<>();
@@ -112,7 +113,8 @@ public final class SimulatedReplica {
     ioThreads =
         new SimulatedIoThreads(
             orderingThread, signer.getKey(), environment.hasIoThreads(), this::createThread);
-    workerThread.markAsThreadPool();
+    readerThread = createThread(name + ".reader");
+    readerThread.markAsThreadPool();
   }
 
   private void addStateMachine(SimulatedGroup group) {
@@ -358,7 +360,8 @@ public final class SimulatedReplica {
             environment
                 .getLinks()
                 .createNetwork(transferThread, getKey(), shard::getTransferAddress),
-            this::submitTask,
+            task -> submitTask(workerThread, 0, task),
+            task -> submitTask(readerThread, getDevice().getReadNanos(), task),
             () -> wakeThread(orderingThread),
             this::wakeTransferThread,
             random.nextLong());
@@ -368,11 +371,12 @@ public final class SimulatedReplica {
             ports ->
                 stateService =
                     LsmService.createService(
-                        addressIndex,
-                        listGroups(),
-                        StoreOptions.TINY,
-                        environment.getLsmOptions(),
-                        ports));
+                            addressIndex,
+                            listGroups(),
+                            StoreOptions.TINY,
+                            environment.getLsmOptions(),
+                            ports)
+                        .enableDeferredVerification());
     ReplicaSettings settings = shard.createReplicaSettings(getSlot());
     batchLog = new SegmentedBatchLog(disk, keptDisk, environment.getBatchSegmentBytes());
     ReplicaPorts replicaPorts =
@@ -507,13 +511,12 @@ public final class SimulatedReplica {
     return environment.getKeys().verify(key, message, signature);
   }
 
-  private void submitTask(Runnable task) {
+  private void submitTask(SimulatedProcess thread, long readNanos, Runnable task) {
     host.getMachine()
         .getRunningProcess()
         .sendEvent(
-            workerThread,
-            random.nextLogUniform(Nanos.MICROSECOND, MAX_TASK_DELAY_NANOS)
-                + getDevice().getReadNanos(),
+            thread,
+            random.nextLogUniform(Nanos.MICROSECOND, MAX_TASK_DELAY_NANOS) + readNanos,
             task);
   }
 
@@ -538,7 +541,7 @@ public final class SimulatedReplica {
 
   private List<SimulatedProcess> getThreads() {
     return Stream.of(
-            List.of(orderingThread, transferThread, workerThread),
+            List.of(orderingThread, transferThread, workerThread, readerThread),
             ioThreads.getThreads(),
             applicationWorkers.values(),
             sharedWorkerProcesses)

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,11 @@ public final class BlockFile implements AutoCloseable {
   private final @Nullable DiskFile file;
   private final BlockDigests blockDigests;
   private final PieceChecksums checksums;
-  private final AtomicLong deviceReadCount;
+  private final FileCatalog catalog;
+
+  /** Whether all pieces count as stored, although {@code checksums} may lack them. */
+  private volatile boolean isVerificationDeferred;
+
   private byte @Nullable [] trailer;
   private byte @Nullable [] unwrittenBytes;
   private volatile boolean isClosed;
@@ -40,13 +43,13 @@ public final class BlockFile implements AutoCloseable {
       @Nullable DiskFile file,
       BlockDigests blockDigests,
       PieceChecksums checksums,
-      AtomicLong deviceReadCount) {
+      FileCatalog catalog) {
     this.digest = digest;
     this.name = name;
     this.file = file;
     this.blockDigests = blockDigests;
     this.checksums = checksums;
-    this.deviceReadCount = deviceReadCount;
+    this.catalog = catalog;
   }
 
   public Digest getDigest() {
@@ -103,8 +106,13 @@ public final class BlockFile implements AutoCloseable {
   public int readSequentially(int position, byte[] buffer, boolean bypassesCache) {
     checkRange(position, getBlockBytes());
     int length = Math.min(buffer.length, getContentBytes() - position);
-    if (!bypassesCache || !getDiskFile().readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
-      getDiskFile().read(position, buffer, 0, length);
+    try {
+      if (!bypassesCache
+          || !getDiskFile().readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
+        getDiskFile().read(position, buffer, 0, length);
+      }
+    } catch (UncheckedIOException e) {
+      throw reportReadError(e);
     }
     verifyBlocks(position, buffer, length);
     return length;
@@ -132,6 +140,25 @@ public final class BlockFile implements AutoCloseable {
     return getFileBytes();
   }
 
+  /** Performs the deferred verification of what the device holds, and syncs the file. */
+  public void verifyUnlessClosed() {
+    byte[] buffer = new byte[blockDigests.getPieceBytes(0)];
+    try {
+      for (int index = 0; index < blockDigests.getPieceCount() && !isClosed; index++) {
+        readSequentially(blockDigests.getPiecePosition(index), buffer, true);
+        markPieceStored(index, buffer, 0);
+      }
+      if (!isClosed) {
+        syncFile();
+        isVerificationDeferred = false;
+      }
+    } catch (UncheckedIOException e) {
+      if (!isClosed) {
+        throw e;
+      }
+    }
+  }
+
   /** Returns the length of a piece, or 0 if this file does not hold it. The index is untrusted. */
   public int getStoredPieceBytes(int pieceIndex) {
     if (pieceIndex == DIGEST_LIST_INDEX) {
@@ -139,14 +166,17 @@ public final class BlockFile implements AutoCloseable {
           ? getFileBytes()
           : blockDigests.getBytes().length;
     }
-    return pieceIndex >= 0 && checksums.hasPiece(pieceIndex)
+    return pieceIndex >= 0
+            && (isVerificationDeferred
+                ? pieceIndex < blockDigests.getPieceCount()
+                : checksums.hasPiece(pieceIndex))
         ? blockDigests.getPieceBytes(pieceIndex)
         : 0;
   }
 
   /**
-   * Copies a piece, whose {@code length} is from {@link #getStoredPieceBytes}, without hashing it.
-   * Returns false if the file was closed meanwhile.
+   * Copies a piece, whose {@code length} is from {@link #getStoredPieceBytes}, and hashes it only
+   * if it has never been verified. Returns false if the file was closed meanwhile.
    */
   public boolean tryExportPiece(int pieceIndex, byte[] target, int offset, int length) {
     if (pieceIndex == DIGEST_LIST_INDEX) {
@@ -161,10 +191,14 @@ public final class BlockFile implements AutoCloseable {
       if (isClosed) {
         return false;
       }
-      throw e;
+      throw reportReadError(e);
     }
-    if (PieceChecksums.computeChecksum(target, offset, length)
-        != checksums.getChecksum(pieceIndex)) {
+    boolean isIntact =
+        checksums.hasPiece(pieceIndex)
+            ? PieceChecksums.computeChecksum(target, offset, length)
+                == checksums.getChecksum(pieceIndex)
+            : blockDigests.matchesBlocks(position, target, offset, length);
+    if (!isIntact) {
       throw createDamageException(position);
     }
     return true;
@@ -200,8 +234,16 @@ public final class BlockFile implements AutoCloseable {
     return blockDigests;
   }
 
+  boolean isVerificationDeferred() {
+    return isVerificationDeferred;
+  }
+
+  void deferVerification() {
+    isVerificationDeferred = true;
+  }
+
   boolean isComplete() {
-    return checksums.getPieceCount() == blockDigests.getPieceCount();
+    return isVerificationDeferred || checksums.getPieceCount() == blockDigests.getPieceCount();
   }
 
   /** Writes a verified piece of a file that is being imported. */
@@ -226,8 +268,8 @@ public final class BlockFile implements AutoCloseable {
 
   /** Returns this file under its new name. */
   synchronized BlockFile reopenAs(String newName, DiskFile newFile) {
-    BlockFile reopened =
-        new BlockFile(digest, newName, newFile, blockDigests, checksums, deviceReadCount);
+    BlockFile reopened = new BlockFile(digest, newName, newFile, blockDigests, checksums, catalog);
+    reopened.isVerificationDeferred = isVerificationDeferred;
     reopened.setTrailer(getTrailer());
     return reopened;
   }
@@ -241,8 +283,12 @@ public final class BlockFile implements AutoCloseable {
   }
 
   void readUnverified(int position, byte[] target) {
-    if (getDiskFile().readThroughCache(position, target)) {
-      deviceReadCount.incrementAndGet();
+    try {
+      if (getDiskFile().readThroughCache(position, target)) {
+        catalog.countDeviceRead();
+      }
+    } catch (UncheckedIOException e) {
+      throw reportReadError(e);
     }
   }
 
@@ -260,7 +306,15 @@ public final class BlockFile implements AutoCloseable {
     }
   }
 
+  private UncheckedIOException reportReadError(UncheckedIOException error) {
+    if (!isClosed) {
+      catalog.getPacks().reportDamage();
+    }
+    return error;
+  }
+
   private DamagedStateException createDamageException(int position) {
+    catalog.getPacks().reportDamage();
     return new DamagedStateException(
         "file=" + name + " is damaged at or after position=" + position);
   }

@@ -76,13 +76,7 @@ public final class BlockFileWriter {
       openFile().write(writtenBytes, digestList, 0, digestList.length);
     }
     BlockFile finished =
-        new BlockFile(
-            Digest.compute(digestList),
-            name,
-            file,
-            digests,
-            checksums,
-            catalog.getDeviceReadCounter());
+        new BlockFile(Digest.compute(digestList), name, file, digests, checksums, catalog);
     finished.setTrailer(trailer);
     if (file == null) {
       finished.setUnwrittenBytes(

@@ -8,6 +8,7 @@ import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.LsmOptions;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,8 +20,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's files that are verified, durable and open. Groups share a directory, and the names
- * keep them apart. Any thread may look files up. One thread at a time publishes and deletes.
+ * One group's files that are durable and open. Groups share a directory, and the names keep them
+ * apart. Any thread may look files up. One thread at a time publishes and deletes.
  */
 public final class FileCatalog implements AutoCloseable {
   static final String TEMPORARY_SUFFIX = ".new";
@@ -108,6 +109,14 @@ public final class FileCatalog implements AutoCloseable {
     return files.keySet().stream().sorted().toList();
   }
 
+  /** Returns the files of {@link FileImport#tryOpenUnverified}, in ascending order. */
+  public List<BlockFile> listUnverifiedFiles() {
+    return files.values().stream()
+        .filter(BlockFile::isVerificationDeferred)
+        .sorted(Comparator.comparing(BlockFile::getDigest))
+        .toList();
+  }
+
   public long getStoredBytes() {
     return storedBytes.get();
   }
@@ -180,8 +189,8 @@ public final class FileCatalog implements AutoCloseable {
     return disk;
   }
 
-  AtomicLong getDeviceReadCounter() {
-    return deviceReadCount;
+  void countDeviceRead() {
+    deviceReadCount.incrementAndGet();
   }
 
   String getFinalName(Digest digest) {

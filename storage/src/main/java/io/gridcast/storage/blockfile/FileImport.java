@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +87,40 @@ public final class FileImport {
     }
     if (stored != null) {
       copyFromFile(() -> tryOpenOwnFile(name), () -> {});
+    }
+  }
+
+  /**
+   * Uses a large file in the own directory after verifying only its digest list and its trailer. It
+   * changes nothing if that fails, or if a repair of the file was interrupted.
+   */
+  public void tryOpenUnverified() {
+    String name = catalog.getFinalName(digest);
+    try (UntrustedFile partial =
+        UntrustedFile.tryOpen(catalog.getDisk(), catalog.getPartialName(digest))) {
+      UntrustedFile source =
+          partial == null ? UntrustedFile.tryOpen(catalog.getDisk(), name) : null;
+      if (source == null) {
+        return;
+      }
+      BlockDigests digests = source.tryReadDigests(catalog.getOptions(), digest);
+      BlockFile file =
+          digests == null || digests.fitsOnePiece() ? null : wrapFile(name, source.file(), digests);
+      if (file != null && tryLoadTrailer(file)) {
+        file.deferVerification();
+        target = file;
+      } else {
+        source.close();
+      }
+    }
+  }
+
+  private static boolean tryLoadTrailer(BlockFile file) {
+    try {
+      file.getTrailer();
+      return true;
+    } catch (DamagedStateException | UncheckedIOException e) {
+      return false;
     }
   }
 
@@ -254,13 +289,13 @@ public final class FileImport {
   }
 
   private BlockFile wrapFile(String name, DiskFile file, BlockDigests digests) {
-    return new BlockFile(
-        digest, name, file, digests, new PieceChecksums(), catalog.getDeviceReadCounter());
+    return new BlockFile(digest, name, file, digests, new PieceChecksums(), catalog);
   }
 
   /** Closes {@code stored} if it is incomplete. */
   private boolean tryUseInPlace(@Nullable BlockFile stored) {
     if (stored != null && stored.isComplete()) {
+      tryLoadTrailer(stored); // The publication would read one file's after another.
       target = stored;
     } else if (stored != null) {
       stored.close();

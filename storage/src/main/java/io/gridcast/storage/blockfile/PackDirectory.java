@@ -41,6 +41,7 @@ public final class PackDirectory {
   private final Set<String> keptPrefixes = ConcurrentHashMap.newKeySet();
 
   private boolean isDeletionDisabled;
+  private volatile Runnable damageListener = () -> {};
 
   private static final class OpenPack {
     final DiskFile file;
@@ -56,6 +57,15 @@ public final class PackDirectory {
   public PackDirectory(Disk disk, LsmOptions options) {
     this.disk = disk;
     this.options = options;
+  }
+
+  /** {@code listener} runs on any thread that finds an open file damaged or unreadable. */
+  public void setDamageListener(Runnable listener) {
+    damageListener = listener;
+  }
+
+  void reportDamage() {
+    damageListener.run();
   }
 
   Disk getDisk() {

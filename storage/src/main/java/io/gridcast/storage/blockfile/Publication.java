@@ -82,7 +82,9 @@ public final class Publication {
       target.sync();
       return;
     }
-    file.syncFile();
+    if (!file.isVerificationDeferred()) {
+      file.syncFile();
+    }
     file.getTrailer();
     if (file.getPackName() == null) {
       closers.add(file::close);

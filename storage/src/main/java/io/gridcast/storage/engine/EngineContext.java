@@ -33,6 +33,7 @@ public record EngineContext(
       LsmOptions options,
       int cacheBytes,
       BackgroundTasks tasks,
+      Executor readers,
       Executor transferThread,
       Runnable wakeOrdering) {
     PackDirectory packs = new PackDirectory(disk, options);
@@ -42,7 +43,7 @@ public record EngineContext(
         new BlockCache(cacheBytes),
         tasks,
         new FilePublisher(packs, tasks),
-        new ReadScheduler(tasks, wakeOrdering),
+        new ReadScheduler(task -> tasks.executeOn(readers, task), wakeOrdering),
         new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),
         new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),
         transferThread,

@@ -20,9 +20,7 @@ public final class ReadScheduler {
   /** With reads of 5 ms, a joiner then replays 7 times as fast as a shard usually commits. */
   public static final int MAX_CONCURRENT_READS = 64;
 
-  /**
-   * A worker then returns to the pool, so that a storm does not delay checkpoints and transfers.
-   */
+  /** A worker then returns to the pool. */
   private static final int MAX_READS_PER_TASK = 32;
 
   /** One of this many reads ignores commands, so that a group with many starves no other. */

@@ -9,8 +9,11 @@ import java.util.Queue;
 
 /** Verifies a group's files in turn, so that damage is found before a peer or a read needs them. */
 public final class Scrubber {
-  /** With one share every 10 s, each file of a state of up to 4 GiB is read every 43 minutes. */
-  private static final int SHARE_COUNT = 256;
+  /**
+   * With one share every 10 s, each file is read at least once a day. A pass needs no cursor that
+   * outlives the incarnation, since every start verifies all files.
+   */
+  private static final int SHARE_COUNT = 8640;
 
   private static final long MIN_SHARE_BYTES = 1 << 20;
   private static final long MAX_SHARE_BYTES = 16 << 20;

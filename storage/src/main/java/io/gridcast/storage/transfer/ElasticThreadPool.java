@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class ElasticThreadPool implements Executor {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private final String threadName;
   private final int maxThreadCount;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int threadCount;
   private int idleCount;
 
-  ElasticThreadPool(int maxThreadCount) {
+  ElasticThreadPool(String threadName, int maxThreadCount) {
+    this.threadName = threadName;
     this.maxThreadCount = maxThreadCount;
   }
 
@@ -31,7 +33,7 @@ final class ElasticThreadPool implements Executor {
       notify();
     } else if (threadCount < maxThreadCount) {
       threadCount++;
-      Thread thread = new Thread(this::runTasks, "state-worker");
+      Thread thread = new Thread(this::runTasks, threadName);
       thread.setDaemon(true);
 
       thread.start();

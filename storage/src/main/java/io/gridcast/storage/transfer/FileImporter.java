@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * at the same time, from the predecessor's directory, so nothing ever waits for that directory.
  */
 final class FileImporter {
-  /** Each reads and then hashes a piece, so about 3 reads are ahead of a sync on the device. */
-  private static final int MAX_VERIFYING_TASKS = 4;
+  /** Each makes three small reads of a file. */
+  private static final int MAX_OPENING_TASKS = 24;
 
-  /** The same for hashing and writing fetched pieces. */
+  /** Each hashes and then writes a fetched piece, so few writes are ahead of a sync. */
   private static final int MAX_STORING_TASKS = 5;
 
   /** All members stage a snapshot at once, so no quorum avoids the disks that it keeps busy. */
@@ -41,7 +42,12 @@ final class FileImporter {
   private final TransferContext context;
   private final PieceQueue queue = new PieceQueue();
   private final PeerFetcher peers;
-  private final Executor verifiers;
+  private final Executor openers;
+  private final VerificationQueue verifications;
+
+  /** Null unless the directory is a replica's. */
+  private final @Nullable DeferredVerifier deferredVerifier;
+
   private final Map<ImportTarget, Map<Digest, PendingFile>> pendingFiles = new LinkedHashMap<>();
 
   private final PredecessorCopier copier;
@@ -50,10 +56,12 @@ final class FileImporter {
   private int stagedFileCount;
   private long nextRereadNanos = Long.MIN_VALUE;
 
-  FileImporter(TransferContext context) {
+  FileImporter(TransferContext context, @Nullable DeferredVerifier deferredVerifier) {
+    this.deferredVerifier = deferredVerifier;
     this.context = context;
     copier = new PredecessorCopier(context);
-    verifiers = new BoundedExecutor(context.tasks(), MAX_VERIFYING_TASKS);
+    openers = new BoundedExecutor(context.tasks(), MAX_OPENING_TASKS);
+    verifications = new VerificationQueue(context);
     Executor storing = new BoundedExecutor(context.tasks(), MAX_STORING_TASKS);
     Executor staging = new BoundedExecutor(context.tasks(), MAX_STAGING_TASKS);
     peers =
@@ -130,7 +138,7 @@ final class FileImporter {
     }
     nextRereadNanos = Long.MAX_VALUE;
     files.forEach(pending -> pending.stage = Stage.VERIFYING);
-    verifiers.execute(
+    openers.execute(
         () -> {
           FileImport.rereadStoredPieces(files.stream().map(pending -> pending.file).toList());
           context
@@ -183,8 +191,22 @@ final class FileImporter {
     void startImport() {
       target.getFiles().beginImport();
       stagedFileCount += isStaged ? 1 : 0;
-      if (mayBeOnHost()) {
-        runTask(verifiers, file::recoverStoredPieces, this::startFetching);
+      if (target.isRestoring() && deferredVerifier != null && deferredVerifier.isApplicable()) {
+        runTask(openers, this::openUnverified, this::verifyUnlessOpen);
+      } else {
+        verifyUnlessOpen();
+      }
+    }
+
+    private void openUnverified() {
+      if (Objects.requireNonNull(deferredVerifier).hasMarker()) {
+        file.tryOpenUnverified();
+      }
+    }
+
+    private void verifyUnlessOpen() {
+      if (mayBeOnHost() && !file.isComplete()) {
+        verifications.addFile(file, this::startFetching);
       } else {
         startFetching();
       }

@@ -4,6 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.Disk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StoreOptions;
@@ -29,6 +30,7 @@ public final class LsmService implements TransferHandler {
   private final TransferContext context;
   private final ShardEngine engine;
   private final FileImporter importer;
+  private final DeferredVerifier deferredVerifier;
   private final TransferServer server;
   private final LinkRouter router;
   private final ShardStore store;
@@ -50,18 +52,33 @@ public final class LsmService implements TransferHandler {
             format,
             options.cacheBytes(),
             context.tasks(),
+            ports.readers(),
             action -> context.mailbox().postAction(nowNanos -> action.run()),
             ports.wakeOrdering());
-    return new LsmService(context, new ShardEngine(engineContext, groups));
+    LsmService service = new LsmService(context, new ShardEngine(engineContext, groups));
+    engineContext.packs().setDamageListener(service.deferredVerifier::handleDamage);
+    return service;
   }
 
   private LsmService(TransferContext context, ShardEngine engine) {
     this.context = context;
     this.engine = engine;
-    importer = new FileImporter(context);
+    deferredVerifier = new DeferredVerifier(context, engine);
+    importer = new FileImporter(context, deferredVerifier);
     server = new TransferServer(context, new FileExporter(engine.listImportTargets(), importer));
     router = new LinkRouter(engine.listGroups(), server, importer.getAdministratorSource());
-    store = new LsmShardStore(context, engine, server, importer);
+    store = new LsmShardStore(context, engine, server, importer, deferredVerifier);
+  }
+
+  /** Only for a replica's directory, and before its restore. See {@link DeferredVerifier}. */
+  public LsmService enableDeferredVerification() {
+    deferredVerifier.enable();
+    return this;
+  }
+
+  /** Marks a directory whose files the caller has just written as verified. */
+  public static void markVerified(Disk disk) {
+    DeferredVerifier.writeMarker(disk);
   }
 
   public ShardStore getStore() {
@@ -128,6 +145,7 @@ public final class LsmService implements TransferHandler {
   private long pollStorage(long nowNanos) {
     long deadlineNanos =
         Math.min(pollScrubbers(nowNanos), engine.pollChanges(nowNanos, importer::updateImports));
+    deferredVerifier.poll();
     return Math.min(deadlineNanos, importer.poll(nowNanos));
   }
 

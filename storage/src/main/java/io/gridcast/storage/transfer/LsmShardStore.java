@@ -24,6 +24,7 @@ final class LsmShardStore implements ShardStore {
   private final ShardEngine engine;
   private final TransferServer server;
   private final FileImporter importer;
+  private final DeferredVerifier deferredVerifier;
   private final Map<Integer, LsmStateStore> stores = new TreeMap<>();
   private final TreeSet<Integer> compactedGroups = new TreeSet<>();
   private long viewNumber = View.INITIAL.number();
@@ -33,7 +34,12 @@ final class LsmShardStore implements ShardStore {
   private long newestSyncedIndex;
 
   LsmShardStore(
-      TransferContext context, ShardEngine engine, TransferServer server, FileImporter importer) {
+      TransferContext context,
+      ShardEngine engine,
+      TransferServer server,
+      FileImporter importer,
+      DeferredVerifier deferredVerifier) {
+    this.deferredVerifier = deferredVerifier;
     this.context = context;
     this.engine = engine;
     this.server = server;
@@ -187,7 +193,7 @@ final class LsmShardStore implements ShardStore {
   @Override
   public Statistics getStatistics() {
     long stateBytes = 0;
-    long remainingBytes = 0;
+    long remainingBytes = deferredVerifier.getUnverifiedBytes();
     for (GroupEngine group : engine.listGroups()) {
       stateBytes += group.getStateBytes();
       remainingBytes += group.getRemainingBytes();

@@ -43,9 +43,10 @@ public final class ShardConnection {
             format,
             context.options().cacheBytes(),
             context.tasks(),
+            ports.readers(),
             this::postAction,
             ports.wakeOrdering());
-    importer = new FileImporter(context);
+    importer = new FileImporter(context, null);
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       statusLinks.add(new StatusLink(ports.network(), slot));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link LsmService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
   /** Most of them wait for the disk. Each kind of task has a limit of its own within this. */
-  private static final int MAX_WORKERS = 16 + ReadScheduler.MAX_CONCURRENT_READS;
+  private static final int MAX_WORKERS = 32;
 
   private final EventLoop loop;
   private final LsmService service;
@@ -60,7 +60,8 @@ public final class StateRuntime implements AutoCloseable {
             settings.disk(),
             settings.predecessorDisk(),
             decorator.decorateNetwork(network),
-            createWorkers(loop),
+            createWorkers(loop, "state-worker", MAX_WORKERS),
+            createWorkers(loop, "state-reader", ReadScheduler.MAX_CONCURRENT_READS),
             settings.wakeOrdering(),
             handle::wake,
             new SecureRandom().nextLong());
@@ -88,11 +89,12 @@ public final class StateRuntime implements AutoCloseable {
         decorator,
         ports ->
             LsmService.createService(
-                settings.addressIndex(),
-                settings.groups(),
-                StoreOptions.DEFAULT,
-                LsmOptions.DEFAULT,
-                ports));
+                    settings.addressIndex(),
+                    settings.groups(),
+                    StoreOptions.DEFAULT,
+                    LsmOptions.DEFAULT,
+                    ports)
+                .enableDeferredVerification());
   }
 
   /** The same with another store, or other options. */
@@ -137,8 +139,8 @@ public final class StateRuntime implements AutoCloseable {
   }
 
   /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */
-  private static Executor createWorkers(EventLoop loop) {
-    ElasticThreadPool pool = new ElasticThreadPool(MAX_WORKERS);
+  private static Executor createWorkers(EventLoop loop, String name, int maxThreadCount) {
+    ElasticThreadPool pool = new ElasticThreadPool(name, maxThreadCount);
     return task -> {
       if (loop.isLoopThread()) {
         pool.execute(task);
