@@ -25,6 +25,14 @@ my $sealed_mode = 0444;
 my ($mmap, $munmap, $mincore, $fadvise) = (uname)[4] eq 'aarch64' ? (222, 215, 232, 223) : (9, 11, 27, 221);
 my ($prot_read, $map_shared, $fadvise_dont_need) = (1, 1, 4);
 
+# The numbers of fsetxattr, fgetxattr and fremovexattr. Only root can use this attribute, which says that
+# the file was synced after its sealing. Without it, every rebuild would sync every file again.
+my ($set_attribute, $get_attribute, $remove_attribute) = (uname)[4] eq 'aarch64' ? (7, 10, 16) : (190, 193, 199);
+my $synced_attribute = 'trusted.gridcast.synced';
+
+# Concurrent syncs share the device's flushes.
+my $sync_process_count = 16;
+
 # The first attempt may find dirty pages, and a running predecessor reads some pages again.
 my $max_eviction_count = 5;
 
@@ -35,7 +43,7 @@ my $name_pattern = qr/\Astate-(?:[0-9]{1,9}|shard)-[0-9a-f]{64}\z/;
 my $max_file_bytes = 65 << 20;
 
 # A hostile directory can be endless, and its files can have gigabytes of unwritten pages. The
-# 3,300 files of 12 groups take 1.7 s on an idle disk, and get 9 s.
+# 3,300 files of 12 groups get 9 s.
 my $timeout_seconds = 3 + int($max_file_count / 2048);
 
 # Opens a regular file. It resolves the name once, and waits for neither a FIFO nor a lease.
@@ -172,6 +180,7 @@ sub lease_previous_files {
     my $bytes = get_disk_bytes($file);
     next if $bytes > $max_file_bytes || $leased_bytes + $bytes > $max_bytes;
     unless (is_sealed($file)) {
+      syscall($remove_attribute, fileno $file, $synced_attribute);
       next unless (stat $file)[4] == $previous_user_id && evict_pages($file) && chown($>, -1, $file);
       chmod($sealed_mode, $file); # In this order, since an owner can change the mode again.
     }
@@ -179,10 +188,40 @@ sub lease_previous_files {
   }
 }
 
+sub is_synced {
+  return syscall($get_attribute, fileno $_[0]{file}, $synced_attribute, 0, 0) == 0;
+}
+
+# Returns the leases whose files it has synced by the deadline.
+sub sync_files {
+  my ($deadline, @unsynced) = @_;
+  pipe(my $reader, my $writer) or return;
+  my @children;
+  for my $first_index (grep { $_ < @unsynced } 0 .. $sync_process_count - 1) {
+    my $child = fork // next;
+    if ($child == 0) {
+      for (my $index = $first_index; $index < @unsynced; $index += $sync_process_count) {
+        last if get_monotonic_seconds() > $deadline;
+        next unless $unsynced[$index]{file}->sync;
+        syscall($set_attribute, fileno $unsynced[$index]{file}, $synced_attribute, 0, 0, 0);
+        syswrite($writer, "$index\n");
+      }
+      POSIX::_exit(0);
+    }
+    push @children, $child;
+  }
+  close $writer;
+  my @indexes = <$reader>;
+  waitpid($_, 0) for @children;
+  return @unsynced[@indexes];
+}
+
 # It follows all changes of owners, so that the first sync commits those and the others are short.
 sub link_previous_files {
   my ($deadline) = @_;
-  for my $lease (grep { !is_linked($_) && get_monotonic_seconds() <= $deadline && $_->{file}->sync } @leases) {
+  my (@synced, @unsynced);
+  push @{is_synced($_) ? \@synced : \@unsynced}, $_ for grep { !is_linked($_) } @leases;
+  for my $lease (@synced, sync_files($deadline, @unsynced)) {
     my $path = "$directory/$lease->{name}";
     next unless link("$previous_directory/$lease->{name}", "$path.new");
     # link() follows no symbolic link, but the name may have been given to another file.

@@ -30,6 +30,7 @@ class SealTest {
   @TempDir Path directory;
   private Path previous;
   private Path successor;
+  private int maxFileCount = MAX_FILE_COUNT;
 
   @BeforeEach
   void createDirectories() throws IOException {
@@ -57,6 +58,16 @@ class SealTest {
     successor = Files.createDirectory(directory.resolve("next"));
     sealFiles();
     assertThat(Files.isSameFile(file, successor.resolve(getName(1)))).isTrue();
+  }
+
+  @Test
+  void linksMoreFilesThanItSyncsAtOnce() throws Exception {
+    maxFileCount = 40;
+    for (int number = 0; number < maxFileCount; number++) {
+      writeStateFile(number);
+    }
+    sealFiles();
+    assertThat(listLinks()).hasSize(maxFileCount);
   }
 
   @Test
@@ -309,7 +320,7 @@ class SealTest {
             directory.resolve("seal.pl"),
             previous,
             successor,
-            MAX_FILE_COUNT,
+            maxFileCount,
             MAX_BYTES,
             "sh",
             "-c",
