@@ -17,12 +17,15 @@ import java.util.concurrent.TimeUnit;
  * server, since nothing else refers to them.
  */
 final class LoopVolume {
-  /** The server inherits the descriptor that mount(2) was given. Its line says that it is bound. */
+  /**
+   * The server inherits the descriptor that mount(2) was given. The line says that it is mounted.
+   * The server is detached, so that an interrupted run can still save its logs.
+   */
   private static final String SERVER_SCRIPT =
       """
       exec 0<>/dev/fuse &&
         mount -ic -t fuse -o fd=0,rootmode=100000,user_id=0,group_id=0 gridcast-bench "$1" &&
-        shift && echo && exec nice -n -39 "$@"
+        shift && echo && setsid --fork nice -n -39 "$@"
       """;
 
   private LoopVolume() {}
