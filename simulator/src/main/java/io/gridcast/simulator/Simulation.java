@@ -43,6 +43,7 @@ public final class Simulation {
   public static final int MIN_MESSAGE_COUNT = 200;
 
   private static final double TIMELY_PROBABILITY = 0.2;
+  private static final long SLOW_READ_NANOS = 300 * Nanos.MICROSECOND;
   private static final double BYZANTINE_PROBABILITY = 0.75;
   private static final long CONVERGENCE_TIMEOUT_NANOS = 150 * Nanos.SECOND;
   private static final long DEADLINE_NANOS = 200 * Nanos.MILLISECOND;
@@ -110,6 +111,9 @@ public final class Simulation {
           LsmOptions.TINY); // Its backlog is so small that writes are throttled.
     }
     Simulation simulation = new Simulation(environment);
+    if (!isTimely && seed % 3 != 0) { // Calls then yield for their reads, and are repeated.
+      simulation.cell.getHosts().forEach(host -> host.getDevice().setReadNanos(SLOW_READ_NANOS));
+    }
     if (features.contains(Feature.TIMERS)) {
       simulation.timers =
           new TimerSchedule(

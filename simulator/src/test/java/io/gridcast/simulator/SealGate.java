@@ -7,6 +7,7 @@ import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.storage.ShardStore;
 import io.gridcast.storage.StateStore;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -51,8 +52,12 @@ record SealGate(int group, BooleanSupplier isOpen) implements ReplicaWrapper {
       Class<T> type, T target, String methodName, UnaryOperator<Object> mapper) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
-          Object result = method.invoke(target, arguments);
-          return method.getName().equals(methodName) ? mapper.apply(result) : result;
+          try {
+            Object result = method.invoke(target, arguments);
+            return method.getName().equals(methodName) ? mapper.apply(result) : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
         };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }

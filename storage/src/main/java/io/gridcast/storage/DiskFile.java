@@ -35,11 +35,11 @@ public interface DiskFile extends AutoCloseable {
   /**
    * Fills {@code target} up to the end of file, and leaves the range in the page cache.
    *
-   * @return whether it may have come from the device, not from memory
+   * @return how long it took in nanoseconds, or {@code Long.MAX_VALUE} without a clock
    */
-  default boolean readThroughCache(long position, byte[] target) {
+  default long readThroughCache(long position, byte[] target) {
     read(position, target, 0, target.length);
-    return true;
+    return Long.MAX_VALUE;
   }
 
   /**

@@ -20,9 +20,6 @@ final class FileSystemFile implements DiskFile {
 
   private static final int YIELD_FACTOR = 15;
 
-  /** A block comes from the page cache in about 1 µs, and from no device in less than this. */
-  private static final long MIN_DEVICE_READ_NANOS = 20_000;
-
   private final Path path;
   private final Supplier<FileChannel> currentChannel;
 
@@ -103,11 +100,11 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public boolean readThroughCache(long position, byte[] target) {
+  public long readThroughCache(long position, byte[] target) {
     // mincore would tell exactly, but its mappings keep a deleted file's space allocated.
     long startNanos = BootClock.getNanos();
     read(position, target, 0, target.length);
-    return BootClock.getNanos() - startNanos >= MIN_DEVICE_READ_NANOS + target.length / 4;
+    return BootClock.getNanos() - startNanos;
   }
 
   @Override

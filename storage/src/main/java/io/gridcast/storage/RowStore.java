@@ -20,6 +20,11 @@ public interface RowStore {
    */
   default void prefetchRange(byte[] fromKey, byte[] toKey, int maxCount) {}
 
+  /** Returns a reader for one piece of work at a time. */
+  default NonBlockingReader createNonBlockingReader() {
+    return NonBlockingReader.IMMEDIATE;
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

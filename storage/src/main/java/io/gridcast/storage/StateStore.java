@@ -52,11 +52,6 @@ public interface StateStore extends RowStore {
    */
   BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand);
 
-  /** Returns a reader for one piece of work at a time. */
-  default NonBlockingReader createNonBlockingReader() {
-    return NonBlockingReader.IMMEDIATE;
-  }
-
   /** Returns whether a load of a {@link NonBlockingReader} has ended since the last call. */
   default boolean pollFinishedLoad() {
     return false;

@@ -251,7 +251,7 @@ final class HostMetrics {
     ReplicaReport.Successor successor = replica.successor();
     metrics.addGauge(
         "replica_transfer_remaining_bytes",
-        "State still to fetch, as the replica or its successor reports.",
+        "State still to fetch or verify, as the replica or its successor reports.",
         labels,
         (double)
             (successor == null

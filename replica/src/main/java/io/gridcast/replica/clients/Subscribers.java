@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each subscriber its stream, at its own pace. A slow one holds a cursor and nothing else.
@@ -146,6 +147,7 @@ final class Subscribers {
                           ? MAX_OUTBOX_QUEUED_BYTES
                           : MAX_QUEUED_BYTES)
                   || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0
+                  || subscription.isLoading()
               ? SubscriptionAccess.PENDING
               : accessChecker.apply(link.credential, subscription.stream.id());
       if (access == SubscriptionAccess.PENDING) {
@@ -210,6 +212,7 @@ final class Subscribers {
     long startSequence = subscription.nextSequence;
     while (sendPage(subscription, extent, nowNanos)) {
       if (subscription.nextSequence - startSequence >= 2 * newEventCount
+          || subscription.isLoading()
           || subscription.link.link.getQueuedBytes() > MAX_TURN_QUEUED_BYTES
           || subscription.link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
         return true;
@@ -228,6 +231,9 @@ final class Subscribers {
     EncodedPage page = isShared ? pages.findPage(subscription.createPageKey()) : null;
     if (page == null) {
       List<Event> events = readEvents(subscription, nowNanos);
+      if (events == null) {
+        return true;
+      }
       long retainedSequence = events.isEmpty() ? extent.nextSequence() : events.get(0).sequence();
       if (subscription.nextSequence < retainedSequence) {
         subscription.sendGap(retainedSequence);
@@ -245,12 +251,18 @@ final class Subscribers {
     return subscription.nextSequence < extent.nextSequence() && !subscription.isWindowFull();
   }
 
-  private List<Event> readEvents(Subscription subscription, long nowNanos) {
+  /** Returns null while the page is being loaded. */
+  private @Nullable List<Event> readEvents(Subscription subscription, long nowNanos) {
+    if (subscription.reader == null) {
+      subscription.reader = streams.createNonBlockingReader();
+    }
     long initialReadCount = deviceReadCount.getAsLong();
-    List<Event> events = streams.readEvents(subscription.stream, subscription.nextSequence);
+    List<Event> events =
+        subscription.reader.tryRead(
+            () -> streams.readEvents(subscription.stream, subscription.nextSequence));
+    long readCount = deviceReadCount.getAsLong() - initialReadCount + (events == null ? 1 : 0);
     subscription.link.account.byteBudget.take(
-        (double) DEVICE_READ_COST_BYTES * (deviceReadCount.getAsLong() - initialReadCount),
-        nowNanos);
+        (double) DEVICE_READ_COST_BYTES * readCount, nowNanos);
     return events;
   }
 

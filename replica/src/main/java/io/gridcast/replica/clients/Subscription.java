@@ -9,8 +9,10 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.stream.StreamKey;
+import io.gridcast.storage.NonBlockingReader;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One link's position and window in one stream. */
 final class Subscription {
@@ -25,6 +27,9 @@ final class Subscription {
   long lastStreamSequence = Long.MAX_VALUE;
 
   boolean isReady;
+
+  /** Null until it first reads its stream. */
+  @Nullable NonBlockingReader reader;
 
   private StreamFilter filter = StreamFilter.ALL;
   private Digest filterDigest = Digest.ZERO;
@@ -146,5 +151,9 @@ final class Subscription {
     return windowBytes
         - unconsumedBytes
         + (oldest == null ? 0 : oldest.sumBytesBefore(statedSequence));
+  }
+
+  boolean isLoading() {
+    return reader != null && reader.isLoading();
   }
 }

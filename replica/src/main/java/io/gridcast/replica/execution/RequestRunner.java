@@ -117,12 +117,12 @@ public final class RequestRunner {
     return hasEnded;
   }
 
-  /** Applies an operation that needs no call. Returns null if it must be repeated after a read. */
-  public @Nullable Outcome runBuiltIn(Operation operation, Origin origin, ApplyListener listener) {
+  /** Applies an operation that needs no call. */
+  public Outcome runBuiltIn(Operation operation, Origin origin, ApplyListener listener) {
     long startNanos = getWorkNanos();
     Outcome outcome = Objects.requireNonNull(runOperation(null, operation, origin));
     reportWork(Objects.requireNonNull(origin.sender()), getWorkNanos() - startNanos, listener);
-    return isLoading(outcome) ? null : outcome;
+    return outcome;
   }
 
   /** Makes a direct call that is charged to nobody, and does not apply its effects. */
@@ -208,7 +208,8 @@ public final class RequestRunner {
     }
     meter.startOperation(limitNanos);
     Outcome outcome;
-    if (scansOutbox) {
+    // In the queue, a yield would discard all that the worker has computed and cached.
+    if (scansOutbox && application != null) {
       outcome = reader.tryRead(() -> operationRunner.runBuiltIn(operation, sender, origin));
     } else if (kind == null) {
       outcome = operationRunner.runBuiltIn(operation, sender, origin);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedFile implements DiskFile {
   private static final int MIN_TORN_BYTES = 64;
 
+  /** Every read counts as one from the device, so that the prefetcher runs. */
+  private static final long FAST_READ_NANOS = 50_000;
+
   private final DiskDevice device;
   private final int blockBytes;
   private final List<Change> unsyncedChanges = new ArrayList<>();
@@ -78,9 +81,10 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
-  public boolean readThroughCache(long position, byte[] target) {
+  public long readThroughCache(long position, byte[] target) {
     device.blockForRead();
-    return DiskFile.super.readThroughCache(position, target);
+    read(position, target, 0, target.length);
+    return Math.max(FAST_READ_NANOS, device.getReadNanos()) + target.length / 4;
   }
 
   /** Like a direct read, it sees the dirty pages, but not those that a failed sync marked clean. */

@@ -212,6 +212,10 @@ public final class BlockFile implements AutoCloseable {
     }
   }
 
+  boolean hasFastReads() {
+    return catalog.hasFastReads();
+  }
+
   String getName() {
     return name;
   }
@@ -284,9 +288,7 @@ public final class BlockFile implements AutoCloseable {
 
   void readUnverified(int position, byte[] target) {
     try {
-      if (getDiskFile().readThroughCache(position, target)) {
-        catalog.countDeviceRead();
-      }
+      catalog.recordRead(target.length, getDiskFile().readThroughCache(position, target));
     } catch (UncheckedIOException e) {
       throw reportReadError(e);
     }

@@ -26,6 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class FileCatalog implements AutoCloseable {
   static final String TEMPORARY_SUFFIX = ".new";
 
+  /** A block comes from the page cache in about 1 µs, and from no device in less than this. */
+  private static final long MIN_DEVICE_READ_NANOS = 20_000;
+
+  /** A shorter read costs less than passing it to another thread and repeating the call. */
+  private static final long MIN_SLOW_READ_NANOS = 250_000;
+
+  private static final int FAST_READ_STREAK = 1024;
+
   private final PackDirectory packs;
   private final Disk disk;
   private final LsmOptions options;
@@ -33,6 +41,10 @@ public final class FileCatalog implements AutoCloseable {
   private final Map<Digest, BlockFile> files = new ConcurrentHashMap<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private final AtomicLong deviceReadCount = new AtomicLong();
+
+  /** The fast reads that must follow before one may run inline. The first read is the probe. */
+  private final AtomicLong requiredFastReadCount = new AtomicLong(1);
+
   private final AtomicLong storedBytes = new AtomicLong();
 
   /** For a directory that no replica uses. */
@@ -189,8 +201,20 @@ public final class FileCatalog implements AutoCloseable {
     return disk;
   }
 
-  void countDeviceRead() {
-    deviceReadCount.incrementAndGet();
+  /** Returns whether no recent read was slow, as when the page cache holds the files. */
+  boolean hasFastReads() {
+    return requiredFastReadCount.get() <= 0;
+  }
+
+  void recordRead(int byteCount, long nanos) {
+    if (nanos >= MIN_DEVICE_READ_NANOS + byteCount / 4) {
+      deviceReadCount.incrementAndGet();
+    }
+    if (nanos >= MIN_SLOW_READ_NANOS + byteCount) {
+      requiredFastReadCount.set(FAST_READ_STREAK);
+    } else {
+      requiredFastReadCount.decrementAndGet();
+    }
   }
 
   String getFinalName(Digest digest) {

@@ -48,7 +48,7 @@ final class PackMember implements DiskFile {
   }
 
   @Override
-  public boolean readThroughCache(long position, byte[] target) {
+  public long readThroughCache(long position, byte[] target) {
     return pack.readThroughCache(locateRange(position, target.length), target);
   }
 

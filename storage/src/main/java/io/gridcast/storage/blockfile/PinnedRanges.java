@@ -7,16 +7,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from memory alone: from the block cache, or from ranges that a worker has pinned, since the
- * cache may be smaller than what one call reads. A file's digest names a range, so none gets stale.
+ * Reads from memory: from the block cache, from the page cache while reads are fast, or from ranges
+ * that a worker has pinned, since the cache may be smaller than what one call reads. A file's
+ * digest names a range, so none gets stale.
  */
 public final class PinnedRanges implements RangeReader {
   /** The arguments of a read. */
   public record Range(BlockFile file, int position, int length) {}
 
+  /**
+   * Bounds the ordering thread's wait for one piece of work on a device that is just fast enough.
+   */
+  private static final int MAX_INLINE_READS = 32;
+
   private final BlockCache cache;
   private final Map<BlockCache.Key, byte[]> ranges = new ConcurrentHashMap<>();
   private @Nullable Range missedRange;
+  private int inlineReadCount;
 
   public PinnedRanges(BlockCache cache) {
     this.cache = cache;
@@ -28,6 +35,10 @@ public final class PinnedRanges implements RangeReader {
     byte[] bytes = findPinnedRange(file, position, length);
     if (bytes == null) {
       bytes = cache.findRange(file, position, length);
+    }
+    if (bytes == null && inlineReadCount < MAX_INLINE_READS && file.hasFastReads()) {
+      inlineReadCount++;
+      bytes = cache.readRange(file, position, length);
     }
     if (bytes == null) {
       missedRange = new Range(file, position, length);
@@ -53,8 +64,9 @@ public final class PinnedRanges implements RangeReader {
     };
   }
 
-  public boolean isEmpty() {
-    return ranges.isEmpty();
+  /** Returns whether the block cache has lacked a range since the last {@link #clear}. */
+  public boolean hasMissed() {
+    return inlineReadCount > 0 || !ranges.isEmpty();
   }
 
   public void clear() {
@@ -62,6 +74,7 @@ public final class PinnedRanges implements RangeReader {
       ranges.clear();
     }
     missedRange = null;
+    inlineReadCount = 0;
   }
 
   private byte @Nullable [] findPinnedRange(BlockFile file, int position, int length) {

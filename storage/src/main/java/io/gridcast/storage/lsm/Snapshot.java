@@ -198,7 +198,6 @@ public final class Snapshot {
 
     MergingIterator(byte[] fromKey, byte[] toKey, @Nullable PinnedRanges pinned) {
       this.pinned = pinned;
-      hasMissedCache = pinned != null && !pinned.isEmpty();
       cursor = new MergingCursor(runs, this::createReader, fromKey, toKey);
     }
 
@@ -220,7 +219,7 @@ public final class Snapshot {
 
     @Override
     public boolean isHot() {
-      return !hasMissedCache;
+      return pinned == null ? !hasMissedCache : !pinned.hasMissed();
     }
 
     @Override

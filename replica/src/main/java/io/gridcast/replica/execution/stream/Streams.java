@@ -12,6 +12,7 @@ import io.gridcast.replica.execution.ApplyListener;
 import io.gridcast.replica.execution.Origin;
 import io.gridcast.replica.execution.StateKeys;
 import io.gridcast.replica.execution.WorkMeter;
+import io.gridcast.storage.NonBlockingReader;
 import io.gridcast.storage.RowStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -65,6 +66,11 @@ public final class Streams {
    */
   public List<Event> readEvents(StreamKey key, long fromSequence) {
     return getStream(key).readEvents(fromSequence);
+  }
+
+  /** Returns a reader within which {@link #readEvents} does not wait for the disk. */
+  public NonBlockingReader createNonBlockingReader() {
+    return store.createNonBlockingReader();
   }
 
   /** Returns the stream's header row as a checkpoint would store it now. */

@@ -196,10 +196,6 @@ public final class QueueApplier {
       } else if (Call.Kind.findFor(operation) == null
           && request.credential().permitsOperation(operation.kind())) {
         Outcome outcome = runner.runBuiltIn(operation, origin, listener);
-        if (outcome == null) {
-          hasYielded = true;
-          return false;
-        }
         outcomes.add(outcome);
         if (outcome.succeeded() && ROSTER_CHANGES.contains(operation.kind())) {
           revocations.revokeSuccessors(
