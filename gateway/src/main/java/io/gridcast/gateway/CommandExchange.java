@@ -2,7 +2,6 @@ package io.gridcast.gateway;
 
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.grid.message.Command;
-import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
@@ -45,15 +44,15 @@ final class CommandExchange {
   CommandExchange(
       GatewayContext context,
       GridEvent.CommandIssued issued,
-      GroupCall<CommandClaim.Receipt> claim) {
+      long claimMicros,
+      long earliestClaimNanos) {
     this.context = context;
     this.issued = issued;
     settings = context.settings().commands();
     command = issued.command();
-    // The claim was timestamped between its submission and now.
-    long remainingNanos =
-        TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claim.getValue().timestampMicros());
-    earliestExpiryNanos = claim.getSubmittedAtNanos() + remainingNanos;
+    // The claim was timestamped between earliestClaimNanos and now.
+    long remainingNanos = TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claimMicros);
+    earliestExpiryNanos = earliestClaimNanos + remainingNanos;
     latestExpiryNanos = context.getNanos() + remainingNanos;
   }
 

@@ -28,6 +28,7 @@ final class CommandExecutor {
 
   private final GatewayContext context;
   private final ConnectionManager connections;
+  private final StandingClaimKeeper standingClaim;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private @Nullable CompletableFuture<?> acknowledgement;
   private long acknowledgeAtNanos = Long.MIN_VALUE;
@@ -35,19 +36,25 @@ final class CommandExecutor {
   private int unacknowledgedCount;
   private boolean hasReported;
 
-  CommandExecutor(GatewayContext context, ConnectionManager connections) {
+  CommandExecutor(
+      GatewayContext context, ConnectionManager connections, StandingClaimKeeper standingClaim) {
+    this.standingClaim = standingClaim;
     this.context = context;
     this.connections = connections;
   }
 
   void addEvent(long outboxSequence, @Nullable GridEvent event) {
     CommandTask task = null;
-    if (event instanceof GridEvent.CommandIssued issued) {
+    GridEvent.CommandGranted grant =
+        event instanceof GridEvent.CommandGranted granted ? granted : null;
+    if ((grant == null ? event : grant.issued()) instanceof GridEvent.CommandIssued issued) {
       Command command = issued.command().withAttachment(new byte[0]); // IEC 104 has no use for it.
       task =
           new CommandTask(
               context,
               connections,
+              standingClaim,
+              grant,
               new GridEvent.CommandIssued(
                   issued.commandNumber(), issued.console(), issued.expiryMicros(), command));
     } else if (event instanceof GridEvent.GatewayNotice) {

@@ -12,13 +12,15 @@ import java.util.Map;
  * @param hasSingleConfirmations whether it confirms a command at most once, on its own connection
  * @param timeTagWindow the greatest age of a time tag that it accepts
  * @param feedbackPoints by a command's address, the point that shows the resulting position
+ * @param usesStandingClaim whether commands are claimed in advance, which saves each a commit
  */
 public record CommandSettings(
     Duration confirmationTimeout,
     boolean awaitTermination,
     boolean hasSingleConfirmations,
     Duration timeTagWindow,
-    Map<Integer, PointId> feedbackPoints) {
+    Map<Integer, PointId> feedbackPoints,
+    boolean usesStandingClaim) {
   public CommandSettings {
     feedbackPoints = Map.copyOf(feedbackPoints);
   }

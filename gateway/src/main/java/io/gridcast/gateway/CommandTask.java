@@ -12,6 +12,7 @@ import io.gridcast.grid.message.GridQuery;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out one command at most once: claim, record, send, report. A command whose sequence was
@@ -53,12 +54,23 @@ final class CommandTask {
 
   private final GatewayContext context;
   private final ConnectionManager connections;
+  private final StandingClaimKeeper standingClaim;
+  private final GridEvent.@Nullable CommandGranted grant;
   private final GridEvent.CommandIssued issued;
   private final long arrivalNanos;
   private State state;
 
   CommandTask(
-      GatewayContext context, ConnectionManager connections, GridEvent.CommandIssued issued) {
+      GatewayContext context,
+      ConnectionManager connections,
+      StandingClaimKeeper standingClaim,
+      GridEvent.@Nullable CommandGranted grant,
+      GridEvent.CommandIssued issued) {
+    this.standingClaim = standingClaim;
+    this.grant =
+        grant == null
+            ? null
+            : new GridEvent.CommandGranted(grant.claimId(), grant.grantMicros(), issued);
     this.context = context;
     this.connections = connections;
     this.issued = issued;
@@ -133,6 +145,15 @@ final class CommandTask {
     }
     long leaseId =
         connection == null ? GatewayLeaseState.NO_LEASE_ID : connection.getLease().getLeaseId();
+    if (grant != null && standingClaim.tryUseGrant(grant)) {
+      return handleFirstClaim(
+          new CommandClaim.Receipt(
+              CommandClaim.Status.GRANTED, grant.grantMicros(), issued.expiryMicros()),
+          leaseId,
+          null);
+    } else if (standingClaim.isEnding()) {
+      return waiting;
+    }
     return new Claiming(context.group().submitUpdate(new CommandClaim(issued, leaseId)), leaseId);
   }
 
@@ -200,10 +221,17 @@ final class CommandTask {
     };
   }
 
+  private State handleFirstClaim(Claiming claiming) {
+    return handleFirstClaim(claiming.call().getValue(), claiming.leaseId(), claiming.call());
+  }
+
   /**
    * After a rollback of the cell, only the spool knows that the group has granted a claim before.
+   *
+   * @param call null for the grant of the standing claim, which does not extend the lease
    */
-  private State handleFirstClaim(Claiming claiming) {
+  private State handleFirstClaim(
+      CommandClaim.Receipt receipt, long leaseId, @Nullable GroupCall<?> call) {
     OutstationConnection connection = connections.getConnection();
     Status statusAtFailure = Status.UNKNOWN;
     try {
@@ -215,23 +243,31 @@ final class CommandTask {
                 "the group has lost an earlier claim of this command, which is not repeated"));
       }
       statusAtFailure = Status.FAILED;
-      String refusal = claiming.call().getValue().refusal();
+      String refusal = receipt.refusal();
       if (!refusal.isEmpty()) {
         logOutcome("not sent: " + refusal);
         return submitResult(new CommandResult(issued, Status.FAILED, refusal));
       }
-      if (claiming.call().getValue().status() == CommandClaim.Status.EXPIRED) {
+      if (receipt.status() == CommandClaim.Status.EXPIRED) {
         return reportResult(new CommandResult(issued, Status.EXPIRED, ""));
       }
-      CommandExchange exchange = new CommandExchange(context, issued, claiming.call());
+      long claimMicros = receipt.timestampMicros();
+      long earliestClaimNanos =
+          call == null
+              ? context.clock().computeEarliestNanos(claimMicros)
+              : call.getSubmittedAtNanos();
+      CommandExchange exchange =
+          new CommandExchange(context, issued, claimMicros, earliestClaimNanos);
       // Between two leases, another gateway may have reported this command and sent the next.
       if (connection == null
           || !connection.isActive()
-          || connection.getLease().getLeaseId() != claiming.leaseId()) {
+          || connection.getLease().getLeaseId() != leaseId) {
         exchange.failUnsent("the outstation is not connected");
       } else if (!exchange.completeIfExpired()) {
         context.spool().recordCommand(issued);
-        connection.getLease().recordExtension(claiming.call());
+        if (call != null) {
+          connection.getLease().recordExtension(call);
+        }
         connection.getCommands().submitCommand(exchange);
       }
       return new Executing(exchange);

@@ -73,6 +73,12 @@ final class ConnectionManager {
     return state instanceof Connected connected && connected.connection().isActive();
   }
 
+  /** Returns the lease of the connection that accepts commands, or 0. */
+  long getActiveLeaseId() {
+    OutstationConnection connection = getConnection();
+    return connection != null && connection.isActive() ? connection.getLease().getLeaseId() : 0;
+  }
+
   boolean isDisconnectedSince(long nanos) {
     return disconnectedSinceNanos <= nanos;
   }

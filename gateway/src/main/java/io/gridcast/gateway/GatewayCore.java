@@ -29,6 +29,7 @@ public final class GatewayCore {
   private final GatewayClock clock = new GatewayClock();
   private final GroupCalls calls;
   private final ConnectionManager connections;
+  private final StandingClaimKeeper standingClaim;
   private final CommandExecutor commands;
   private final List<OutboxEvent> newEvents = new ArrayList<>();
   private boolean isStopRequested;
@@ -52,7 +53,8 @@ public final class GatewayCore {
     calls = new GroupCalls(group, clock, gatewayLog);
     GatewayContext context = new GatewayContext(settings, clock, calls, spool, gatewayLog);
     connections = new ConnectionManager(context, outstation, leaseIdGenerator);
-    commands = new CommandExecutor(context, connections);
+    standingClaim = new StandingClaimKeeper(context, leaseIdGenerator);
+    commands = new CommandExecutor(context, connections, standingClaim);
   }
 
   /**
@@ -91,6 +93,7 @@ public final class GatewayCore {
     }
     // In this order, a command is written in the step after its sync, and thus at a fresh time.
     boolean hasChanged = connections.advanceState(commands.hasPendingCommand());
+    standingClaim.followConnection(isStopping ? 0 : connections.getActiveLeaseId());
     hasChanged |= commands.advanceCommands(isStopping);
     if (isStopping && (isDrained() || nowNanos - stopStartNanos >= STOP_TIMEOUT_NANOS)) {
       connections.finishStop();
@@ -124,6 +127,7 @@ public final class GatewayCore {
 
   private boolean isDrained() {
     return connections.isDrained()
+        && !standingClaim.isEnding()
         && !commands.hasCommandInProgress()
         && !commands.isAcknowledging();
   }

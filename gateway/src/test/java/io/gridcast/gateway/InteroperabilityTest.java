@@ -243,7 +243,12 @@ class InteroperabilityTest implements GroupPort {
             alarmAddresses,
             Duration.ZERO,
             new CommandSettings(
-                Duration.ofSeconds(60), false, !isTimeTagged, Duration.ofSeconds(10), Map.of()));
+                Duration.ofSeconds(60),
+                false,
+                !isTimeTagged,
+                Duration.ofSeconds(10),
+                Map.of(),
+                false));
     gateway =
         Gateway.start(settings, this, new DirectorySpool(spoolDirectory, line -> {}), line -> {});
     ASdu interrogation = outstation.takeInterrogation();

@@ -23,6 +23,7 @@ import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.grid.message.SwitchState;
 import java.nio.ByteBuffer;
@@ -105,6 +106,9 @@ public final class GridJson {
     }
     if (update instanceof CommandClaim claim) {
       return json.put("type", "claim").put("command", claim.commandNumber());
+    }
+    if (update instanceof StandingClaim claim) {
+      return json.put("type", "standing_claim").put("action", Values.formatEnum(claim.action()));
     }
     if (update instanceof CommandResult result) {
       json.put("type", "result").put("command", result.commandNumber());

@@ -57,6 +57,12 @@ final class GatewayCommandOptions {
           "How long the outstation may take to answer a command. Default: ${DEFAULT-VALUE}.")
   private double confirmationSeconds = 10;
 
+  @Option(
+      names = "--claim-each-command",
+      description =
+          "Hold no standing claim. A command takes one commit longer, in which a tag or a standby can still take effect.")
+  private boolean claimsEachCommand;
+
   private enum ConfirmationMode {
     SINGLE,
     MAY_REPEAT
@@ -78,7 +84,8 @@ final class GatewayCommandOptions {
         confirmations != null
             && Values.parseEnum("--confirmations", confirmations, ConfirmationMode.values())
                 == ConfirmationMode.SINGLE;
-    return new CommandSettings(timeout, awaitTermination, isSingle, window, feedbackPoints);
+    return new CommandSettings(
+        timeout, awaitTermination, isSingle, window, feedbackPoints, !claimsEachCommand);
   }
 
   private Map<Integer, PointId> parseFeedbackPoints() {

@@ -84,7 +84,7 @@ public final class ClientGroupPort implements GroupPort {
             }
             deliveredEvents.put(event.sequence(), event);
             gateway.accept(
-                event.sequence(), GridEvent.decodeIfGrid(event.topic(), event.payload()));
+                event.sequence(), GridEvent.decodeWithGrant(event.topic(), event.payload()));
           }
 
           /** The claim decides on expiry, and tells whether an earlier run sent the command. */

@@ -15,6 +15,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.StandingClaim;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -33,6 +34,12 @@ final class CommandOracle {
     /** The machine whose running process wrote it, until it submits the result. */
     SimulatedGateway writer;
 
+    /** Whether a tag or a cancellation was reported as having stopped it. */
+    boolean isStopped;
+
+    /** The time of its grant to a standing claim, or 0. */
+    long grantMicros;
+
     /** The outstation's decision, or null if the command has not arrived. */
     Equipment.Response response;
 
@@ -45,6 +52,8 @@ final class CommandOracle {
   private final NavigableMap<Long, TrackedCommand> commands = new TreeMap<>();
   private final Map<SimulatedGateway, TrackedCommand> unusedGrants = new HashMap<>();
   private final Map<OutstationLink, Deque<TrackedCommand>> commandsInTransit = new HashMap<>();
+  private final Map<SimulatedGateway, Long> standingClaimIds = new HashMap<>();
+  private int standingWriteCount;
   private long lastWrittenNumber = -1;
 
   CommandOracle(Simulation simulation) {
@@ -59,11 +68,43 @@ final class CommandOracle {
     commands.put(issued.commandNumber(), new TrackedCommand(issued));
   }
 
+  /** Returns how many commands were written without a claim of their own. */
+  int getStandingWriteCount() {
+    return standingWriteCount;
+  }
+
+  void recordStop(long commandNumber) {
+    TrackedCommand command = commands.get(commandNumber);
+    command.isStopped = true;
+    checkCommand(command.link == null, command, "was reported as stopped after its write");
+  }
+
+  /** An end gives up the grants after its {@code lastUsedMicros}. */
+  void recordStandingClaim(SimulatedGateway gateway, StandingClaim claim) {
+    if (claim.action() == StandingClaim.Action.START) {
+      standingClaimIds.put(gateway, claim.claimId());
+    } else if (standingClaimIds.remove(gateway, claim.claimId())) {
+      TrackedCommand unused = unusedGrants.get(gateway);
+      if (unused != null && unused.grantMicros > claim.lastUsedMicros()) {
+        unusedGrants.remove(gateway);
+      }
+    }
+  }
+
+  void recordStandingGrant(SimulatedGateway gateway, GridEvent.CommandGranted grant) {
+    if (standingClaimIds.getOrDefault(gateway, 0L) == grant.claimId()) {
+      recordGrant(gateway, grant.issued().commandNumber());
+      unusedGrants.get(gateway).grantMicros = grant.grantMicros();
+    }
+  }
+
   void recordGrant(SimulatedGateway gateway, long commandNumber) {
+    commands.get(commandNumber).grantMicros = 0;
     unusedGrants.put(gateway, commands.get(commandNumber));
   }
 
   void recordExit(SimulatedGateway gateway) {
+    standingClaimIds.remove(gateway);
     commands.values().stream()
         .filter(command -> command.writer == gateway)
         .forEach(command -> command.writer = null);
@@ -83,6 +124,8 @@ final class CommandOracle {
     if (command.issued.command().action() == Command.Action.OPERATE) {
       checkCommand(findSelect(command).link == link, command, "has no select on its connection");
     }
+    checkCommand(!command.isStopped, command, "was written after a reported stop");
+    standingWriteCount += command.grantMicros == 0 ? 0 : 1;
     lastWrittenNumber = commandNumber;
     command.link = link;
     command.writer = gateway;

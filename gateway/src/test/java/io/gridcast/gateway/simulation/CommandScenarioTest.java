@@ -112,7 +112,7 @@ class CommandScenarioTest extends ScenarioFixture {
 
   @Test
   void doesNotWriteCommandThatExpiresAfterItsClaim() {
-    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     long commandNumber = claimCommand(createCommand(DIRECT_OPERATE).withLifetime(1000));
     primary.uplink.setOutage(1500);
     assertThat(awaitResult(commandNumber).status()).isEqualTo(EXPIRED);
@@ -121,7 +121,7 @@ class CommandScenarioTest extends ScenarioFixture {
 
   @Test
   void writesLateGrantAfterRenewal() {
-    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     long commandNumber = claimCommand(createCommand(DIRECT_OPERATE));
     primary.uplink.setOutage(4000);
     assertThat(awaitResult(commandNumber).status()).isEqualTo(SUCCEEDED);
@@ -130,7 +130,7 @@ class CommandScenarioTest extends ScenarioFixture {
 
   @Test
   void replacedGatewayDoesNotWriteItsGrant() {
-    startSettledGateway(PER_GATEWAY, SINGLE_CONFIRMATIONS);
+    startSettledGateway(PER_GATEWAY, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     startStandby();
     long commandNumber = claimCommand(createCommand(DIRECT_OPERATE).withLifetime(30_000));
     primary.uplink.setOutage(UNLIMITED_MILLIS);
@@ -144,7 +144,7 @@ class CommandScenarioTest extends ScenarioFixture {
 
   @Test
   void resetsConnectionSoThatHeldFrameIsNotDeliveredAfterExpiry() {
-    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     long commandNumber = claimCommand(createCommand(DIRECT_OPERATE).withLifetime(2000));
     primary.socket.stallConnection(2000);
     assertThat(awaitResult(commandNumber).status()).isEqualTo(UNKNOWN);
@@ -155,7 +155,7 @@ class CommandScenarioTest extends ScenarioFixture {
   @Test
   @ExpectedFailure("b5-execute-after-expiry")
   void frameOfSuspendedGatewayDoesNotArriveAfterItsExpiryWithoutATimeTag() {
-    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     claimCommand(createCommand(DIRECT_OPERATE).withLifetime(2000));
     primary.socket.stallConnection(2500);
     advanceTime(500);
@@ -171,7 +171,7 @@ class CommandScenarioTest extends ScenarioFixture {
   /** bug-b5-execute-after-expiry: only the outstation can refuse a frame that was held back. */
   @Test
   void frameOfSuspendedGatewayCanBeLateAndItsTimeTagShowsThat() {
-    startSettledGateway(BUFFERED, TIME_TAGGED_COMMANDS);
+    startSettledGateway(BUFFERED, TIME_TAGGED_COMMANDS, GatewayOption.CLAIM_EACH_COMMAND);
     long commandNumber = claimCommand(createCommand(DIRECT_OPERATE).withLifetime(2000));
     primary.socket.stallConnection(2500);
     advanceTime(500);

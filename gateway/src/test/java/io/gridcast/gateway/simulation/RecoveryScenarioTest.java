@@ -55,7 +55,7 @@ class RecoveryScenarioTest extends ScenarioFixture {
 
   @Test
   void standbyKeepsCommandsBehindOneWithoutResult() {
-    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     startStandby();
     primary.uplink.refusalReason = "the application has failed";
     primary.uplink.isRefused = CommandClaim.class::isInstance;

@@ -77,6 +77,12 @@ record SeedConfiguration(
         variant, value, load, hasClockSteps, uplinkDelayMillis, faultProbability);
   }
 
+  SeedConfiguration withGatewayOption(GatewayOption option) {
+    Set<GatewayOption> union = EnumSet.of(option);
+    union.addAll(gatewayOptions);
+    return withGatewayOptions(union);
+  }
+
   private static <T> void addWithProbability(
       Random random, double probability, Set<T> set, T element) {
     if (random.nextDouble() < probability) {

@@ -32,6 +32,18 @@ final class SeededConsole {
             state));
   }
 
+  /** Tags or cancels the open command, if there is one. */
+  void stopCommand() {
+    if (isIdle()) {
+      return;
+    }
+    if (simulation.random.nextBoolean()) {
+      simulation.group.tagCommand(lastCommandNumber);
+    } else {
+      simulation.group.cancelCommand(lastCommandNumber);
+    }
+  }
+
   void pollResult() {
     CommandResult result =
         isIdle() ? null : simulation.group.readCommand(lastCommandNumber).result();

@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the gateway and the grid application under seeded outstation variants and faults. The
@@ -27,12 +29,33 @@ class SeededGatewayTest {
   @Test
   @Timeout(value = 2, unit = TimeUnit.HOURS)
   void holdsEveryOracleUnderFaults() throws IOException {
+    Map<String, Integer> totals = runSeeds(SEED_COUNT, UnaryOperator.identity(), 0);
+    assertThat(totals.get("standing writes")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 2, unit = TimeUnit.HOURS)
+  void writesNoCommandThatWasReportedAsStopped(boolean claimsEachCommand) throws IOException {
+    runSeeds(
+        Math.max(1, SEED_COUNT / 5),
+        configuration ->
+            claimsEachCommand
+                ? configuration.withGatewayOption(GatewayOption.CLAIM_EACH_COMMAND)
+                : configuration,
+        0.05);
+  }
+
+  private static Map<String, Integer> runSeeds(
+      int seedCount, UnaryOperator<SeedConfiguration> configurationMutator, double stopProbability)
+      throws IOException {
     List<String> failures = new ArrayList<>();
     Map<String, Integer> totals = new TreeMap<>();
     for (long seed = FIRST_SEED;
-        seed < FIRST_SEED + SEED_COUNT && failures.size() < MAX_FAILURE_COUNT;
+        seed < FIRST_SEED + seedCount && failures.size() < MAX_FAILURE_COUNT;
         seed++) {
-      SeededRun run = new SeededRun(seed, UnaryOperator.identity());
+      SeededRun run = new SeededRun(seed, configurationMutator);
+      run.stopProbability = stopProbability;
       try {
         if (!run.runSimulation().isEmpty()) {
           failures.add(reportFailure(seed, run));
@@ -42,8 +65,9 @@ class SeededGatewayTest {
       }
       addCounts(run, totals);
     }
-    System.out.println("firstSeed=" + FIRST_SEED + ", seedCount=" + SEED_COUNT + ": " + totals);
+    System.out.println("firstSeed=" + FIRST_SEED + ", seedCount=" + seedCount + ": " + totals);
     assertThat(failures).isEmpty();
+    return totals;
   }
 
   @Test
@@ -63,6 +87,7 @@ class SeededGatewayTest {
     Simulation simulation = run.simulation;
     totals.merge("reported changes", simulation.alarmOracle.getChangeCount(), Integer::sum);
     totals.merge("connections", simulation.substation.startedLinks.size(), Integer::sum);
+    totals.merge("standing writes", simulation.commandOracle.getStandingWriteCount(), Integer::sum);
     totals.merge("faults", run.faults.getFaultCount(), Integer::sum);
     for (CommandResult result : simulation.group.getResults()) {
       totals.merge("commands " + result.status(), 1, Integer::sum);

@@ -49,6 +49,10 @@ final class SeededRun {
   final SeedConfiguration configuration;
   final Simulation simulation;
   final FaultInjector faults;
+
+  /** The probability of a tag or a cancellation of the open command in each 100 ms of faults. */
+  double stopProbability;
+
   private final Random random;
   private final SimulatedSubstation substation;
   private final SeededConsole console;
@@ -188,6 +192,9 @@ final class SeededRun {
     } else if (random.nextDouble() < (console.isIdle() ? 0.01 : 0.002)) {
       console.startCommand(
           random.nextBoolean() ? Command.Action.SELECT : Command.Action.DIRECT_OPERATE);
+    }
+    if (stopProbability > 0 && hasFaults() && random.nextDouble() < stopProbability) {
+      console.stopCommand();
     }
   }
 

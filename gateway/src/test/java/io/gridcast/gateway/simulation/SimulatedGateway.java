@@ -130,6 +130,9 @@ final class SimulatedGateway {
     deliveredSequence = Math.max(deliveredSequence, simulation.group.acknowledgedSequence);
     while (uplink.isUp() && deliveredSequence < outbox.size()) {
       GridEvent event = outbox.get((int) deliveredSequence);
+      if (event instanceof GridEvent.CommandGranted grant) {
+        simulation.commandOracle.recordStandingGrant(this, grant);
+      }
       core.enqueueEvent(++deliveredSequence, event);
     }
   }

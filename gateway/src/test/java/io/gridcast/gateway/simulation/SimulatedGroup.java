@@ -1,9 +1,11 @@
 package io.gridcast.gateway.simulation;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
 import io.gridcast.grid.application.InMemoryGroup;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.ConnectionAppend;
@@ -12,6 +14,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
 import java.util.List;
 import java.util.Optional;
@@ -65,8 +68,33 @@ final class SimulatedGroup {
     }
   }
 
-  void setTag(PointId point, String reason) {
-    applyUpdate(CONSOLE, new TagSet(SUBSTATION_INDEX, point, reason, ""));
+  TagSet.Receipt setTag(PointId point, String reason) {
+    return applyUpdate(CONSOLE, new TagSet(SUBSTATION_INDEX, point, reason, ""));
+  }
+
+  /** Sets and clears a tag on the command's point. Returns whether that has stopped the command. */
+  boolean tagCommand(long commandNumber) {
+    CommandState state = readCommand(commandNumber);
+    PointId point = state.issued().command().point();
+    TagSet.Receipt receipt = setTag(point, "work");
+    applyUpdate(CONSOLE, new TagClear(SUBSTATION_INDEX, point, receipt.tagNumber(), "", ""));
+    boolean isStopped =
+        state.result() == null && !receipt.claimedCommandNumbers().contains(commandNumber);
+    if (isStopped) {
+      simulation.commandOracle.recordStop(commandNumber);
+    }
+    return isStopped;
+  }
+
+  /** Returns whether the group has stopped the command. */
+  boolean cancelCommand(long commandNumber) {
+    try {
+      applyUpdate(CONSOLE, new CommandCancellation(readCommand(commandNumber).issued(), ""));
+    } catch (RejectedMessageException e) {
+      return false;
+    }
+    simulation.commandOracle.recordStop(commandNumber);
+    return true;
   }
 
   long getTimestampMicros() {

@@ -11,6 +11,7 @@ import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.StandingClaim;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -85,6 +86,8 @@ final class SimulatedUplink implements GroupPort {
   public <R> CompletableFuture<Committed<R>> submitUpdate(GridUpdate<R> update) {
     if (update instanceof CommandResult result) {
       simulation.commandOracle.recordResult(gateway, result);
+    } else if (update instanceof StandingClaim claim) {
+      simulation.commandOracle.recordStandingClaim(gateway, claim);
     }
     CompletableFuture<Committed<R>> future =
         submitRequest(

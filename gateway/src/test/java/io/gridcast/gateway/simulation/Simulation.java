@@ -98,7 +98,8 @@ final class Simulation {
                 ? Map.of(
                     SimulatedSubstation.BREAKER_COMMAND,
                     PointId.ofNumber(SimulatedSubstation.BREAKER))
-                : Map.of()));
+                : Map.of(),
+            !gatewayOptions.contains(GatewayOption.CLAIM_EACH_COMMAND)));
   }
 
   void advanceTick() {

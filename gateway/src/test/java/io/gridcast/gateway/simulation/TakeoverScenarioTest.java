@@ -55,7 +55,7 @@ class TakeoverScenarioTest extends ScenarioFixture {
 
   @Test
   void waitingCommandShortensTakeover() {
-    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS, GatewayOption.CLAIM_EACH_COMMAND);
     startStandby();
     primary.killProcess();
     long commandNumber = sendCommand(SELECT);

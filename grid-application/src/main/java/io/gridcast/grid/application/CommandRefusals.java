@@ -32,6 +32,7 @@ final class CommandRefusals {
       TagSet update, long tagNumber, String refusal, Message message, Transaction transaction) {
     int substation = update.substation();
     int refusedCount = 0;
+    StandingClaimRow standing = new StandingClaimRow(transaction, substation, message);
     List<GridEvent.CommandIssued> claimed = new ArrayList<>();
     for (byte[] row :
         Table.COMMANDS.scanValues(
@@ -45,6 +46,7 @@ final class CommandRefusals {
       }
       if (mayStillOperate(state, message)) {
         claimed.add(state.issued());
+        standing.tryRecordRefusal(state.issued().commandNumber(), refusal);
       } else if (Commands.decideClaim(state, message, transaction) == CommandClaim.Status.GRANTED) {
         storeRefusal(state, refusal, transaction);
         refusedCount++;
@@ -88,13 +90,20 @@ final class CommandRefusals {
                   ? "it has the result " + state.result().status()
                   : "it is already stopped: " + state.refusal();
         };
+    String refusal = "cancelled by " + actor;
     if (obstacle != null) {
+      if (state.result() == null
+          && state.issued().command().point().equals(update.point())
+          && new StandingClaimRow(transaction, update.substation(), message)
+              .tryRecordRefusal(number, refusal)) {
+        transaction.keepEffectsOnRejection();
+      }
       throw new RejectedMessageException("command " + number + " cannot be cancelled: " + obstacle);
     }
     Selections selections = new Selections(transaction, update.substation(), message);
     selections.releaseSelection(number);
     selections.save();
-    return storeRefusal(state, "cancelled by " + actor, transaction);
+    return storeRefusal(state, refusal, transaction);
   }
 
   private static boolean mayStillOperate(CommandState state, Message message) {
@@ -107,6 +116,7 @@ final class CommandRefusals {
         : state.result().status() == CommandResult.Status.UNKNOWN && expiredForMicros < 0;
   }
 
+  /** Stores the command as unclaimed. With an empty {@code refusal}, it can be claimed. */
   static CommandState storeRefusal(CommandState state, String refusal, Transaction transaction) {
     GridEvent.CommandIssued issued = state.issued();
     CommandState refused = new CommandState(issued, false, null, refusal);

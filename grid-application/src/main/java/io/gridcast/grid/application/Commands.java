@@ -65,8 +65,11 @@ final class Commands {
     Selections selections = new Selections(transaction, command.substation(), message);
     selections.applyCommand(retained);
 
-    byte[] event =
-        new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command).encode();
+    GridEvent.CommandIssued issued =
+        new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command);
+    StandingClaimRow standing = new StandingClaimRow(transaction, command.substation(), message);
+    GridEvent.CommandGranted grant = standing.createGrant(issued);
+    byte[] event = (grant == null ? issued : grant).encode();
     if (!transaction.sendEvent(recipient, GridEvent.TOPIC, event, expiryMicros)) {
       throw new RejectedMessageException("the outbox of " + recipient + " is full");
     }
@@ -75,7 +78,10 @@ final class Commands {
     }
     selections.save();
     CommandIssuers.recordIssuer(retained, transaction);
-    account.appendCommand(new CommandState(retained, false, null));
+    if (grant != null) {
+      standing.recordGrant(grant);
+    }
+    account.appendCommand(new CommandState(retained, grant != null, null));
     account.appendHistory(timestampMicros, retained);
     account.save();
     return new Command.Receipt(commandNumber, expiryMicros);

@@ -154,6 +154,19 @@ final class GatewayLease {
     }
   }
 
+  /** Admits the holder's start, or that of a program without a lease while there is no holder. */
+  void admitStandingClaim(long claimantId, Transaction transaction) {
+    admitClaim(claimantId == 0 ? GatewayLeaseState.NO_LEASE_ID : claimantId, transaction);
+  }
+
+  boolean isHeld() {
+    return isHeldBy(leaseId);
+  }
+
+  boolean wasExtendedBy(long candidateId, long maxAgeMicros) {
+    return isHeldBy(candidateId) && timestampMicros - renewalMicros <= maxAgeMicros;
+  }
+
   void extendLease() {
     renewalMicros = timestampMicros;
     expiryMicros = timestampMicros + GatewayLeaseState.DURATION_MICROS;

@@ -26,6 +26,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.StandingClaim;
 import java.util.function.Function;
 
 /** The default application: telemetry, alarms, commands, tags, history and records. */
@@ -88,6 +89,11 @@ public final class GridStateMachine implements StateMachine {
     }
     if (update instanceof CommandClaim claim) {
       return Commands.applyClaim(substation, message, claim, hooks, transaction).encode();
+    }
+    if (update instanceof StandingClaim claim) {
+      return new StandingClaimRow(transaction, substation, message)
+          .applyUpdate(claim, hooks)
+          .encode();
     }
     if (update instanceof CommandResult result) {
       return Commands.applyResult(substation, message, result, hooks, transaction).encode();

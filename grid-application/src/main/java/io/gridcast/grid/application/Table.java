@@ -34,7 +34,8 @@ enum Table {
   COMMAND_KEY_ORDER,
   EXTENSION_VALUES,
   EXTENSION_INBOXES,
-  EXTENSION_EVENTS;
+  EXTENSION_EVENTS,
+  STANDING_CLAIMS;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();

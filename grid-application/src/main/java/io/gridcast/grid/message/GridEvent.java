@@ -20,7 +20,8 @@ public sealed interface GridEvent extends Encodable {
     GATEWAY_NOTICE,
     POSSIBLE_REPEAT_ALARM,
     DISCONNECT_ALARM,
-    OPERATOR_ACTION
+    OPERATOR_ACTION,
+    COMMAND_GRANTED
   }
 
   /**
@@ -134,6 +135,20 @@ public sealed interface GridEvent extends Encodable {
     }
   }
 
+  /**
+   * A command that the group has granted to a {@link StandingClaim}, in place of its {@link
+   * CommandIssued}. {@link #decodeIfGrid} returns only the latter.
+   *
+   * @param grantMicros the agreed time at which the command was checked
+   */
+  record CommandGranted(long claimId, long grantMicros, CommandIssued issued) implements GridEvent {
+    @Override
+    public void writeTo(Encoder encoder) {
+      GridFormat.putVersion(encoder).putEnum(Type.COMMAND_GRANTED);
+      issued.writeBody(encoder.putLong(claimId).putLong(grantMicros));
+    }
+  }
+
   /** A substation's result, in the {@code OUTBOX} of the console that issued the command. */
   record CommandCompleted(CommandIssued issued, CommandResult result) implements GridEvent {
     @Override
@@ -172,6 +187,12 @@ public sealed interface GridEvent extends Encodable {
    * grid's events without a topic, so such an event counts if it decodes.
    */
   static @Nullable GridEvent decodeIfGrid(String topic, byte[] bytes) {
+    GridEvent event = decodeWithGrant(topic, bytes);
+    return event instanceof CommandGranted grant ? grant.issued() : event;
+  }
+
+  /** Like {@link #decodeIfGrid}, but keeps a {@link CommandGranted}. */
+  static @Nullable GridEvent decodeWithGrant(String topic, byte[] bytes) {
     if (!topic.isEmpty()) {
       return topic.equals(TOPIC) ? decode(bytes) : null;
     }
@@ -193,6 +214,9 @@ public sealed interface GridEvent extends Encodable {
               type == Type.POSSIBLE_REPEAT_ALARM,
               type == Type.DISCONNECT_ALARM ? decoder.getEnum(DisconnectCause.values()) : null);
       case COMMAND_ISSUED -> CommandIssued.readBody(decoder);
+      case COMMAND_GRANTED ->
+          new CommandGranted(
+              decoder.getCounter(), decoder.getCounter(), CommandIssued.readBody(decoder));
       case COMMAND_COMPLETED ->
           new CommandCompleted(
               CommandIssued.readBody(decoder), NestedUpdates.read(decoder, CommandResult.class));

@@ -111,13 +111,13 @@ public final class GridFormat {
   }
 
   /** An empty refusal is encoded by omission. */
-  static void putRefusal(Encoder encoder, String refusal) {
+  public static void putRefusal(Encoder encoder, String refusal) {
     if (!refusal.isEmpty()) {
       encoder.putBytes(refusal.getBytes(StandardCharsets.UTF_8));
     }
   }
 
-  static String getRefusal(Decoder decoder) {
+  public static String getRefusal(Decoder decoder) {
     String refusal = decodeText(decoder.getBytes(CommandResult.MAX_DETAIL_BYTES));
     checkRange("refusalLength", refusal.length(), 1, CommandResult.MAX_DETAIL_BYTES);
     return refusal;

@@ -15,6 +15,7 @@ public sealed interface GridUpdate<R> extends Encodable
         Command,
         KeyedCommand,
         CommandClaim,
+        StandingClaim,
         CommandResult,
         RecordWrite,
         RecordBatch,
@@ -44,6 +45,7 @@ public sealed interface GridUpdate<R> extends Encodable
       case COMMAND -> Command.readBody(decoder);
       case KEYED_COMMAND -> KeyedCommand.readBody(decoder);
       case COMMAND_CLAIM -> CommandClaim.readBody(decoder);
+      case STANDING_CLAIM -> StandingClaim.readBody(decoder);
       case COMMAND_RESULT -> CommandResult.readBody(decoder);
       case RECORD_WRITE -> new RecordWrite(decoder.getCounter(), GridFormat.getAttachment(decoder));
       case RECORD_BATCH -> RecordBatch.readBody(decoder);

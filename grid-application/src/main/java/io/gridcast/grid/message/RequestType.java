@@ -37,7 +37,8 @@ enum RequestType {
   RECORD_BATCH,
   SCAN_SNAPSHOT,
   LIST_COMMAND_REVOCATIONS,
-  READ_HISTORY;
+  READ_HISTORY,
+  STANDING_CLAIM;
 
   private static final RequestType[] VALUES = values();
 

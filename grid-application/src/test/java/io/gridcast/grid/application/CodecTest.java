@@ -26,6 +26,7 @@ import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.grid.message.SwitchState;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -53,6 +54,8 @@ class CodecTest {
               9,
               1L << 60,
               new byte[] {2}),
+          new StandingClaim(StandingClaim.Action.START, 1, 5, 0),
+          new StandingClaim(StandingClaim.Action.END, 1L << 62, 0, 9),
           new CommandClaim(1),
           new CommandClaim(1, 5),
           new CommandClaim(1, 0, 9),

@@ -30,6 +30,12 @@ public final class DeliveredCommands implements OutboxObserver {
     static Identity create(GridEvent.CommandIssued issued) {
       return new Identity(issued.expiryMicros(), issued.computeChecksum());
     }
+
+    /** A checksum of 0 matches any. */
+    boolean matchesCommand(GridEvent.CommandIssued issued) {
+      return expiryMicros == issued.expiryMicros()
+          && (checksum == 0 || checksum == issued.computeChecksum());
+    }
   }
 
   /** The commands with one number. Only a new history adds a second. */
@@ -44,17 +50,38 @@ public final class DeliveredCommands implements OutboxObserver {
   /** The command of the listener's call that each thread is in. */
   private final Map<Thread, GridEvent.CommandIssued> currentCommands = new HashMap<>(2);
 
+  private volatile @Nullable StandingClaimHandle standingClaim;
+
   @Override
   public WithdrawalCheck createWithdrawalCheck(GroupClient client) {
     return new RevocationCheck(client);
   }
 
   @Override
-  public synchronized void onCallStart(Event event) {
-    if (decodeEvent(event) instanceof GridEvent.CommandIssued issued) {
-      currentCommands.put(Thread.currentThread(), issued);
-      addCommand(issued);
+  public void onCallStart(Event event) {
+    GridEvent content = decodeWithGrant(event);
+    if (content instanceof GridEvent.CommandGranted grant) {
+      content = grant.issued();
+      if (standingClaim != null) {
+        standingClaim.recordDelivery(grant, event);
+      }
     }
+    if (content instanceof GridEvent.CommandIssued issued) {
+      addCurrentCommand(issued);
+    }
+  }
+
+  @Nullable StandingClaimHandle findStandingClaim() {
+    return standingClaim;
+  }
+
+  void setStandingClaim(StandingClaimHandle handle) {
+    standingClaim = handle;
+  }
+
+  private synchronized void addCurrentCommand(GridEvent.CommandIssued issued) {
+    currentCommands.put(Thread.currentThread(), issued);
+    addCommand(issued);
   }
 
   @Override
@@ -108,8 +135,13 @@ public final class DeliveredCommands implements OutboxObserver {
   }
 
   static @Nullable GridEvent decodeEvent(Event event) {
+    GridEvent content = decodeWithGrant(event);
+    return content instanceof GridEvent.CommandGranted grant ? grant.issued() : content;
+  }
+
+  private static @Nullable GridEvent decodeWithGrant(Event event) {
     try {
-      return GridEvent.decodeIfGrid(event.topic(), event.payload());
+      return GridEvent.decodeWithGrant(event.topic(), event.payload());
     } catch (MalformedDataException e) {
       return null; // The listener decides what a malformed event means.
     }

@@ -22,6 +22,7 @@ import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.grid.message.TagSet;
 import io.gridcast.protocol.StreamId;
 import java.time.Duration;
@@ -82,10 +83,33 @@ public final class GridClient {
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
     } else if (update instanceof CommandReference reference) {
       return sendReference(update, reference);
-    } else if (update instanceof TagSet || update instanceof CommandCancellation) {
+    } else if (update instanceof TagSet
+        || update instanceof CommandCancellation
+        || (update instanceof StandingClaim claim && claim.action() == StandingClaim.Action.END)) {
       updateOptions = options.withUrgent(true); // It races with a claim.
     }
     return sendUpdate(update, update.encode(), updateOptions);
+  }
+
+  /**
+   * Claims this substation's commands in advance, so that the first {@link CommandClaim} of a
+   * command that an outbox listener of this runtime has just received needs no round trip. A tag
+   * cannot stop such a command. If this process fails, the next one within 60 s ends {@code
+   * UNKNOWN}.
+   *
+   * @throws IllegalStateException if this runtime already has a standing claim for the substation
+   */
+  public StandingClaimHandle startStandingClaim() {
+    StandingClaimHandle handle = new StandingClaimHandle(this);
+    synchronized (deliveredCommands) {
+      StandingClaimHandle previous = deliveredCommands.findStandingClaim();
+      if (previous != null && !previous.isStopped()) {
+        throw new IllegalStateException(group.getClientId() + " already has a standing claim");
+      }
+      deliveredCommands.setStandingClaim(handle);
+    }
+    handle.sendStart();
+    return handle;
   }
 
   /**
@@ -296,7 +320,7 @@ public final class GridClient {
         reference.expiryMicros() == identity.expiryMicros()
             ? update.encode()
             : reference.withAddedIdentity(identity.expiryMicros(), identity.checksum()).encode();
-    return sendUpdate(update, payload, group.bindToOutbox(options.withUrgent(true)))
+    return sendUnlessGranted(update, identity, payload)
         .thenApply(
             committed -> {
               if (!(committed.value() instanceof CommandClaim.Receipt claim)
@@ -305,6 +329,20 @@ public final class GridClient {
               }
               return committed;
             });
+  }
+
+  @SuppressWarnings("unchecked") // R is the receipt of a claim where the cast is made.
+  private <R> CompletableFuture<Committed<R>> sendUnlessGranted(
+      GridUpdate<R> update, DeliveredCommands.Identity identity, byte[] payload) {
+    SendOptions boundOptions = group.bindToOutbox(options.withUrgent(true));
+    StandingClaimHandle standing = deliveredCommands.findStandingClaim();
+    if (standing == null || !(update instanceof CommandClaim claim)) {
+      return sendUpdate(update, payload, boundOptions);
+    }
+    Committed<?> grant = standing.useGrant(claim.commandNumber(), identity);
+    return grant != null
+        ? CompletableFuture.completedFuture((Committed<R>) grant)
+        : standing.awaitTurn(group).thenCompose(unused -> sendUpdate(update, payload, boundOptions));
   }
 
   /** Reads the remaining pages in the history of the first. */
