@@ -20,7 +20,8 @@ from .history import (
     GroupHistory,
     Subscription,
 )
-from .model import STOPPED, CommandState, GridModel, Reply, StateKey
+from .model import CLAIMED, STOPPED, CommandState, GridModel, Reply, StateKey
+from .standing_claims import StandingClaimModel
 
 # After these faults fewer than 4 wormholes may be admitted, so the cell may need a cold start.
 RESTART_FAULT_PREFIXES = ("kill_cell", "kill_hosts", "kill_wormholes", "power_off", "lose_disks", "partition_and", "fill_disks", "fail_disks")
@@ -95,11 +96,14 @@ class GroupAnalysis:
         self.events_by_identity: dict[MessageIdentity, list[Event]] = {}
         self.calls_by_identity: dict[MessageIdentity, list[Call]] = {}
         self.model = GridModel(self.may_span_epochs, self.must_name_command, history.is_verified)
+        self.local_grants = history.local_grants
+        self.standing_claims = StandingClaimModel(self)
         self._log_indexes = [event.log_index for event in self.messages]
         for event in self.messages:
-            if event.kind not in ("stop_result", "hostile"):
+            if event.kind not in ("stop_result", "hostile", "start_claim", "end_claim"):
                 self.events_by_identity.setdefault(get_event_identity(event), []).append(event)
             self.model.apply_event(event, self.calls_by_id.get(event.call_id))
+            self.standing_claims.apply_event(event)
         for call in self.updates:
             self.calls_by_identity.setdefault(get_call_identity(call), []).append(call)
         self.position_ranges = self._compute_position_ranges()
@@ -205,8 +209,8 @@ class GroupAnalysis:
         # Release 0.4.0 answers `expired` for each unclaimed command of an earlier epoch.
         if call.operation == "claim" and not self.may_use_released_rules(call):
             command = self.model.commands[call.substation, call.key]
-            return not is_claimed and call.agreed_us >= command.expiry_us and not self.spans_reboot(command.call, call)
-        return not is_claimed and self._has_expired(self.model.commands[call.substation, call.key], call)
+            return is_claimed != CLAIMED and call.agreed_us >= command.expiry_us and not self.spans_reboot(command.call, call)
+        return is_claimed != CLAIMED and self._has_expired(self.model.commands[call.substation, call.key], call)
 
     def _explains_tag_rejection(self, call: Call, tags: Reply) -> bool:
         if call.operation == "clear_tag":

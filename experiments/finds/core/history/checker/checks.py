@@ -13,6 +13,7 @@ from .history import CONTROL_KINDS, DELIVERED, GRANTED, KEYED_OPERATIONS, NOT_AP
 from .model import RETAINED_HISTORY_ENTRY_COUNT, StateKey, get_client_number
 from .number_bases import check_number_bases
 from .stalls import PASSIVE_FAULTS, check_stalls
+from .standing_claims import MAX_GRANT_AGE_US
 
 # It applies wherever the recorder's clock is compared with an expiry or with the agreed time.
 CLOCK_TOLERANCE_US = 100_000
@@ -459,6 +460,23 @@ def check_grant_delivery(analysis: GroupAnalysis) -> Iterator[str]:
             yield f"{claim} was reported as granted {excess_us / 1000:.0f} ms after the command's expiry"
 
 
+def check_standing_claims(analysis: GroupAnalysis) -> Iterator[str]:
+    """A standing claim's grant is permitted, and is used at most once, in time, and never both used and returned."""
+    yield from analysis.standing_claims.violations
+    get_time_bound = create_time_bound(analysis)
+    granted_keys = {(claim.substation, claim.key) for claim in list_granted_claims(analysis)}
+    for claim in analysis.local_grants:
+        key = (claim.substation, claim.key)
+        grant = analysis.standing_claims.grants.get(key)
+        if key in granted_keys:
+            yield f"{claim} was granted locally, and another claim of its command was granted too"
+        elif grant is None or grant.is_returned or grant.log_index != claim.log_index:
+            yield f"{claim} was granted locally with {grant=}"
+        elif get_time_bound(claim.invoke_us) - grant.time_us > MAX_GRANT_AGE_US + CLOCK_TOLERANCE_US:
+            yield f"{claim} used {grant} too late"
+        granted_keys.add(key)
+
+
 def check_expired_delivery(analysis: GroupAnalysis) -> Iterator[str]:
     """An expired command is never passed to onEvent."""
     get_time_bound = create_time_bound(analysis)
@@ -717,6 +735,7 @@ CHECKS: dict[str, Check] = {
         check_message_expiry,
         check_claim_uniqueness,
         check_claim_expiry,
+        check_standing_claims,
         check_expired_delivery,
         check_selections,
         check_authorization,
@@ -744,6 +763,7 @@ COMPLETE_STREAM_CHECKS = frozenset(
         "real_time_order",
         "event_delivery",
         "claim_expiry",
+        "standing_claims",
         "selections",
         "tags",
         "alarm_list",

@@ -84,6 +84,9 @@ class Event:
     digest: int = -1
     is_expired: bool = False
     byte_count: int = 0
+    # Of a standing claim's update or grant. An end_claim has the time of the last grant that was used.
+    claim_id: int = 0
+    grant_us: int = 0
     keys: list[int] | None = None
     error: str = ""
 
@@ -130,6 +133,8 @@ class GroupHistory:
     subscriptions: list[Subscription] = field(default_factory=list)
     # The reads that follow the restore of the last backup.
     restored_reads: list[Call] = field(default_factory=list)
+    # The claims that a client has granted by itself, from its standing claim. They have no request.
+    local_grants: list[Call] = field(default_factory=list)
 
 
 @dataclass
@@ -204,6 +209,9 @@ def add_line(history: History, subscriptions: dict[int, Subscription], fields: d
             classify_refusal(call)
             split_numbers(call)
             group = history.get_group(call.group)
+            if call.operation == "claim" and call.request == (0, 0, 0):
+                group.local_grants.append(call)
+                return
             (group.restored_reads if "restored" in history.phase_starts_us else group.calls).append(call)
         case "subscription":
             subscription = subscriptions[fields["id"]] = Subscription(**fields)

@@ -223,6 +223,22 @@ def grant_second_claim(analysis: GroupAnalysis) -> None:
     choose_middle(claim for claim in refused_claims if (claim.substation, claim.key) in granted_keys).reply = (GRANTED,)
 
 
+@register_mutation("standing_claims")
+def use_standing_grant_twice(analysis: GroupAnalysis) -> None:
+    analysis.local_grants.append(choose_middle(analysis.local_grants))
+
+
+@register_mutation("standing_claims")
+def use_standing_grant_late(analysis: GroupAnalysis) -> None:
+    choose_middle(analysis.local_grants).invoke_us += 5_000_000
+
+
+@register_mutation("standing_claims")
+def return_used_grant(analysis: GroupAnalysis) -> None:
+    claim = choose_middle(analysis.local_grants)
+    claim.key = choose_middle(number for (_, number), grant in analysis.standing_claims.grants.items() if grant.is_returned)
+
+
 @register_mutation("claim_expiry")
 def grant_expired_claim(analysis: GroupAnalysis) -> None:
     choose_middle(claim for claim in list_calls(analysis, "claim", "refused") if claim.reply == (EXPIRED,)).reply = (GRANTED,)
