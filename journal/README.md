@@ -132,6 +132,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The gateway as an ordered, durable pipe](gateway-pipe.md)
 - [The group derives a gateway's points and alarms](gateway-derivation.md)
 - [The gateway executes a command at most once, by a claim in the group](gateway-exactly-once.md)
+- [A standing claim grants a command in its own entry](standing-claims.md)
 - [One lease elects the active gateway and bounds the staleness of its points](gateway-lease.md)
 - [A replayed alarm is recognised from fingerprints in the group](gateway-alarm-replay.md)
 - [Suspected gateway bugs that needed no change in the gateway](gateway-leads.md)

@@ -194,6 +194,7 @@ written from the protocol: nothing checks that the code refines them.
 | `early_requests.pml` | a client's requests apply in whatever order they commit | 2 requests, 2 checkpoints | 19,000 |
 | `branches.pml` | the branch table contains a position exactly if the log has its entry | 3 entries, 3 forks, 1 backup, any stale lease | 843,000 |
 | `tally_room.pml` | a batch commits although the tally evicts votes | 6 votes a voter | 8,600 |
+| `standing_claim.pml`, `standing_claim_timing.pml` | no command is executed twice, late, or after a reported stop | 2 processes, 2 commands; any crashes and duplicates | 5 and 14 million |
 | `rebuild_durability.pml` | a current or kept directory has each committed batch | 7 slots, 1 batch; any number of swaps, power failures and moves | 278,000 |
 | `deferred_verification.pml` | a state file survives restarts that verify later, and damage ends one incarnation | the 4 voters of a checkpoint, 1 file | 3,162 |
 | `rebuild_removals.pml` | removals leave 4 members, and nothing blocks a kill at the bound | 7 slots, 2 commands in flight | 26,000 |

@@ -73,6 +73,10 @@ final class CommandOracle {
     return standingWriteCount;
   }
 
+  boolean wasWritten(long commandNumber) {
+    return commands.get(commandNumber).link != null;
+  }
+
   void recordStop(long commandNumber) {
     TrackedCommand command = commands.get(commandNumber);
     command.isStopped = true;

@@ -91,6 +91,10 @@ class SeededGatewayTest {
     totals.merge("faults", run.faults.getFaultCount(), Integer::sum);
     for (CommandResult result : simulation.group.getResults()) {
       totals.merge("commands " + result.status(), 1, Integer::sum);
+      if (result.status() == CommandResult.Status.UNKNOWN
+          && !simulation.commandOracle.wasWritten(result.commandNumber())) {
+        totals.merge("commands UNKNOWN and unwritten", 1, Integer::sum);
+      }
     }
   }
 

@@ -342,7 +342,9 @@ public final class GridClient {
     Committed<?> grant = standing.useGrant(claim.commandNumber(), identity);
     return grant != null
         ? CompletableFuture.completedFuture((Committed<R>) grant)
-        : standing.awaitTurn(group).thenCompose(unused -> sendUpdate(update, payload, boundOptions));
+        : standing
+            .awaitTurn(group)
+            .thenCompose(unused -> sendUpdate(update, payload, boundOptions));
   }
 
   /** Reads the remaining pages in the history of the first. */

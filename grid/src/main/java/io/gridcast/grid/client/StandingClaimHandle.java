@@ -115,7 +115,9 @@ public final class StandingClaimHandle {
         : null;
   }
 
-  /** Returns a future after which a claim that {@code client} sends cannot overtake the last end. */
+  /**
+   * Returns a future after which a claim that {@code client} sends cannot overtake the last end.
+   */
   CompletableFuture<Void> awaitTurn(GroupClient client) {
     CompletableFuture<Void> end = awaitEnd();
     return client.equals(grid.getGroupClient()) && !end.isDone()
