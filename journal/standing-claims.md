@@ -31,6 +31,17 @@
 **Found while building it.** A holder that died left its command claimed and without a result once the event had expired, so every later tag named it. A successor's start now gives it the result `unknown`,
 and a repeated start tells the holder of a grant that it has missed. Renewals are at random intervals, since 4,000 substations that start together would otherwise renew in one burst.
 
+## Gain
+
+One run each on a crowded machine: `grid-shard.toml` at 200 messages/s for 25 s, without its faults, avalanche and rebuilds. Its sites are 10 ms apart, and its clients 30 ms away.
+
+| until the substation may act | p50 | p99 | p50 over that of all messages |
+| --- | --- | --- | --- |
+| with a claim, and already without the read | 110 ms | 141 ms | 2.03 |
+| with a standing claim | 47 ms | 91 ms | 1.03 |
+
+The second build also had a faster commit, which is why the last column counts. No time to a real outstation's frame was measured.
+
 ## What gets worse
 
 The [manual](../docs/concepts/grid.md#standing-claims) lists the cases. These figures are from the gateway's simulation.

@@ -20,10 +20,13 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.StandingClaim;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ final class GridModel {
   private final Map<Key, Register> registers = new HashMap<>();
   private final Map<Integer, List<PointState>> listedPoints = new TreeMap<>();
   private final Map<Key, Call> commands = new HashMap<>();
+  private final Set<Key> grantedCommands = new HashSet<>();
   private long readRecordCount;
 
   private enum Table {
@@ -95,7 +99,7 @@ final class GridModel {
         commands.put(
             new Key(Table.COMMAND, call.invocation().substation(), Receipts.getNumber(call)), call);
       }
-      case COMMAND_CLAIM -> checkGrant(call);
+      case COMMAND_CLAIM, STANDING_GRANT -> checkGrant(call);
       case COMMAND_RESULT -> checkCommandResult(call);
       case LIST_POINTS -> addListedPoints(call);
       case RECORD_QUERY, READ_RECORD -> checkRecord(call);
@@ -257,7 +261,23 @@ final class GridModel {
         new Key(Table.COMMAND, claim.invocation().substation(), claim.invocation().key()));
   }
 
+  /** Checks, after the replay, that the grant is from its command's entry, and was used in time. */
+  void checkStandingGrant(Call claim) {
+    checkGrant(claim);
+    Call command = findCommand(claim);
+    if (command != null
+        && (claim.logIndex() != command.logIndex()
+            || claim.invocation().sentMicros() - command.answeredMicros()
+                > StandingClaim.MAX_GRANT_AGE_MICROS)) {
+      violations.add(Kind.WRONG_ANSWER, () -> claim + " is no recent grant of " + command);
+    }
+  }
+
   private void checkGrant(Call claim) {
+    if (!grantedCommands.add(
+        new Key(Table.COMMAND, claim.invocation().substation(), claim.invocation().key()))) {
+      violations.add(Kind.DUPLICATED_MESSAGE, () -> claim + " is the second grant of its command");
+    }
     Call command = findCommand(claim);
     if (command == null) {
       return;

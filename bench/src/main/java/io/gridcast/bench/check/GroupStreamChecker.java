@@ -81,7 +81,8 @@ final class GroupStreamChecker {
       logIndex = delivery.content().logIndex();
       if (delivery.content().kind() == EventContent.Kind.VIEW) {
         precedingCallMicros.put(delivery.content().number(), lastCallMicros);
-      } else if (!unrecordedSubstations.contains(delivery.content().substation())) {
+      } else if (delivery.content().kind() != EventContent.Kind.STANDING_CLAIM
+          && !unrecordedSubstations.contains(delivery.content().substation())) {
         checkUpdate(delivery);
       }
     }

@@ -60,29 +60,7 @@ public final class HistoryChecker {
             unrecordedSubstations,
             workload.topology().listAlarmReceivers(history.group()),
             violations);
-    List<Call> appliedCalls = new ArrayList<>();
-    List<Call> rejectedCalls = new ArrayList<>();
-    for (Call call : history.calls()) {
-      if (call.isApplied()) {
-        appliedCalls.add(call);
-      } else if (call.status() == Call.Status.UNKNOWN) {
-        violations.add(Kind.UNANSWERED_MESSAGE, () -> call + ": " + call.formatResult());
-        model.addUnknownCall(call);
-        events.addUnknownCall(call);
-      } else if (call.getKind().isQuery() && !call.getKind().isScheduled()) {
-        violations.add(Kind.READ_BACK, () -> call + ": " + call.formatResult());
-      } else if (call.status() == Call.Status.REJECTED && !call.isRefused() && !call.isExpired()) {
-        rejectedCalls.add(call);
-      }
-    }
-    appliedCalls.sort(Comparator.comparingLong(Call::logIndex).thenComparingLong(Call::getId));
-    OrderChecker.checkOrder(appliedCalls, violations);
-    appliedCalls.sort(REPLAY_ORDER);
-    for (Call call : appliedCalls) {
-      model.applyCall(call);
-      events.addAppliedCall(call);
-    }
-    rejectedCalls.forEach(model::checkRejection);
+    List<Call> appliedCalls = replayCalls(history, model, events);
     events.checkDeliveries(history.deliveries());
     List<Delivery> groupStream =
         history.deliveries().stream()
@@ -120,6 +98,38 @@ public final class HistoryChecker {
                     .count(),
             model.getReadRecordCount(),
             groupStream.size()));
+  }
+
+  /** Checks each answer, and returns the calls that the group has applied, in their order. */
+  private List<Call> replayCalls(GroupHistory history, GridModel model, EventChecker events) {
+    List<Call> appliedCalls = new ArrayList<>();
+    List<Call> standingGrants = new ArrayList<>();
+    List<Call> rejectedCalls = new ArrayList<>();
+    for (Call call : history.calls()) {
+      if (call.getKind() == Invocation.Kind.STANDING_GRANT) {
+        standingGrants.add(call);
+      } else if (call.isApplied()) {
+        appliedCalls.add(call);
+      } else if (call.status() == Call.Status.UNKNOWN) {
+        violations.add(Kind.UNANSWERED_MESSAGE, () -> call + ": " + call.formatResult());
+        model.addUnknownCall(call);
+        events.addUnknownCall(call);
+      } else if (call.getKind().isQuery() && !call.getKind().isScheduled()) {
+        violations.add(Kind.READ_BACK, () -> call + ": " + call.formatResult());
+      } else if (call.status() == Call.Status.REJECTED && !call.isRefused() && !call.isExpired()) {
+        rejectedCalls.add(call);
+      }
+    }
+    appliedCalls.sort(Comparator.comparingLong(Call::logIndex).thenComparingLong(Call::getId));
+    OrderChecker.checkOrder(appliedCalls, violations);
+    appliedCalls.sort(REPLAY_ORDER);
+    for (Call call : appliedCalls) {
+      model.applyCall(call);
+      events.addAppliedCall(call);
+    }
+    standingGrants.forEach(model::checkStandingGrant);
+    rejectedCalls.forEach(model::checkRejection);
+    return appliedCalls;
   }
 
   /** Returns the additional substations that faults run, whose calls the history lacks. */

@@ -55,7 +55,7 @@ final class LatencyTally {
     this.timeline = timeline;
     this.scheduleLateness = scheduleLateness;
     for (Call call : history.calls()) {
-      if (call.getKind() == Invocation.Kind.COMMAND_CLAIM && call.isApplied()) {
+      if (call.getKind().isClaim() && call.isApplied()) {
         grantMicros.put(EventChecker.identifyCommand(call), call.answeredMicros());
       }
     }

@@ -30,7 +30,12 @@ final class Receipts {
         case TELEMETRY, ALARM -> ANY_UPDATE.decodeResult(call.result()).version();
         case RECORD_LOAD, RECORD_OVERWRITE -> ANY_WRITE.decodeResult(call.result()).version();
         case COMMAND -> ANY_COMMAND.decodeResult(call.result()).commandNumber();
-        case COMMAND_CLAIM, COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD ->
+        case COMMAND_CLAIM,
+            STANDING_GRANT,
+            COMMAND_RESULT,
+            LIST_POINTS,
+            RECORD_QUERY,
+            READ_RECORD ->
             call.invocation().key();
       };
     } catch (MalformedDataException e) {
@@ -46,7 +51,8 @@ final class Receipts {
         case RECORD_LOAD, RECORD_OVERWRITE ->
             ANY_WRITE.decodeResult(call.result()).timestampMicros();
 
-        case COMMAND_CLAIM -> new CommandClaim(1).decodeResult(call.result()).timestampMicros();
+        case COMMAND_CLAIM, STANDING_GRANT ->
+            new CommandClaim(1).decodeResult(call.result()).timestampMicros();
         case COMMAND, COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD ->
             call.timestampMicros();
       };

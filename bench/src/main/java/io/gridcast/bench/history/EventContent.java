@@ -11,6 +11,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.protocol.Event;
 import io.gridcast.wormhole.api.View;
 
@@ -35,6 +36,8 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
     COMMAND_RESULT,
     UPDATE,
     VIEW,
+    /** An update that the client library sends by itself. */
+    STANDING_CLAIM,
     UNKNOWN
   }
 
@@ -46,10 +49,12 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
       }
       ClientId sender = event.sender();
       if (sender != null) {
-        byte[] content =
-            GridUpdate.decode(event.payload()) instanceof RecordWrite write
-                ? write.data()
-                : event.payload();
+        GridUpdate<?> update = GridUpdate.decode(event.payload());
+        if (update instanceof StandingClaim) {
+          return new EventContent(
+              Kind.STANDING_CLAIM, identifySender(sender), 0, event.logIndex(), 0);
+        }
+        byte[] content = update instanceof RecordWrite write ? write.data() : event.payload();
         return createForUpdate(sender, event.logIndex(), HistoryEntry.computeChecksum(content));
       }
       View view = Decoder.decode(event.payload(), View::readFrom);
@@ -77,6 +82,9 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
 
   private static EventContent summarizeGridEvent(Event event) {
     GridEvent decoded = GridEvent.decode(event.payload());
+    if (decoded instanceof GridEvent.CommandGranted grant) {
+      decoded = grant.issued();
+    }
     if (decoded instanceof GridEvent.Alarm alarm) {
       return create(Kind.ALARM, alarm.substation(), alarm.version(), event, alarm.update());
     }

@@ -40,6 +40,8 @@ public record Invocation(
     RECORD_QUERY,
     COMMAND_CLAIM,
     COMMAND_RESULT,
+    /** A claim that the client has answered from its standing claim, without a request. */
+    STANDING_GRANT,
     RECORD_LOAD,
     LIST_POINTS,
     READ_RECORD;
@@ -56,6 +58,11 @@ public record Invocation(
     /** Returns whether a substation sends it from a callback, in response to a command. */
     public boolean isResponse() {
       return this == COMMAND_CLAIM || this == COMMAND_RESULT;
+    }
+
+    /** Returns whether its answer lets a substation act on a command. */
+    public boolean isClaim() {
+      return this == COMMAND_CLAIM || this == STANDING_GRANT;
     }
 
     /** Returns whether it is an update that follows the subscription to the group stream. */
@@ -82,6 +89,20 @@ public record Invocation(
         key,
         payload.length,
         HistoryEntry.computeChecksum(payload),
+        incompleteView,
+        scheduledMicros,
+        sentMicros);
+  }
+
+  public Invocation withKind(Kind newKind) {
+    return new Invocation(
+        id,
+        newKind,
+        client,
+        substation,
+        key,
+        byteCount,
+        checksum,
         incompleteView,
         scheduledMicros,
         sentMicros);

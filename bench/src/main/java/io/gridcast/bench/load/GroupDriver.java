@@ -25,10 +25,11 @@ import io.gridcast.client.Result;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
+import io.gridcast.grid.client.Committed;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
-import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.ProposerOrder;
@@ -44,7 +45,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,10 +60,6 @@ final class GroupDriver {
   /** For loading and reading back the state, where latency does not count. */
   private static final SendOptions BULK_OPTIONS =
       SendOptions.DEFAULT.withExpiry(Duration.ofMinutes(1)).withTimeout(Duration.ofSeconds(90));
-
-  /** Those that {@code GridClient} sends as urgent. */
-  private static final Set<Invocation.Kind> URGENT_KINDS =
-      Set.of(Invocation.Kind.COMMAND_CLAIM, Invocation.Kind.COMMAND_RESULT);
 
   private final int group;
   private final long seed;
@@ -136,6 +132,8 @@ final class GroupDriver {
           }
           if (id.role() == Role.CONSOLE) {
             client.subscribe(StreamId.ROLE, StreamStart.OLDEST, new Receiver(id, StreamId.ROLE));
+          } else {
+            new GridClient(client, sendOptions).startStandingClaim();
           }
         });
   }
@@ -247,11 +245,19 @@ final class GroupDriver {
             epochClock.getMicros());
     if (content instanceof Command command) {
       return sendCommand(message, invocation, command);
+    } else if (content instanceof CommandClaim claim) {
+      return new GridClient(client, sendOptions)
+          .submitUpdate(claim)
+          .handle(
+              (answer, error) ->
+                  answer == null
+                      ? recordFailure(invocation, error)
+                      : recordClaim(message, invocation, answer));
     }
     SendOptions options =
         !kind.isScheduled() && !kind.isResponse()
             ? BULK_OPTIONS
-            : sendOptions.withUrgent(URGENT_KINDS.contains(kind));
+            : sendOptions.withUrgent(kind.isResponse());
     CompletableFuture<Result> result =
         kind.isQuery() ? client.query(payload, options) : client.update(payload, options);
     return result.handle(
@@ -308,7 +314,7 @@ final class GroupDriver {
       answeredLogIndex.accumulateAndGet(call.logIndex(), Math::max);
       unstreamedUpdateCount.incrementAndGet();
     }
-    if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM) {
+    if (invocation.kind().isClaim()) {
       submitNow(
           PlannedMessage.createForCommand(
               Invocation.Kind.COMMAND_RESULT,
@@ -317,6 +323,25 @@ final class GroupDriver {
               message.expiryMicros()));
     }
     return recordCall(call);
+  }
+
+  /** Records the group's own answer, which {@code GridClient} has turned into a status. */
+  private Call recordClaim(
+      PlannedMessage message, Invocation invocation, Committed<CommandClaim.Receipt> answer) {
+    CommandClaim.Receipt receipt = answer.value();
+    if (receipt.expiryMicros() == 0) {
+      byte[] reason = receipt.status().getRejectionReason().getBytes(StandardCharsets.UTF_8);
+      return recordCall(
+          new Call(group, invocation, Call.Status.REJECTED, epochClock.getMicros(), 0, 0, reason));
+    }
+    boolean hasRequest = answer.position().session() != 0;
+    return recordAnswer(
+        message,
+        hasRequest ? invocation : invocation.withKind(Invocation.Kind.STANDING_GRANT),
+        answer.position(),
+        new CommandClaim.Receipt(
+                CommandClaim.Status.GRANTED, receipt.timestampMicros(), receipt.expiryMicros())
+            .encode());
   }
 
   private Call recordFailure(Invocation invocation, @Nullable Throwable error) {
@@ -376,7 +401,7 @@ final class GroupDriver {
                 Invocation.Kind.COMMAND_CLAIM,
                 client.index(),
                 content.number(),
-                ((GridEvent.CommandIssued) GridEvent.decode(event.payload())).expiryMicros()));
+                event.expiryMicros()));
       }
       recordEvent(Delivery.Status.ACCEPTED, event, nowMicros, content);
     }

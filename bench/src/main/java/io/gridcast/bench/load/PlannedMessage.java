@@ -73,7 +73,7 @@ record PlannedMessage(
       }
       case RECORD_LOAD -> records.createPreloadUpdate(substation, key);
       case RECORD_OVERWRITE -> new RecordWrite(key, createBytes(byteCount, random));
-      case COMMAND_CLAIM -> new CommandClaim(key, 0, expiryMicros);
+      case COMMAND_CLAIM, STANDING_GRANT -> new CommandClaim(key, 0, expiryMicros);
       case COMMAND_RESULT ->
           new CommandResult(key, CommandResult.Status.SUCCEEDED, "", expiryMicros);
       case LIST_POINTS -> new GridQuery.ListPoints(substation, key < 0 ? null : getPoint());

@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each test damages a correct history in one way, and names every violation that must follow. */
@@ -488,6 +489,29 @@ class HistoryCheckerTest {
             id,
             id,
             result));
+  }
+
+  @Test
+  void acceptsOneStandingGrantFromTheCommandsEntry() {
+    putStandingGrant(5, 4);
+    assertThat(checkHistory().claimLatency().computePercentiles().max()).isLessThan(2);
+
+    putGrant(20);
+    checkHistory(Kind.DUPLICATED_MESSAGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5", "505, 4"})
+  void rejectsStandingGrantThatIsLateOrFromAnotherEntry(long sentMillis, long logIndex) {
+    putStandingGrant(sentMillis, logIndex);
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  private void putStandingGrant(long sentMillis, long logIndex) {
+    Invocation claim = createInvocation(sentMillis, Invocation.Kind.STANDING_GRANT, 1);
+    byte[] grant =
+        new CommandClaim.Receipt(CommandClaim.Status.GRANTED, 4, 4 + LIFETIME_MICROS).encode();
+    calls.put(-1L, new Call(0, claim, Call.Status.APPLIED, sentMillis * 1000, logIndex, 4, grant));
   }
 
   private void putGrant(long id) {
