@@ -60,10 +60,21 @@ final class EventLoop implements Executor {
     lock.lock();
   }
 
-  /** Returns an executor on one thread that lives as long as the process. */
+  /**
+   * Returns an executor on one thread that lives as long as the process. The thread starts now,
+   * since it would inherit the priority of whichever thread submits first.
+   */
   static Executor startWorker(String name) {
-    return new ThreadPoolExecutor(
-        1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> createThread(name, task));
+    ThreadPoolExecutor worker =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            task -> createThread(name, task));
+    worker.prestartCoreThread();
+    return worker;
   }
 
   static Thread createThread(String name, Runnable task) {

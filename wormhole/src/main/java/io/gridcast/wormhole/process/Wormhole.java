@@ -54,7 +54,6 @@ public final class Wormhole {
     FileStorage.createPrivateDirectory(config.watermarkDirectory());
     Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
-    diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.
     syncMarker = SyncMarker.openFirstExisting(listMarkerFiles(keys));
     ports =
         new SystemPorts(

@@ -53,4 +53,14 @@ class EventLoopTest {
     assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("first done");
     assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("second done");
   }
+
+  /** A boot's first write of the log copy comes from the disk thread, whose priority is low. */
+  @Test
+  void writerThreadExistsBeforeItsFirstWrite() throws IOException {
+    new EventLoop().startSyncWriter("unused-writer");
+
+    assertThat(Thread.getAllStackTraces().keySet())
+        .extracting(Thread::getName)
+        .contains("unused-writer");
+  }
 }
