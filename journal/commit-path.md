@@ -31,6 +31,7 @@ position, so a boot can complete the log, and the two files are synced at once. 
 
 - **Wrong guess: only records of the log's last term can be repaired.** That left a promise and a term's first record in series. Once the test host charged both files, a failover
   with slow disks took 5 syncs and missed its test's 3, which the real one had always exceeded with 6. Any record that replaces none can be repaired, if the boot adopts its term.
+- A thread inherits its creator's priority, and a boot's first write of the copy comes from the low-priority disk thread. So the writer threads start with the process.
 - The watermark, a position known to be committed, had a file and a thread of its own. It now travels in each slot, and is written alone only after 200 ms without a write.
 - A restore that lacks exactly the last write is now repaired instead of reported. One that lacks more is reported as before.
 
@@ -47,6 +48,9 @@ compilation is still a large part of the CPU. All 7 hosts shared one quiet machi
 Three of the six runs were cut off at 110 s before they printed a report, so only the last column has them. That column differs by 1.5% in the mean, against a threshold of 5%. The flush still ran on the
 selecting thread there, which was its cheapest form. The p99 is too noisy to show a difference. With it went a probe of ext4's behaviour, a file that had to be renewed hourly, a call and a notice.
 
+The simulator had let only one host's replicas sync for themselves, by blocking their ordering threads. With all hosts doing so, commands beside slow disks took longer than in a real
+replica, so it now models the batch log's writer thread.
+
 ## Acknowledgements between followers
 
 A follower whose round trip to the coordinator is at least 2 ms asks 3 hosts for a `PeerAck` after each sync (`AckSources`). With its own sync they are a quorum. It picks those with the least
@@ -62,3 +66,34 @@ round trip from the coordinator through them to itself. In `SitesTest` the last 
 
 On a control network that silently dropped packets above 1,400 bytes, every ordinary frame passed, and no full one. So a host never caught up after an outage. Java 17 can neither clear the
 don't-fragment bit nor read the path's MTU, so a frame now fits the least MTU of IPv6. A record's payload fell from 1,180 to 932 bytes, and a probe lists 28 cold starts in place of 32.
+
+## Elections under overload
+
+With other random draws, `HostOutageScenarioTest` showed an election after all hosts had lost 98% of their CPU. Over 30 other starts, `165f9e50` had one such run too, and the new commit path 4. There were two causes.
+
+| cause | change |
+| --- | --- |
+| At the onset, the coordinator stepped down since no quorum had answered for 75 ms. | Its own lateness adds up to 100 ms to that wait. The followers' timeouts do not change. |
+| The followers' timeouts halved with each ping while round trips were queued, but just below a third of the timeout. | They fall slowly while 3 round trips exceed their recent minimum by a tenth of the timeout. |
+
+One of the 30 runs still has elections. A shorter election timeout would shorten the wait for a paused coordinator, which is most of the model's 99.9th percentile (42 ms against 28 with 25 ms), but would make such elections more frequent. It was not tried.
+
+## The stall after a variant without timers
+
+In experiments that alternated variants every 3 s, the cell stalled for 1 to 3 s whenever the product's pacing followed a variant without it. Reading the experiment's patch shows an artefact that fits; it was not run again.
+The variant skipped the wait for `EventLoop`'s budget of 1,000 selections a second, but still took the tokens. So 3 s at 1,300 to 2,000 selections a second left a debt of 1 to 3 s, during which the
+next variant read no replica's socket. The product takes a token only after it has waited for one.
+
+## What a round still costs
+
+One shard with 1,000 messages/s, on 8 cores of an **overloaded** machine, so only the shares and counts mean something. These are the 7 wormholes together.
+
+| threads | share of the CPU | context switches a second |
+| --- | --- | --- |
+| selecting | 55% | 12,000 |
+| the two writers | 41% | 17,400 |
+
+The kernel has 53% of the samples, and task switches and wake-ups alone 31%. No Java method stands out. The rounds therefore keep their timers, whose removal cost half as much CPU again. What would make them cheaper:
+
+- Followers read their replicas' votes up to once a millisecond, although a busy round begins every 6. An append could name the next round's time, and each host would then send one frame of votes.
+- Where both files share a device, one thread could write both and flush once.

@@ -73,6 +73,23 @@ class BrokenVariantTest {
   }
 
   @Test
+  void scenarioCatchesBootWithoutRepairFromTheLogCopy() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.wormhole.log.LogWriter",
+            "store.repairLog(copy.lastSlot.items());",
+            "");
+
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    CommitPathScenarioTest.class,
+                    "powerFailuresDuringTheLogsSyncsBetweenSitesNeedNoOperator"))
+        .hasMessageStartingWith("CONVERGENCE");
+  }
+
+  @Test
   void randomSeedsCatchTalliesThatOutliveTheirView() throws IOException {
     assertSeedsCatch("QUORUM", "io.gridcast.wormhole.core.VoteTally", "voterMasks.clear();", "");
   }

@@ -3,10 +3,13 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedHost;
+import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.wormhole.admin.LogStatus;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +33,26 @@ class CommitPathScenarioTest {
     assertThat(getLogStatus(scenario, host).commitIndex()).isGreaterThan(commitIndex);
     assertThat(scenario.getCoverage("LOG_TRUNCATED")).isPositive();
     scenario.waitForConvergence();
+  }
+
+  /** The log copy's write survives alone, and followers commit by themselves. */
+  @Test
+  void powerFailuresDuringTheLogsSyncsBetweenSitesNeedNoOperator() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withRoundTripMillis(10));
+    scenario.cell.getHosts().forEach(host -> host.delayLogSyncs(20 * Nanos.MILLISECOND));
+    scenario.cell.getHosts().forEach(SimulatedHost::keepUnsyncedLogCopy);
+    for (int round = 0; round < 12; round++) {
+      scenario.runTraffic(200, (500 + 3L * round) * Nanos.MILLISECOND);
+      Faults.ALL_HOSTS.stream()
+          .map(host -> scenario.faults.cutPower(host, 0))
+          .toList()
+          .forEach(Fault::end);
+      scenario.sendMessages(5);
+      scenario.waitForConvergence();
+    }
+
+    assertThat(scenario.getCoverage("COLD_START_ALL_HOSTS")).isEqualTo(13);
+    assertThat(scenario.getCoverage("HISTORY_CHANGE")).isZero();
   }
 
   private static LogStatus getLogStatus(Scenario scenario, int host) {

@@ -41,6 +41,7 @@ public final class SimulatedHost {
   private boolean isWormholeDiskLost;
   private int outageCount;
   private long extraLogSyncNanos;
+  private boolean isLogCopyAhead;
   private boolean isStartForced;
   private boolean mayHoldReplacedHistory;
   private boolean backupMayHoldReplacedHistory;
@@ -112,7 +113,7 @@ public final class SimulatedHost {
     machine.powerOff();
     stopWormhole();
     wormholeDirectory.losePower(survivalProbability, environment.getRandom());
-    logCopyDirectory.losePower(survivalProbability, environment.getRandom());
+    logCopyDirectory.losePower(isLogCopyAhead ? 1 : survivalProbability, environment.getRandom());
     replicaDirectories.stream()
         .flatMap(List::stream)
         .forEach(
@@ -198,6 +199,11 @@ public final class SimulatedHost {
 
   public void endForcedStart() {
     isStartForced = false;
+  }
+
+  /** Makes each power failure keep the log copy's unsynced write, whole or torn. */
+  public void keepUnsyncedLogCopy() {
+    isLogCopyAhead = true;
   }
 
   public void delayLogSyncs(long extraNanos) {
