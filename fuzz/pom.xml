@@ -26,6 +26,13 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-wormhole-admin</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
       <artifactId>gridcast-replica</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

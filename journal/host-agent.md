@@ -32,6 +32,11 @@ The bundle, the JDK or the installation can be below a directory that only root 
 
 The launcher writes the replicas' output into `logs/`, which the wormhole owns. The sandbox therefore shows what the wormhole needs; it is no defence against a compromised one.
 
+## The status
+
+The wormhole exports its replicated state without the entries, and a few local facts. `StatusBuilder` and the status records now run in the reader's process.
+The reflective writer stays, since the export needs it. The price is that the reader decodes the cell's state, so it must be of the wormhole's release, as the admin protocol already required.
+
 ## Wrong guesses
 
 - **The wormhole would shrink.** About 1,050 lines of supervision left it. The frames, the link's rules and its socket added about as many, and the limits and the fence 300 more.

@@ -30,10 +30,10 @@ members that name those are left out. Between 0.2.0 and 0.3.0 it found two remov
 | `core` | shard state, tallies, the rebuild schedule, the local replicas; no I/O |
 | `link` | the frames of the host link, and its rules for an untrusted agent; no I/O |
 | `process` | sockets, files and signing |
-| `admin`, `config` | status, audit events, and the reading of configuration and keys |
+| `admin`, `config` | the export of its state, audit events, and the reading of configuration and keys |
 
 Code that a running wormhole never needs is in `wormhole-admin`. That includes the formatting of a data directory, for a new
-cell or an upgrade. Those classes share the wormhole's packages, so that they use its encoders.
+cell or an upgrade. Those classes share the wormhole's packages, so that they use its encoders. The tests of whole cores are there too, since they read the status.
 
 ### Modules and their dependencies
 
@@ -45,7 +45,7 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 | `base` | codecs, digests and clocks | the JDK |
 | `wormhole-api` | the wormhole's interface: calls, entries, views | `base` |
 | `wormhole` | the trusted component | `wormhole-api` |
-| `wormhole-admin` | the wormhole's admin client, its alarms, the parsing of its audit log, and the writing of its configuration and first cell log | `wormhole` |
+| `wormhole-admin` | the wormhole's admin client, its status and alarms, the parsing of its audit log, and the writing of its configuration and first cell log | `wormhole` |
 | `protocol` | frames, cryptography, TLS transport | `api`, `wormhole-api` |
 | `storage` | the state store, checkpoints, state transfer | `protocol` |
 | `worker` | instruments, loads and runs applications | `api`, `base` |

@@ -28,4 +28,25 @@
       <artifactId>gridcast-test-support</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most modules wait for these tests, which use one core each and no fixed port. -->
+          <forkCount>${integration.forks}</forkCount>
+        </configuration>
+      </plugin>
+      <!-- The fuzz targets use this module's test fixtures. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+            <configuration><skip>false</skip></configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -2,6 +2,7 @@ package io.gridcast.host;
 
 import io.gridcast.monitoring.status.DiskAlarms;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -50,7 +51,7 @@ final class DirectoryRepair {
       throws IOException {
     WormholeStatus status = adminClient.getStatus();
     Set<Long> lostPids = new HashSet<>();
-    for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
+    for (WormholeExport.ReplicaProcess replica : status.replicas()) {
       if (!DiskAlarms.hasLostDirectory(bundle, replica)) {
         continue;
       }

@@ -17,11 +17,13 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -161,8 +163,8 @@ final class StatusFixtures {
             "",
             cell,
             List.of(),
-            new WormholeStatus.Channel(0, 0, 0, 0, 0, 1000),
-            new WormholeStatus.Lateness(0, 0, 0),
+            new WormholeExport.Channel(0, 0, 0, 0, 0, 1000),
+            new WormholeExport.Lateness(0, 0, 0),
             1000),
         "",
         alarms,
@@ -214,7 +216,7 @@ final class StatusFixtures {
         -1,
         0,
         slots,
-        new ShardStatus.Local(incarnations.applyAsLong(localSlot), 0, Digest.ZERO, counters, 0, 0),
+        new LocalStatus(incarnations.applyAsLong(localSlot), 0, Digest.ZERO, counters, 0, 0),
         Optional.empty());
   }
 }

@@ -2,6 +2,7 @@ package io.gridcast.audit.scenario;
 
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,7 @@ final class StallReporter {
             / Math.max(1, totalTicks - previousTotalTicks);
     previousTotalTicks = totalTicks;
     previousStealTicks = ticks[STEAL_INDEX];
-    List<WormholeStatus.Lateness> stalls =
+    List<WormholeExport.Lateness> stalls =
         status.hosts().stream()
             .map(HostReport::status)
             .filter(Objects::nonNull)

@@ -6,8 +6,10 @@ import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.HostRecord.Counters;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Member;
 import java.time.Duration;
@@ -209,7 +211,7 @@ final class HostSampler {
             new HostRecord.CellLog(
                 context.index(), log.commitIndex(), log.commitHash().word0(), log.halted()));
     for (ShardStatus shard : status.cell().shards()) {
-      ShardStatus.Local local = shard.local();
+      LocalStatus local = shard.local();
       if (isCorrectMember(shard) && local.appliedIndex() > 0) {
         context
             .journal()
@@ -230,7 +232,7 @@ final class HostSampler {
         .forEach(shard -> shards.add(shard.shard()));
     return status.replicas().stream()
         .filter(replica -> replica.pid() != 0 && shards.contains(replica.shard()))
-        .map(WormholeStatus.ReplicaProcess::pid)
+        .map(WormholeExport.ReplicaProcess::pid)
         .toList();
   }
 

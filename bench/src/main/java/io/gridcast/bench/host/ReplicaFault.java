@@ -6,6 +6,7 @@ import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,8 +86,8 @@ final class ReplicaFault extends ScheduledFault {
     }
   }
 
-  private List<WormholeStatus.ReplicaProcess> listInstanceProcesses() {
-    Map<Integer, WormholeStatus.ReplicaProcess> byShard = new LinkedHashMap<>();
+  private List<WormholeExport.ReplicaProcess> listInstanceProcesses() {
+    Map<Integer, WormholeExport.ReplicaProcess> byShard = new LinkedHashMap<>();
     context
         .control()
         .findStatus()
@@ -98,7 +99,7 @@ final class ReplicaFault extends ScheduledFault {
 
   private void findTargets() {
     targets = new LinkedHashMap<>();
-    for (WormholeStatus.ReplicaProcess replica : listInstanceProcesses()) {
+    for (WormholeExport.ReplicaProcess replica : listInstanceProcesses()) {
       if (replica.pid() != 0 && remainingShards.contains(replica.shard())) {
         IncarnationId id =
             new IncarnationId(replica.shard(), context.getSlot(), replica.incarnation());

@@ -9,7 +9,7 @@ import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
@@ -144,7 +144,7 @@ public final class ProcessCell implements AutoCloseable {
 
   /** Returns the directory of the host's first replica. */
   Path getReplicaDirectory(int host) throws IOException {
-    WormholeStatus.ReplicaProcess replica = getClient(host).getStatus().replicas().get(0);
+    WormholeExport.ReplicaProcess replica = getClient(host).getStatus().replicas().get(0);
     return agentConfigs
         .get(host)
         .getReplicaDirectory(new ReplicaEndpoint(replica.shard(), replica.endpoint()));

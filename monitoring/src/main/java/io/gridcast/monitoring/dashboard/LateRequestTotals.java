@@ -4,7 +4,7 @@ import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.LocalStatus;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class LateRequestTotals {
 
   private void recordReplica(
       GroupReport group, ReplicaReport replica, @Nullable Long earlierTotal) {
-    ShardStatus.Local local = replica.local();
+    LocalStatus local = replica.local();
     if (local == null
         || !replica.isMember()
         || local.incarnation() != replica.committed().incarnation()) {

@@ -7,6 +7,7 @@ import io.gridcast.monitoring.status.GroupReport;
 import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -152,7 +153,7 @@ final class TrafficSeries {
     for (GroupReport group : status.groups()) {
       for (ReplicaReport replica : group.replicas()) {
         ShardStatus.Slot slot = replica.committed();
-        ShardStatus.Local local = replica.local();
+        LocalStatus local = replica.local();
         if (replica.isMember() && local != null && local.incarnation() == slot.incarnation()) {
           counts.put(
               new Reporter(group.getGroup(), group.getShard(), slot.slot(), slot.incarnation()),

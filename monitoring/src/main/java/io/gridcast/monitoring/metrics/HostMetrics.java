@@ -12,6 +12,7 @@ import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -95,7 +96,7 @@ final class HostMetrics {
         "The cell's median clock minus this host's.",
         labels,
         log.clockOffsetMicros() / 1e6);
-    WormholeStatus.Lateness lateness = status.lateness();
+    WormholeExport.Lateness lateness = status.lateness();
     metrics.addCounter(
         "wormhole_late_timers",
         "Timers that ran over 10 ms late.",
@@ -116,7 +117,7 @@ final class HostMetrics {
         "The measured rate at which the host can receive and store state.",
         labels,
         (double) status.transferBytesPerSecond());
-    WormholeStatus.Channel channel = status.channel();
+    WormholeExport.Channel channel = status.channel();
     metrics.addCounter(
         "control_sent_bytes", "Bytes sent on the control channel.", labels, channel.sentBytes());
     metrics.addCounter(

@@ -5,6 +5,7 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.DataFileWatcher.State;
 import io.gridcast.wormhole.tools.Alarms;
@@ -46,7 +47,7 @@ public final class DiskAlarms {
         alarms.add(Alarm.createForFiles(state, shard.shard(), status.host()));
       }
     }
-    for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
+    for (WormholeExport.ReplicaProcess replica : status.replicas()) {
       Alarm alarm = Alarm.createForFiles(State.LOST, replica.shard(), status.host());
       if (hasLostDirectory(bundle, replica) && !alarms.contains(alarm)) {
         alarms.add(alarm);
@@ -97,7 +98,7 @@ public final class DiskAlarms {
    * Returns whether the directory that is mounted in the replica's sandbox is no longer the one at
    * its path. The replica can then not restore its files.
    */
-  public static boolean hasLostDirectory(HostBundle bundle, WormholeStatus.ReplicaProcess replica) {
+  public static boolean hasLostDirectory(HostBundle bundle, WormholeExport.ReplicaProcess replica) {
     Path directory = bundle.getReplicaDirectory(replica.shard(), replica.endpoint());
     // In this order, since a rebuild moves the directory only after the process has exited.
     Optional<Object> hostKey = findFileKey(directory);

@@ -1,6 +1,7 @@
 package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
@@ -23,14 +24,14 @@ public record ReplicaReport(
     ShardStatus.Slot committed,
     @Nullable Long pid,
     @Nullable Path dataDirectory,
-    ShardStatus.@Nullable Local local,
+    @Nullable LocalStatus local,
     @Nullable Successor successor) {
   /** The joiner that will replace the slot's instance. The components are as for the instance. */
   public record Successor(
       ShardStatus.Successor committed,
       @Nullable Long pid,
       @Nullable Path dataDirectory,
-      ShardStatus.@Nullable Local local) {
+      @Nullable LocalStatus local) {
     public long getCounter(ReplicaCounter counter) {
       return readCounter(local, counter);
     }
@@ -84,7 +85,7 @@ public record ReplicaReport(
         .orElse(null);
   }
 
-  private static long readCounter(ShardStatus.@Nullable Local local, ReplicaCounter counter) {
+  private static long readCounter(@Nullable LocalStatus local, ReplicaCounter counter) {
     return local == null || counter.ordinal() >= local.counters().size()
         ? 0
         : local.counters().get(counter.ordinal());

@@ -6,6 +6,7 @@ import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
@@ -179,7 +180,7 @@ public final class StatusCollector {
                 process.shard() == endpoint.shard()
                     && process.endpoint() == endpoint.index()
                     && process.pid() != 0)
-        .map(WormholeStatus.ReplicaProcess::pid)
+        .map(WormholeExport.ReplicaProcess::pid)
         .findFirst()
         .orElse(null);
   }

@@ -7,6 +7,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
@@ -134,7 +135,7 @@ public final class StatusJson {
   }
 
   public static void writeSuccessor(ReplicaReport.Successor successor, ObjectNode node) {
-    ShardStatus.Local local = successor.local();
+    LocalStatus local = successor.local();
     node.put("incarnation", successor.committed().incarnation()).put("pid", successor.pid());
     node.put("progress", formatLabel(successor.committed().progress()));
     node.put("data_directory", formatDirectory(successor.dataDirectory()));
@@ -156,7 +157,7 @@ public final class StatusJson {
   /** Writes the fields that describe one process, as opposed to its slot. */
   private static void writeIncarnation(ReplicaReport replica, ObjectNode node) {
     ShardStatus.Slot slot = replica.committed();
-    ShardStatus.Local local = replica.local();
+    LocalStatus local = replica.local();
     node.put("incarnation", slot.incarnation());
     node.put("state", formatLabel(slot.state())).put("pid", replica.pid());
     node.put("progress", replica.isMember() ? formatLabel(slot.progress()) : null);

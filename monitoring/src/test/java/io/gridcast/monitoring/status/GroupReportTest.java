@@ -3,6 +3,7 @@ package io.gridcast.monitoring.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.ShardStatus;
@@ -95,7 +96,7 @@ class GroupReportTest {
   @CsvSource({"1, false", "7, true"})
   void readinessToleratesARebuildOnlyAmongSeveralLocalSlots(int localCount, boolean expected) {
     GroupReport remote = createReport(0, "RMMMMMM", true);
-    ShardStatus.Local running = new ShardStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
+    LocalStatus running = new LocalStatus(1, 0, Digest.ZERO, List.of(), 0, 0);
 
     List<ReplicaReport> replicas = new ArrayList<>(remote.replicas());
     for (int slot = 0; slot < localCount; slot++) {

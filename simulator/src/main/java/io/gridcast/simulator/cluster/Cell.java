@@ -289,11 +289,12 @@ public final class Cell {
                                 candidate.getCore(), shard.getId(), entry.index())
                                 .stream())
                     .anyMatch(entry::equals))
-        .filter(wormhole -> wormhole.getCore().getStatus().log().clockKnown())
+        .filter(wormhole -> wormhole.getCore().getLog().getStatus().clockKnown())
         .findFirst()
         .map(
             wormhole ->
-                wormhole.getWallMicros() + wormhole.getCore().getStatus().log().clockOffsetMicros())
+                wormhole.getWallMicros()
+                    + wormhole.getCore().getLog().getStatus().clockOffsetMicros())
         .orElseGet(() -> timeChecker.extrapolateClock(entry.timestampMicros()));
   }
 }

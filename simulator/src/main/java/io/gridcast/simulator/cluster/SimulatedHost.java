@@ -247,7 +247,7 @@ public final class SimulatedHost {
 
   /** Returns whether the wormhole runs and counts in quorums. */
   public boolean isVoter() {
-    return wormhole != null && wormhole.sampleStatus().log().voter();
+    return wormhole != null && wormhole.sampleLogStatus().voter();
   }
 
   /** Notes when a lost disk has been made up for, and empties a halted one as an operator would. */
@@ -255,9 +255,7 @@ public final class SimulatedHost {
     if (isVoter()) {
       isWormholeDiskLost = false;
       mayHoldReplacedHistory = isStartForced;
-    } else if (wormhole != null
-        && wormhole.sampleStatus().log().halted()
-        && canLoseWormholeDisk()) {
+    } else if (wormhole != null && wormhole.sampleLogStatus().halted() && canLoseWormholeDisk()) {
       stopWormhole();
       loseWormholeDisk(false);
       endOutage();

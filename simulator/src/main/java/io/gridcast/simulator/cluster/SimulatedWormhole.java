@@ -15,11 +15,11 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.core.StatusBuilder;
 import io.gridcast.wormhole.core.WormholeCore;
 import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.HostLink;
 import io.gridcast.wormhole.link.LinkTransport;
-import io.gridcast.wormhole.tools.Alarms;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -147,14 +147,20 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
 
   /** Returns the status, after checking it for a fork and adding its counts to the coverage. */
   public CellStatus sampleStatus() {
-    CellStatus status = core.getStatus();
-    if (status.log().halted() && host.mayHalt()) {
+    sampleLogStatus();
+    return StatusBuilder.buildStatus(core.exportState());
+  }
+
+  /** The same for the log alone, which costs far less. */
+  LogStatus sampleLogStatus() {
+    LogStatus status = core.getLog().getStatus();
+    if (status.halted() && host.mayHalt()) {
       environment.addCoverage("HOST_HALTED", 1);
-    } else if (status.log().halted()) {
+    } else if (status.halted()) {
       throw Invariant.AGREEMENT.createViolation(
-          "%s halted on a fork: %s", process, Alarms.listAlarms(status));
+          "%s halted on a fork: %s", process, core.getLog().getForkEvidence());
     }
-    for (Map.Entry<LogStatus.Event, Long> count : status.log().counts().entrySet()) {
+    for (Map.Entry<LogStatus.Event, Long> count : status.counts().entrySet()) {
       long previous =
           Objects.requireNonNullElse(sampledCounts.put(count.getKey(), count.getValue()), 0L);
       environment.addCoverage(count.getKey().name(), count.getValue() - previous);
@@ -295,7 +301,7 @@ public final class SimulatedWormhole implements WormholePorts, LinkTransport {
   private long pollCore() {
     if (hasRoleChanged) {
       hasRoleChanged = false;
-      LogStatus log = core.getStatus().log();
+      LogStatus log = core.getLog().getStatus();
       if (log.coordinatorHost() == host.getIndex()) {
         cell.recordCoordinatorClock(getWallMicros() + log.clockOffsetMicros());
       }

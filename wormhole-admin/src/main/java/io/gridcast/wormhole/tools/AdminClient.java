@@ -5,7 +5,9 @@ import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.ShardRecovery;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.core.StatusBuilder;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -25,9 +27,10 @@ import java.time.Duration;
 public record AdminClient(Path socket, Duration timeout) {
   public WormholeStatus getStatus() throws IOException {
     WormholeStatus status =
-        sendRequest(
-            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE),
-            WormholeStatus.class);
+        StatusBuilder.buildStatus(
+            sendRequest(
+                new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE),
+                WormholeExport.class));
     return Alarms.addAlarms(status, Alarms.listAlarms(status.cell()));
   }
 

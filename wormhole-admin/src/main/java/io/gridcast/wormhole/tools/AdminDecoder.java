@@ -9,6 +9,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,10 @@ public final class AdminDecoder {
       return decoder.getBoolean();
     } else if (rawType == String.class) {
       return new String(decoder.getBytes(MAX_MESSAGE_BYTES), StandardCharsets.UTF_8);
+    } else if (rawType == byte[].class) {
+      return decoder.getBytes(MAX_MESSAGE_BYTES);
+    } else if (rawType == Duration.class) {
+      return Duration.ofNanos(decoder.getLong());
     } else if (rawType.isEnum()) {
       Object[] constants = rawType.getEnumConstants();
       int code = decoder.getByte();

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.tools;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import io.gridcast.wormhole.admin.CoreExport;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
@@ -138,13 +139,13 @@ public final class Alarms {
           "no checkpoint since index=" + shard.checkpointIndex() + "; batches are held back");
     }
     addUnlessEmpty(AlarmType.IMAGE_REFUSED, id, diagnostics.host(), facts.imageError());
-    if (facts.divergence().startsWith(Diagnostics.UNDECIDED_PREFIX)) {
+    if (facts.divergence().startsWith(CoreExport.UNDECIDED_PREFIX)) {
       addAlarm(
           AlarmType.DIVERGENCE_UNDECIDED,
           id,
           -1,
           "no checkpoint of shard=%s can commit; either its replicas diverged or a minority is hostile: %s"
-              .formatted(id, facts.divergence().substring(Diagnostics.UNDECIDED_PREFIX.length())));
+              .formatted(id, facts.divergence().substring(CoreExport.UNDECIDED_PREFIX.length())));
     } else if (!facts.divergence().isEmpty()) {
       addAlarm(
           AlarmType.DIVERGED,

@@ -315,7 +315,7 @@ class HistoryTest {
   }
 
   private String getForkMessage(int host) {
-    return cell.hosts.get(host).core.getStatus().diagnostics().forkEvidence();
+    return cell.hosts.get(host).getStatus().diagnostics().forkEvidence();
   }
 
   private void forceColdStart(int fromIndex, int toIndex) {

@@ -8,6 +8,7 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -114,7 +115,7 @@ class AlarmsTest {
         IntStream.range(0, Math.max(1, memberCount + blockedJoinerCount))
             .mapToObj(this::createSlot)
             .toList();
-    ShardStatus.Local local = new ShardStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
+    LocalStatus local = new LocalStatus(1, 0, Digest.ZERO, List.of(), 0, 0);
     Diagnostics.Shard facts =
         new Diagnostics.Shard(
             4_000_000_000L,

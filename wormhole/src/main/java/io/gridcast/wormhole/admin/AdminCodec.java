@@ -87,6 +87,10 @@ public final class AdminCodec {
       encoder.putBoolean(flag);
     } else if (value instanceof String text) {
       encoder.putBytes(text.getBytes(StandardCharsets.UTF_8));
+    } else if (value instanceof byte[] bytes) {
+      encoder.putBytes(bytes);
+    } else if (value instanceof Duration duration) {
+      encoder.putLong(duration.toNanos());
     } else if (value instanceof Enum<?> constant) {
       encoder.putEnum(constant);
     } else if (value instanceof Collection<?> elements) {

@@ -1,8 +1,9 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.admin.CoreExport;
+import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
-import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,18 +146,32 @@ final class LocalReplica {
     }
   }
 
-  ShardStatus.Local getStatus(ReplicaInstance instance) {
-    ReplicaSession session = endpoints[instance.endpoint].session;
+  CoreExport.Shard exportState(AdminCommands adminCommands) {
+    // The replicated state must not gain a shard that no command has named.
+    ShardState shard = context.state().shards.getOrDefault(shardId, new ShardState(shardId, 0));
+    return new CoreExport.Shard(
+        shardId,
+        shard.history.getLastIndex(),
+        shard.history.getViewIndex(),
+        IntStream.range(0, shard.slots.length)
+            .map(slot -> adminCommands.isRebuildPending(shard, slot) ? 1 << slot : 0)
+            .sum(),
+        imageError,
+        findRecentFailure(),
+        Arrays.stream(endpoints).map(endpoint -> getStatus(endpoint.session)).toList());
+  }
+
+  private LocalStatus getStatus(@Nullable ReplicaSession session) {
     long controlBytes = context.outbox().getByteCount(shardId);
     return session == null
-        ? new ShardStatus.Local(
+        ? new LocalStatus(
             0,
             0,
             Digest.ZERO,
             Collections.nCopies(WormholeCall.CounterReport.MAX_COUNTERS, 0L),
             controlBytes,
             droppedCallCount)
-        : new ShardStatus.Local(
+        : new LocalStatus(
             session.incarnation,
             session.appliedReport.index(),
             session.appliedReport.historyDigest(),

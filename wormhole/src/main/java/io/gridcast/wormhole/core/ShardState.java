@@ -7,7 +7,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.HostState;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.CoreExport;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -148,8 +148,8 @@ final class ShardState implements Encodable {
   /** Returns whether {@code evidence} is the first, or the first that proves a divergence. */
   boolean acceptsDivergence(String evidence) {
     return divergence.isEmpty()
-        || (divergence.startsWith(Diagnostics.UNDECIDED_PREFIX)
-            && !evidence.startsWith(Diagnostics.UNDECIDED_PREFIX));
+        || (divergence.startsWith(CoreExport.UNDECIDED_PREFIX)
+            && !evidence.startsWith(CoreExport.UNDECIDED_PREFIX));
   }
 
   boolean isThrottled() {

@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.CoreExport;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -143,7 +143,7 @@ final class ShardTally {
     return Optional.of(
         "%sindexes=%s..%s,agreeing_slots=%s"
             .formatted(
-                isDiverged ? "" : Diagnostics.UNDECIDED_PREFIX,
+                isDiverged ? "" : CoreExport.UNDECIDED_PREFIX,
                 shard.checkpoint.index() + 1,
                 lastIndex,
                 votersByCheckpoint.values())

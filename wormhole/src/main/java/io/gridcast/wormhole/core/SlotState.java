@@ -37,7 +37,7 @@ final class SlotState implements Encodable {
   /** The incarnation that caused {@code suspicion}. */
   long suspectIncarnation;
 
-  /** When the report of the last crash loop expires, or 0. Only the status reads it; not stored. */
+  /** When the report of the last crash loop expires, or 0. Only the status reads it. */
   long crashLoopExpiryMicros;
 
   boolean isRebuildRequested;
@@ -98,6 +98,7 @@ final class SlotState implements Encodable {
     slot.overdue = decoder.getBoolean();
     slot.suspicion = Rollout.getText(decoder);
     slot.rolloutFailure = Rollout.getText(decoder);
+    slot.crashLoopExpiryMicros = decoder.getLong();
     slot.suspectIncarnation = decoder.getLong();
     slot.isRebuildRequested = decoder.getBoolean();
     slot.orderCount = decoder.getLong();
@@ -113,6 +114,7 @@ final class SlotState implements Encodable {
     encoder.putLong(deadlineStartMicros).putLong(lastIncarnation).putEnum(rebuildKind);
     Rollout.putText(encoder.putLong(rebuildCount).putBoolean(overdue), suspicion);
     Rollout.putText(encoder, rolloutFailure);
+    encoder.putLong(crashLoopExpiryMicros);
     encoder.putLong(suspectIncarnation).putBoolean(isRebuildRequested).putLong(orderCount);
     encoder.put(lastKnownGoodImage).putLong(stateBytes).put(current).putBoolean(successor != null);
     if (successor != null) {

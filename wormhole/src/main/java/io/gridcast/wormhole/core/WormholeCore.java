@@ -7,8 +7,9 @@ import io.gridcast.wormhole.AgentPorts;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
-import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.CoreExport;
 import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
 import io.gridcast.wormhole.log.CellLog;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -148,13 +150,24 @@ public final class WormholeCore {
     return adminCommands;
   }
 
-  public CellStatus getStatus() {
-    return getStatus(List.of());
-  }
-
-  public CellStatus getStatus(List<CellStatus.Alarm> alarms) {
-    return new StatusBuilder(settings, log, state, adminCommands)
-        .buildStatus(replicas.values(), alarms);
+  public CoreExport exportState() {
+    Map<Integer, String> unreachableHosts = new TreeMap<>();
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      if (!log.isReachable(host)) {
+        unreachableHosts.put(host, log.describeFailure(host));
+      } else if (!log.describeStall(host).isEmpty()) {
+        unreachableHosts.put(host, log.describeStall(host));
+      }
+    }
+    return new CoreExport(
+        settings,
+        log.getStatus(),
+        log.getCellMicros(),
+        state.encodeSummary(),
+        log.getForkEvidence(),
+        log.describeColdStart(),
+        unreachableHosts,
+        replicas.values().stream().map(replica -> replica.exportState(adminCommands)).toList());
   }
 
   /** Each connection is a boot of the host, whose directories may have changed since the last. */

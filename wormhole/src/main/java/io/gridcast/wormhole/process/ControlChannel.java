@@ -3,7 +3,7 @@ package io.gridcast.wormhole.process;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.WormholePorts;
-import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -87,8 +87,8 @@ final class ControlChannel {
     peakBytesPerSecond = Math.max(peakBytesPerSecond, sentBytes - secondStartBytes);
   }
 
-  WormholeStatus.Channel getStatus() {
-    return new WormholeStatus.Channel(
+  WormholeExport.Channel getStatus() {
+    return new WormholeExport.Channel(
         sentBytes,
         receivedBytes,
         sentFrameCount,

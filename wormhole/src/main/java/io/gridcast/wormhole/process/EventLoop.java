@@ -2,7 +2,7 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.base.TokenBucket;
-import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
@@ -136,8 +136,8 @@ final class EventLoop implements Executor {
     }
   }
 
-  WormholeStatus.Lateness getLateness() {
-    return new WormholeStatus.Lateness(maxLatenessNanos / 1000, lateCount, maxSyncNanos / 1000);
+  WormholeExport.Lateness getLateness() {
+    return new WormholeExport.Lateness(maxLatenessNanos / 1000, lateCount, maxSyncNanos / 1000);
   }
 
   private void selectEvents() throws IOException {

@@ -1,15 +1,12 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.admin.AdminRequest;
-import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.CoreExport;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.admin.ShardStatus;
-import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
+import io.gridcast.wormhole.admin.WormholeExport;
+import io.gridcast.wormhole.admin.WormholeExport.ReplicaProcess;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.DataFile;
-import io.gridcast.wormhole.api.DataFileWatcher;
-import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.core.AdminCommands;
@@ -88,7 +85,7 @@ public final class Wormhole {
     core = new WormholeCore(config.core(), config.cellId(), ports, link, storage);
     link.setCore(core);
     link.setFenced(!Files.notExists(getFenceFile()));
-    if (!core.getStatus().log().halted()) {
+    if (!core.getLog().getStatus().halted()) {
       CellId owner = CellMarker.claimDirectory(config.watermarkDirectory(), config.cellId());
       if (!owner.equals(config.cellId())) {
         core.getLog()
@@ -123,7 +120,7 @@ public final class Wormhole {
     int shard = request.shard();
     boolean force = request.force();
     return switch (request.operation()) {
-      case GET_STATUS -> callOnLoop(this::getStatus);
+      case GET_STATUS -> callOnLoop(this::exportState);
       case ORDER_REBUILD ->
           callOnLoop(() -> adminCommands.orderRebuild(shard, request.slot(), force));
       case PIN_IMAGE -> callOnLoop(() -> adminCommands.pinImage(request.image(), force));
@@ -176,40 +173,27 @@ public final class Wormhole {
     return config.dataDirectory().resolve("fence");
   }
 
-  private WormholeStatus getStatus() {
-    DataFileWatcher.State fileState = storage.watcher.getState();
-    CellStatus cell =
-        core.getStatus(
-            fileState == DataFileWatcher.State.INTACT
-                ? List.of()
-                : List.of(CellStatus.Alarm.createForFiles(fileState, -1, config.core().host())));
-    List<ReplicaProcess> replicas = new ArrayList<>();
-    for (ShardStatus shard : cell.shards()) {
-      ReplicaEndpoint endpoint =
-          new ReplicaEndpoint(shard.shard(), shard.slots().get(config.core().host()).endpoint());
-      replicas.add(describeProcess(endpoint, shard.local()));
-      shard
-          .localSuccessor()
-          .ifPresent(local -> replicas.add(describeProcess(endpoint.getOther(), local)));
+  private WormholeExport exportState() {
+    CoreExport export = core.exportState();
+    List<ReplicaProcess> processes = new ArrayList<>();
+    for (CoreExport.Shard shard : export.shards()) {
+      for (int endpoint = 0; endpoint < shard.endpoints().size(); endpoint++) {
+        long incarnation = shard.endpoints().get(endpoint).incarnation();
+        long pid = link.getReplicaPid(shard.shard(), incarnation);
+        long backpressureCount = sockets.getBackpressureCount(shard.shard());
+        processes.add(
+            new ReplicaProcess(shard.shard(), endpoint, incarnation, pid, backpressureCount));
+      }
     }
-    return new WormholeStatus(
-        config.core().host(),
+    return new WormholeExport(
         ProcessHandle.current().pid(),
         config.dataDirectory().toString(),
-        cell,
-        replicas,
+        storage.watcher.getState(),
+        export,
+        processes,
         channel.getStatus(),
         loop.getLateness(),
         link.getTransferRate());
-  }
-
-  private ReplicaProcess describeProcess(ReplicaEndpoint endpoint, ShardStatus.Local local) {
-    return new ReplicaProcess(
-        endpoint.shard(),
-        endpoint.index(),
-        local.incarnation(),
-        link.getReplicaPid(endpoint.shard(), local.incarnation()),
-        sockets.getBackpressureCount(endpoint.shard()));
   }
 
   private long runOnLoop(Runnable task) {

@@ -63,6 +63,6 @@ class SuccessiveFaultsTest {
   }
 
   private Diagnostics.Shard getFacts() {
-    return cell.getCoordinator().core.getStatus().diagnostics().shards().get(0);
+    return cell.getCoordinator().getStatus().diagnostics().shards().get(0);
   }
 }

@@ -24,9 +24,6 @@ public record Diagnostics(
     String rolloutFailure,
     List<Long> transferRates,
     List<Shard> shards) {
-  /** Starts a {@link Shard#divergence} that the hostile members alone could have caused. */
-  public static final String UNDECIDED_PREFIX = "undecided,";
-
   /**
    * One shard. {@code imageError} and {@code failure} concern this host's replica.
    *

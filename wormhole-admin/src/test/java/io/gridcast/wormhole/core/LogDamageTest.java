@@ -279,7 +279,7 @@ class LogDamageTest {
   }
 
   private static String describeColdStart(SimulatedCell cell, int host) {
-    return cell.hosts.get(host).core.getStatus().diagnostics().coldStart();
+    return cell.hosts.get(host).getStatus().diagnostics().coldStart();
   }
 
   private static void fillLastWrite(SimulatedHost host, byte value) {

@@ -33,7 +33,7 @@ class HungDiskTest {
     long pinCount =
         cell.getCoordinator().core.getOrders().pinImage(SimulatedHost.CONFIGURED_IMAGE, false);
     cell.runFor(500);
-    assertThat(cell.getCoordinator().core.getStatus().rollout())
+    assertThat(cell.getCoordinator().getStatus().rollout())
         .matches(rollout -> rollout.pinCount() == pinCount && !rollout.pinPending());
   }
 
@@ -68,6 +68,6 @@ class HungDiskTest {
   }
 
   private Map<Integer, String> listFailedHosts() {
-    return cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts();
+    return cell.getCoordinator().getStatus().diagnostics().unreachableHosts();
   }
 }

@@ -207,7 +207,7 @@ class VotingTest {
       host.scheduleEvent(0, () -> host.core.onReplicaExited(crashedShard, 1));
     }
     large.runFor(5);
-    assertThat(large.getCoordinator().core.getStatus().shards())
+    assertThat(large.getCoordinator().getStatus().shards())
         .noneMatch(shard -> shard.view().isMember(shard.shard() % 7));
   }
 

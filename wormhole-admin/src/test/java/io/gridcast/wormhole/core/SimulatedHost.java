@@ -10,6 +10,7 @@ import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -89,7 +90,11 @@ final class SimulatedHost implements WormholePorts, AgentPorts {
   }
 
   LogStatus getLogStatus() {
-    return core.getStatus().log();
+    return core.getLog().getStatus();
+  }
+
+  CellStatus getStatus() {
+    return StatusBuilder.buildStatus(core.exportState());
   }
 
   /** Runs {@code event} and a poll in the current boot, unless that boot has ended by then. */

@@ -95,7 +95,7 @@ class ColdStartTest {
     cell.getRunningHosts().forEach(host -> host.core.getLog().onFrame(6, frame));
     cell.runTraffic(0, 4000);
     assertThat(cell.isComplete()).isTrue();
-    assertThat(cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts().get(6))
+    assertThat(cell.getCoordinator().getStatus().diagnostics().unreachableHosts().get(6))
         .contains("version=" + version);
   }
 

@@ -104,7 +104,7 @@ class LogCopyTest {
     cell.runFor(35_000);
 
     assertThat(cell.findCoordinator()).isEmpty();
-    assertThat(cell.hosts.get(0).core.getStatus().diagnostics().coldStart())
+    assertThat(cell.hosts.get(0).getStatus().diagnostics().coldStart())
         .contains("newerReplicaHosts=[0, 1, 2, 3, 4, 5, 6]");
   }
 }

@@ -275,7 +275,7 @@ class AgreedTimeTest {
     restartCellAfter(TimeUnit.HOURS.toMillis(1));
 
     assertThat(getEpochMicros()).isGreaterThan(lastMicros);
-    assertThat(cell.getCoordinator().core.getStatus().shards().get(0).slots())
+    assertThat(cell.getCoordinator().getStatus().shards().get(0).slots())
         .allMatch(slot -> slot.ageMillis() < 60_000);
   }
 
@@ -529,7 +529,7 @@ class AgreedTimeTest {
   }
 
   private static boolean hasSkewAlarm(SimulatedHost host) {
-    CellStatus status = host.core.getStatus();
+    CellStatus status = host.getStatus();
     return Math.abs(status.log().clockOffsetMicros() / 1000)
         > status.diagnostics().maxClockSkewMillis();
   }

@@ -1,19 +1,24 @@
 package io.gridcast.wormhole.admin;
 
+import io.gridcast.wormhole.api.DataFileWatcher;
 import java.util.List;
 
-/** Everything that one wormhole process reports. Counts run from the start of the process. */
-public record WormholeStatus(
-    int host,
+/**
+ * A wormhole's answer to a request for its status. Counts run from the start of the process.
+ *
+ * @param processes one for each endpoint of each shard
+ */
+public record WormholeExport(
     long pid,
     String dataDirectory,
-    CellStatus cell,
-    List<ReplicaProcess> replicas,
+    DataFileWatcher.State fileState,
+    CoreExport core,
+    List<ReplicaProcess> processes,
     Channel channel,
     Lateness lateness,
     long transferBytesPerSecond) {
   /**
-   * This host's replica of one shard, or its successor, which follows it in the list.
+   * The replica on one endpoint.
    *
    * @param pid as the agent reports it: the replica itself, below any wrapper; the wrapper until it
    *     has connected; or 0

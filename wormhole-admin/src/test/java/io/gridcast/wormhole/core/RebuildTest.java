@@ -177,7 +177,7 @@ class RebuildTest {
     SimulatedHost dead = cell.getFollower(1);
     dead.crash();
     assertAgesStayBounded(cell, 90, 6, dead.index);
-    assertThat(cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts())
+    assertThat(cell.getCoordinator().getStatus().diagnostics().unreachableHosts())
         .containsOnlyKeys(dead.index);
     assertThat(cell.getShard(0).slots().get(dead.index).overdue()).isTrue();
     dead.launches.clear();
@@ -240,7 +240,7 @@ class RebuildTest {
         }
       }
       cell.runFor(1000);
-      List<ShardStatus> shards = cell.getCoordinator().core.getStatus().shards();
+      List<ShardStatus> shards = cell.getCoordinator().getStatus().shards();
       assertThat(shards)
           .allMatch(
               shard ->
@@ -399,7 +399,7 @@ class RebuildTest {
   void reportsTransferRatesAndStateSizesToEveryHost() {
     SimulatedCell cell = startCellWithLargeShards(60_000_000);
 
-    Diagnostics facts = cell.hosts.get(0).core.getStatus().diagnostics();
+    Diagnostics facts = cell.hosts.get(0).getStatus().diagnostics();
     assertThat(facts.transferRates().get(3)).isEqualTo(60_000_000);
     assertThat(facts.shards().get(0).stateBytes()).isEqualTo(4_000_000_000L);
   }
@@ -419,7 +419,7 @@ class RebuildTest {
     // A burst of 7, and then 10 in 180 s.
     long expectedCount = 7 + cell.nowNanos / 18_000_000_000L;
     long rebuildCount =
-        cell.getCoordinator().core.getStatus().shards().stream()
+        cell.getCoordinator().getStatus().shards().stream()
             .flatMap(shard -> shard.slots().stream())
             .mapToLong(ShardStatus.Slot::rebuildCount)
             .sum();
@@ -498,7 +498,7 @@ class RebuildTest {
       cell.runFor(1000);
     }
 
-    assertThat(host.core.getStatus().diagnostics().shards().get(0).slots().get(6).lastStop())
+    assertThat(host.getStatus().diagnostics().shards().get(0).slots().get(6).lastStop())
         .isEqualTo("JOIN_TIMEOUT");
     assertThat(cell.getShard(0).slots().get(6).progress() == Progress.BLOCKED).isEqualTo(isBlocked);
   }
@@ -515,7 +515,7 @@ class RebuildTest {
 
     cell.runFor(11_000);
 
-    assertThat(host.core.getStatus().diagnostics().shards().get(0).slots().get(6).lastStop())
+    assertThat(host.getStatus().diagnostics().shards().get(0).slots().get(6).lastStop())
         .isEqualTo("JOIN_TIMEOUT");
     assertThat(cell.getShard(0).slots().get(6).progress()).isNotEqualTo(Progress.BLOCKED);
   }
@@ -548,7 +548,7 @@ class RebuildTest {
       SimulatedCell cell, int seconds, int intervalSeconds, int exemptSlot) {
     for (int second = 0; second < seconds; second++) {
       cell.runFor(1000);
-      for (ShardStatus shard : cell.getCoordinator().core.getStatus().shards()) {
+      for (ShardStatus shard : cell.getCoordinator().getStatus().shards()) {
         assertThat(shard.slots())
             .filteredOn(slot -> slot.slot() != exemptSlot)
             .allMatch(

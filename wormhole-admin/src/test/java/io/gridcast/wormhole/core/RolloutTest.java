@@ -57,7 +57,7 @@ class RolloutTest {
 
       founded.waitUntil(60_000, founded::isComplete);
 
-      assertThat(founded.getCoordinator().core.getStatus().rollout().pinnedImage())
+      assertThat(founded.getCoordinator().getStatus().rollout().pinnedImage())
           .as("seed=%s", seed)
           .isEqualTo(NEW_IMAGE.digest());
     }
@@ -76,7 +76,7 @@ class RolloutTest {
     blank.hosts.get(0).core.getLog().forceColdStart();
 
     blank.waitUntil(10_000, blank::isComplete);
-    assertThat(blank.getCoordinator().core.getStatus().rollout().pinnedImage())
+    assertThat(blank.getCoordinator().getStatus().rollout().pinnedImage())
         .isEqualTo(FIRST_IMAGE.digest());
   }
 
@@ -121,7 +121,7 @@ class RolloutTest {
     cell.runTraffic(0, 2000);
     cell.startAllHosts();
     assertThat(host.replicas.get(0).launch.image()).isEqualTo(NEW_IMAGE.digest());
-    assertThat(host.core.getStatus().rollout()).isEqualTo(getRollout());
+    assertThat(host.getStatus().rollout()).isEqualTo(getRollout());
   }
 
   @ParameterizedTest
@@ -140,7 +140,7 @@ class RolloutTest {
 
     assertThat(getVersions()).containsExactly(OLD_VERSION);
     assertThat(cell.getShard(0).slots()).allMatch(slot -> slot.rebuildCount() > 0);
-    assertThat(cell.getCoordinator().core.getStatus().diagnostics().rolloutFailure()).isNotEmpty();
+    assertThat(cell.getCoordinator().getStatus().diagnostics().rolloutFailure()).isNotEmpty();
 
     cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
     activateNewVersion();
@@ -175,7 +175,7 @@ class RolloutTest {
     pinImage(NEW_IMAGE);
 
     cell.waitUntil(
-        2 * cell.getCoordinator().core.getStatus().exposureBoundMillis(),
+        2 * cell.getCoordinator().getStatus().exposureBoundMillis(),
         () -> getVersions().contains(NEW_VERSION));
 
     for (int slot = 0; slot < 7; slot++) {
@@ -311,7 +311,7 @@ class RolloutTest {
     newCell.startAllHosts();
 
     assertThat(newCell.getShard(0).applications()).containsExactly(OLD_VERSION);
-    assertThat(newCell.getCoordinator().core.getStatus().rollout().halted()).isTrue();
+    assertThat(newCell.getCoordinator().getStatus().rollout().halted()).isTrue();
   }
 
   @Test
@@ -378,6 +378,6 @@ class RolloutTest {
   }
 
   private RolloutStatus getRollout() {
-    return cell.getCoordinator().core.getStatus().rollout();
+    return cell.getCoordinator().getStatus().rollout();
   }
 }

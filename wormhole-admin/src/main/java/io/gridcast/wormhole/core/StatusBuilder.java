@@ -1,52 +1,82 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.CoreExport;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
+import io.gridcast.wormhole.admin.WormholeExport;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.DataFileWatcher;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Derives one status report from the current state. */
-final class StatusBuilder {
+/** Derives a status from what a wormhole has exported. */
+public final class StatusBuilder {
   private static final long RECENT_COMMIT_MICROS = TimeUnit.SECONDS.toMicros(2);
 
   /** A new joiner has started, and has reported a stall, within this time. */
   private static final long STALL_REPORT_MICROS = TimeUnit.SECONDS.toMicros(15);
 
+  private final CoreExport export;
   private final CoreSettings settings;
-  private final CellLog log;
-  private final CellState state;
-  private final AdminCommands adminCommands;
+  private final CellState state = new CellState(event -> {});
   private final long nowMicros;
 
-  StatusBuilder(CoreSettings settings, CellLog log, CellState state, AdminCommands adminCommands) {
-    this.settings = settings;
-    this.log = log;
-    this.state = state;
-    this.adminCommands = adminCommands;
-    nowMicros = log.getCellMicros();
+  private StatusBuilder(CoreExport export) {
+    this.export = export;
+    settings = export.settings();
+    nowMicros = export.nowMicros();
+    state.restoreSummary(new Decoder(export.state()));
   }
 
-  CellStatus buildStatus(Collection<LocalReplica> replicas, List<CellStatus.Alarm> alarms) {
+  public static CellStatus buildStatus(CoreExport export) {
+    return new StatusBuilder(export).buildCellStatus(List.of());
+  }
 
+  public static WormholeStatus buildStatus(WormholeExport export) {
+    int host = export.core().settings().host();
+    CellStatus cell =
+        new StatusBuilder(export.core())
+            .buildCellStatus(
+                export.fileState() == DataFileWatcher.State.INTACT
+                    ? List.of()
+                    : List.of(CellStatus.Alarm.createForFiles(export.fileState(), -1, host)));
+    List<WormholeExport.ReplicaProcess> replicas = new ArrayList<>();
+    for (int index = 0; index < cell.shards().size(); index++) {
+      ShardStatus.Slot slot = cell.shards().get(index).slots().get(host);
+      int firstIndex = index * Member.ENDPOINT_COUNT;
+      replicas.add(export.processes().get(firstIndex + slot.endpoint()));
+      if (slot.successor().isPresent()) {
+        replicas.add(export.processes().get(firstIndex + 1 - slot.endpoint()));
+      }
+    }
+    return new WormholeStatus(
+        host,
+        export.pid(),
+        export.dataDirectory(),
+        cell,
+        replicas,
+        export.channel(),
+        export.lateness(),
+        export.transferBytesPerSecond());
+  }
+
+  private CellStatus buildCellStatus(List<CellStatus.Alarm> alarms) {
     Rollout rollout = state.rollout;
-
-    List<ShardStatus> shards = replicas.stream().map(this::buildShard).toList();
+    List<ShardStatus> shards = export.shards().stream().map(this::buildShard).toList();
     return new CellStatus(
-        log.getStatus(),
+        export.log(),
         settings.rebuildInterval().toMillis(),
         settings.rebuildDeadline().toMillis(),
         settings.getExposureBound().toMillis(),
@@ -59,38 +89,30 @@ final class StatusBuilder {
             rollout.refusal),
         alarms,
         shards,
-        buildDiagnostics(replicas));
+        buildDiagnostics());
   }
 
-  private Diagnostics buildDiagnostics(Collection<LocalReplica> replicas) {
-    Map<Integer, String> unreachableHosts = new TreeMap<>();
-    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
-      if (!log.isReachable(host)) {
-        unreachableHosts.put(host, log.describeFailure(host));
-      } else if (!log.describeStall(host).isEmpty()) {
-        unreachableHosts.put(host, log.describeStall(host));
-      }
-    }
+  private Diagnostics buildDiagnostics() {
     return new Diagnostics(
         settings.host(),
         settings.maxClockSkew().toMillis(),
-        log.getForkEvidence(),
-        log.describeColdStart(),
-        unreachableHosts,
+        export.forkEvidence(),
+        export.coldStart(),
+        export.unreachableHosts(),
         state.rollout.findFailure(state.shards.values()),
         Arrays.stream(state.transferRates).boxed().toList(),
-        replicas.stream().map(this::diagnoseShard).toList());
+        export.shards().stream().map(this::diagnoseShard).toList());
   }
 
-  private Diagnostics.Shard diagnoseShard(LocalReplica replica) {
+  private Diagnostics.Shard diagnoseShard(CoreExport.Shard replica) {
     ShardState shard = getShard(replica);
     return new Diagnostics.Shard(
         shard.getStateBytes(),
-        shard.checkpoint.index() >= shard.history.getViewIndex(),
+        shard.checkpoint.index() >= replica.viewIndex(),
         hasRecentCommit(shard),
-        replica.imageError,
+        replica.imageError(),
         shard.divergence,
-        replica.findRecentFailure(),
+        replica.failure(),
         Arrays.stream(shard.slots).map(this::diagnoseSlot).toList());
   }
 
@@ -102,16 +124,18 @@ final class StatusBuilder {
         nowMicros < slot.crashLoopExpiryMicros);
   }
 
-  private ShardState getShard(LocalReplica replica) {
-    ShardState shard = state.shards.get(replica.shardId);
-    return shard != null ? shard : new ShardState(replica.shardId, nowMicros);
+  private ShardState getShard(CoreExport.Shard replica) {
+    ShardState shard =
+        state.shards.getOrDefault(replica.shard(), new ShardState(replica.shard(), nowMicros));
+    shard.history = new EntryHistory(replica.lastIndex() + 1); // The entries are not exported.
+    return shard;
   }
 
-  private ShardStatus buildShard(LocalReplica replica) {
+  private ShardStatus buildShard(CoreExport.Shard replica) {
     ShardState shard = getShard(replica);
     List<ShardStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      slots.add(buildSlot(shard, slot));
+      slots.add(buildSlot(shard, slot, (replica.pendingOrderMask() & 1 << slot) != 0));
     }
     SlotState ownSlot = shard.slots[settings.host()];
     return new ShardStatus(
@@ -129,8 +153,9 @@ final class StatusBuilder {
             .orElse(-1),
         shard.getNextTurnMicros(settings),
         slots,
-        replica.getStatus(ownSlot.current),
-        Optional.ofNullable(ownSlot.successor).map(replica::getStatus));
+        replica.endpoints().get(ownSlot.current.endpoint),
+        Optional.ofNullable(ownSlot.successor)
+            .map(successor -> replica.endpoints().get(successor.endpoint)));
   }
 
   /**
@@ -154,7 +179,7 @@ final class StatusBuilder {
     return nowMicros - shard.lastBatchMicros < RECENT_COMMIT_MICROS;
   }
 
-  private ShardStatus.Slot buildSlot(ShardState shard, int index) {
+  private ShardStatus.Slot buildSlot(ShardState shard, int index, boolean hasPendingOrder) {
     SlotState slot = shard.slots[index];
     return new ShardStatus.Slot(
         index,
@@ -164,7 +189,7 @@ final class StatusBuilder {
         slot.rebuildCount,
         slot.rebuildKind,
         slot.suspicion,
-        slot.isRebuildRequested || adminCommands.isRebuildPending(shard, index),
+        slot.isRebuildRequested || hasPendingOrder,
         slot.overdue,
         slot.current.image.digest(),
         slot.lastKnownGoodImage.digest(),

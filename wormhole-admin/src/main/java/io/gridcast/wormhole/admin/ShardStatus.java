@@ -28,8 +28,8 @@ public record ShardStatus(
     int rebuildingSlot,
     long nextTurnMicros,
     List<Slot> slots,
-    Local local,
-    Optional<Local> localSuccessor) {
+    LocalStatus local,
+    Optional<LocalStatus> localSuccessor) {
   /**
    * One slot.
    *
@@ -67,21 +67,4 @@ public record ShardStatus(
    * @param ageMillis the time since the first start on its directory
    */
   public record Successor(long incarnation, long ageMillis, Digest image, Progress progress) {}
-
-  /**
-   * This host's replica. {@code appliedIndex}, {@code historyDigest} and {@code counters} are the
-   * replica's own word, and are untrusted.
-   *
-   * @param incarnation the running incarnation, or 0
-   * @param counters the values of {@code CounterReport}, indexed by counter
-   * @param controlBytes the shard's votes, reports and commands that this host has sent, in bytes
-   * @param droppedCallCount calls that were outside a window or repeated
-   */
-  public record Local(
-      long incarnation,
-      long appliedIndex,
-      Digest historyDigest,
-      List<Long> counters,
-      long controlBytes,
-      long droppedCallCount) {}
 }

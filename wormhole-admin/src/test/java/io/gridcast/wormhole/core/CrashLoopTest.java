@@ -36,19 +36,12 @@ class CrashLoopTest {
     host.core.onReplicaExited(2, 1);
     fullCell.runFor(100);
 
-    assertThat(host.core.getStatus().diagnostics().shards())
+    assertThat(host.getStatus().diagnostics().shards())
         .extracting(shard -> shard.slots().get(SLOT).lastStop())
         .containsExactly("DISK_FULL", "DISK_FULL", "CRASHED");
   }
 
   private static boolean hasRecentCrashLoop(SimulatedHost host) {
-    return host.core
-        .getStatus()
-        .diagnostics()
-        .shards()
-        .get(0)
-        .slots()
-        .get(SLOT)
-        .hasRecentCrashLoop();
+    return host.getStatus().diagnostics().shards().get(0).slots().get(SLOT).hasRecentCrashLoop();
   }
 }

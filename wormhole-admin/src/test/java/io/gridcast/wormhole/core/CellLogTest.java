@@ -252,8 +252,7 @@ class CellLogTest {
     long lastIndex = cell.getShard(0).lastIndex();
     cell.linkFilter = (sender, receiver) -> true;
     cell.waitUntil(
-        100,
-        () -> cell.hosts.get(isolated).core.getStatus().shards().get(0).lastIndex() >= lastIndex);
+        100, () -> cell.hosts.get(isolated).getStatus().shards().get(0).lastIndex() >= lastIndex);
     assertThat(cell.getCoordinator().getLogStatus().term()).isEqualTo(term);
   }
 

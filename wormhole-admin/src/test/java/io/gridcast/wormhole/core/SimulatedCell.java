@@ -108,7 +108,7 @@ final class SimulatedCell {
         .allMatch(
             host ->
                 host.getLogStatus().voter()
-                    && host.core.getStatus().shards().stream()
+                    && host.getStatus().shards().stream()
                         .allMatch(shard -> isServing(host, shard)));
   }
 
@@ -141,7 +141,7 @@ final class SimulatedCell {
   }
 
   ShardStatus getShard(int shard) {
-    return getCoordinator().core.getStatus().shards().get(shard);
+    return getCoordinator().getStatus().shards().get(shard);
   }
 
   ScriptedReplica getReplica(int shard, int slot) {
