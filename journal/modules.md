@@ -74,4 +74,4 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 `WormholeCore`, `ReplicaCore`, `LsmService` and `ClientCore` hold the protocol. They have no socket,
 file, thread, clock or random source of their own, so the simulator runs the same code as the
 processes. In a process, one thread owns each core. A replica's ordering thread works in [rounds](round-pacing.md#rules-in-detail).
-Its accepted links have [two further cores](io-threads.md). The batch log's writes, checkpoints and state transfer run on other threads, and the wormhole flushes the device for all replicas.
+Its accepted links have [two further cores](io-threads.md). The batch log's writes, checkpoints and state transfer run on other threads. A wormhole has a writer thread for each of [its two files](commit-path.md).

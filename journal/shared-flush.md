@@ -1,5 +1,7 @@
 # One flush for all replicas of a host
 
+The product [no longer has it](commit-path.md#the-shared-flush-is-deleted).
+
 ## Problem
 
 Each vote cost its replica a direct write and an `fdatasync`: 2 of its 4 wake-ups, and on the test machines' ext4
@@ -43,7 +45,7 @@ own syncs and 4.6 / 12.3 shared, in one run each, so **the shared flush does not
 ## When it is valid
 
 The kernel's `writeback_cache_control.rst` promises that a flush covers all completed writes. It is ext4's `fsync.c` that sends one for
-an unchanged file, and an old version of it sent none without a journal, hence the [probe](../docs/concepts/storage.md#the-shared-flush). XFS sends one too,
+an unchanged file, and an old version of it sent none without a journal, hence the probe. XFS sends one too,
 but a reflink copy, such as a backup, turns later overwrites into allocations. For a like reason a restarted replica zero-fills
 its files again: a sparse copy may have turned their zeros into holes.
 

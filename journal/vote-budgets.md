@@ -43,7 +43,7 @@ makes the slot a [suspect](../docs/concepts/recovery.md#the-schedule).
 | `Hello(key, settings)` | a view names it as a joiner, and carries its opaque settings | once; any key but the one that it was given is malformed |
 | `Vote(view, checkpoint, digest)` | 4 equal votes of members commit a batch | the newest 1,024 open ones; 12,000/s, of which 1,500/s may fail to commit |
 | `CheckpointVote(index, root)` | 4 equal votes commit a checkpoint | the newest 4 |
-| `FlushRequest(writeNumber)` | holds later votes until a [shared flush](../docs/concepts/storage.md#the-shared-flush) has finished | 1,024 held votes; one flush at a time for the host |
+| `FlushRequest(writeNumber)` | holds later votes until a [shared flush](shared-flush.md) has finished | 1,024 held votes; one flush at a time for the host |
 | `Synced(index)` | swaps a successor in, or admits a joiner | an index that it was sent |
 | `Accusation(slot, incarnation, reason)` | 4 within 10 s make a suspect | one per slot |
 | `CertificateRequest(nonceRoot)` | a signed view, after a quorum round | 10/s |
