@@ -29,11 +29,19 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  /** Asks for a committed batch. A replica that lacks it sends nothing. */
-  record Fetch(Digest digest) implements PeerFrame {
+  /**
+   * Asks for a committed batch. A replica that is too busy to look for it sends nothing.
+   *
+   * @param isRetry whether a replica that lacks the batch must say so
+   */
+  record Fetch(Digest digest, boolean isRetry) implements PeerFrame {
+    public Fetch(Digest digest) {
+      this(digest, false);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(18).put(digest);
+      encoder.putByte(18).put(digest).putBoolean(isRetry);
     }
   }
 
@@ -42,6 +50,14 @@ public sealed interface PeerFrame extends Encodable {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(19).put(digest).putBytes(batch);
+    }
+  }
+
+  /** Answers a repeated {@link Fetch} of a batch that the sender has released, or has never had. */
+  record NotStored(Digest digest) implements PeerFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(32).put(digest);
     }
   }
 
@@ -80,11 +96,12 @@ public sealed interface PeerFrame extends Encodable {
         yield new Hello(Thresholds.readSlot(decoder));
       }
       case 17 -> new Proposal(decoder.getBytes(Limits.MAX_BATCH_BYTES));
-      case 18 -> new Fetch(Digest.readFrom(decoder));
+      case 18 -> new Fetch(Digest.readFrom(decoder), decoder.getBoolean());
       case 19 -> new Fetched(Digest.readFrom(decoder), decoder.getBytes(Limits.MAX_BATCH_BYTES));
       case 20 -> new Ping(decoder.getLong());
       case 21 -> new Pong(decoder.getLong());
       case 31 -> new PlacementOffer(Placement.readFrom(decoder));
+      case 32 -> new NotStored(Digest.readFrom(decoder));
       default -> throw new MalformedDataException("unknown peer frame type=" + type);
     };
   }

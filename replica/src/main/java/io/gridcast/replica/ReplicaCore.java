@@ -375,14 +375,19 @@ public final class ReplicaCore implements ReplicaHandler {
     }
 
     @Override
-    public void onFetch(int slot, Digest digest, long nowNanos) {
-      ordering.recordFetch(slot, digest, nowNanos);
-      fetcher.serveFetch(slot, digest, nowNanos);
+    public void onFetch(int slot, PeerFrame.Fetch fetch, long nowNanos) {
+      ordering.recordFetch(slot, fetch.digest(), nowNanos);
+      fetcher.serveFetch(slot, fetch, nowNanos);
     }
 
     @Override
     public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
       fetcher.onFetched(slot, fetched, nowNanos);
+    }
+
+    @Override
+    public void onNotStored(int slot, Digest digest, long nowNanos) {
+      fetcher.onNotStored(slot, digest, nowNanos);
     }
   }
 }

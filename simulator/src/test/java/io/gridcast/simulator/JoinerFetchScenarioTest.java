@@ -13,6 +13,7 @@ import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,24 @@ class JoinerFetchScenarioTest {
     assertThat(scenario.getReplica(slot).getCounter(ReplicaCounter.FETCHED_BATCHES))
         .as("fetches, which end with the admission")
         .isLessThan(3L * ratePerSecond / 2);
+  }
+
+  @Test
+  void memberThatFetchesEveryBatchWithALongDelayKeepsUp() {
+    int ratePerSecond = 5000;
+    int slot = 4;
+    AttackedGroup group =
+        new AttackedGroup(
+            CellSettings.DEFAULT.withMaxDirectRequestsPerSecond(2 * ratePerSecond), 100, 1);
+    NetworkConditions conditions = group.scenario.environment.getLinks().getConditions();
+    Faults.blockTraffic(
+        conditions, Faults.exclude(Faults.ALL_MACHINES, Faults.ALL_HOSTS), List.of(slot));
+    Faults.delayTraffic(conditions, slot, 100 * Nanos.MILLISECOND);
+
+    group.measureBurst(ratePerSecond, 3 * Nanos.SECOND / 2);
+
+    long fetchedCount = group.scenario.getReplica(slot).getCounter(ReplicaCounter.FETCHED_BATCHES);
+    assertThat(group.countBatches() - fetchedCount).isLessThan(ratePerSecond / 3);
   }
 
   @Test

@@ -10,20 +10,28 @@ import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
 public final class BatchFetcher {
-  /** Keeps up with a shard's 8,000 batches a second while a fetch takes 30 ms. */
-  private static final int MAX_OUTSTANDING = 256;
+  /** The window of fetches follows their latency, so that it gains on 8,000 commits a second. */
+  private static final int FETCHES_PER_SECOND = 12_000;
+
+  private static final int MIN_OUTSTANDING = 256;
+  private static final int MAX_OUTSTANDING = 4096;
 
   /** Covers the retries during several seconds in which a correct peer is slow to answer. */
-  private static final int MAX_UNANSWERED_COUNT = 16 * MAX_OUTSTANDING;
+  private static final int MAX_UNANSWERED_COUNT = 2 * MAX_OUTSTANDING;
+
+  /** Spaces the passes over a window above the minimum, whose fetches take over 20 ms. */
+  private static final long LARGE_WINDOW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Keeps a window that has just grown within the peers' budgets for a burst. */
+  private static final int MAX_ATTEMPTS_PER_PASS = MIN_OUTSTANDING;
 
   /** Copies of this many small batches from every peer stay within the peers' budgets. */
   private static final int MAX_EARLY_RETRY_COUNT = 64;
@@ -73,6 +81,9 @@ public final class BatchFetcher {
     int askedSlots;
     int firstAskedSlots;
 
+    /** The slots that have answered that they do not store the batch. */
+    int lackingSlots;
+
     Search(long timeoutNanos, long initialScanCount, long nowNanos) {
       this.creationNanos = nowNanos;
       this.initialScanCount = initialScanCount;
@@ -95,6 +106,7 @@ public final class BatchFetcher {
   private final long[] slowUntilNanos = new long[Thresholds.SLOT_COUNT];
 
   private int firstSourceSlot;
+  private long nextPassNanos = Long.MIN_VALUE;
   private boolean hasUnsyncedBatch;
 
   // The passes over the replaced directory. Each serves all searches.
@@ -137,12 +149,16 @@ public final class BatchFetcher {
     }
   }
 
-  public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
-    if (unansweredCounts[slot] > 0) {
-      unansweredCounts[slot]--;
-    } else {
-      peers.chargeUnproductiveFrame(slot, fetched.batch().length, nowNanos);
+  public void onNotStored(int slot, Digest digest, long nowNanos) {
+    countAnswer(slot, 0, nowNanos);
+    Search search = searches.get(digest);
+    if (search != null) {
+      search.lackingSlots |= 1 << slot;
     }
+  }
+
+  public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
+    countAnswer(slot, fetched.batch().length, nowNanos);
     Search search = searches.get(fetched.digest());
     if (search == null) {
       return;
@@ -170,7 +186,8 @@ public final class BatchFetcher {
     firstSourceSlot = context.isMember() ? slot : firstSourceSlot;
   }
 
-  public void serveFetch(int slot, Digest digest, long nowNanos) {
+  public void serveFetch(int slot, PeerFrame.Fetch fetch, long nowNanos) {
+    Digest digest = fetch.digest();
     if (!peers.mayServeFetch(slot, nowNanos)) {
       peers.chargeRefusedFetch(slot, nowNanos);
       return;
@@ -179,6 +196,8 @@ public final class BatchFetcher {
     peers.chargeFetch(slot, batch == null ? 0 : batch.length, nowNanos);
     if (batch != null) {
       peers.send(slot, new PeerFrame.Fetched(digest, batch).encode());
+    } else if (fetch.isRetry() && context.isViewLeased(nowNanos)) {
+      peers.send(slot, new PeerFrame.NotStored(digest).encode());
     }
     hasMissedBatch |= batch == null && (nowNanos >= nextPeerReadRetryNanos || !isInQuorum());
   }
@@ -191,19 +210,22 @@ public final class BatchFetcher {
    */
   public void sendFetches(long loadNanos, long nowNanos) {
     retryFailedRead(nowNanos);
-    if (searches.isEmpty()) {
+    if (searches.isEmpty() || !context.isDue(nextPassNanos, nowNanos)) {
       return;
     }
     long loadWaitNanos = Math.min(MAX_LOAD_WAIT_NANOS, loadNanos / 2);
-    int outstandingCount =
-        Math.max(
-            MAX_SEARCHES_WITHOUT_BACKLOG,
-            Math.min(MAX_OUTSTANDING, MAX_OUTSTANDING_BYTES / (1 + meanBatchBytes)));
-    List<Digest> oldest = searches.keySet().stream().limit(outstandingCount).toList();
-    for (Digest digest : oldest) {
-      Search search = Objects.requireNonNull(searches.get(digest));
+    int window = Math.min(searches.size(), computeWindow());
+    nextPassNanos = nowNanos + (window > MIN_OUTSTANDING ? LARGE_WINDOW_INTERVAL_NANOS : 0);
+    Iterator<Map.Entry<Digest, Search>> entries = searches.entrySet().iterator();
+    for (int index = 0, attemptCount = 0; index < window; index++) {
+      Map.Entry<Digest, Search> entry = entries.next();
+      Search search = entry.getValue();
       if (context.isDue(search.attemptNanos + search.timeoutNanos + loadWaitNanos, nowNanos)) {
-        attemptFetch(digest, search, nowNanos);
+        if (attemptCount++ == MAX_ATTEMPTS_PER_PASS) {
+          context.pollBy(nextPassNanos);
+          break;
+        }
+        attemptFetch(entry.getKey(), search, nowNanos);
         context.pollBy(nowNanos + search.timeoutNanos + loadWaitNanos);
       }
     }
@@ -236,12 +258,35 @@ public final class BatchFetcher {
         && nowNanos - search.startNanos > 2 * LAST_RESORT_NANOS;
   }
 
+  /** Returns whether 3 peers, and so a correct one, have answered that they lack {@code digest}. */
+  boolean isReleased(Digest digest) {
+    Search search = searches.get(digest);
+    return search != null && Integer.bitCount(search.lackingSlots) >= Thresholds.MATCHING_COPIES;
+  }
+
   /** Returns whether the replaced directory has been searched for {@code digest} as well. */
   boolean isExhausted(Digest digest, long nowNanos) {
     Search search = searches.get(digest);
     return search != null
         && isUnobtainable(digest, nowNanos)
         && (context.isSuccessor() || (!isScanning && search.initialScanCount != scanCount));
+  }
+
+  private void countAnswer(int slot, int byteCount, long nowNanos) {
+    if (unansweredCounts[slot] > 0) {
+      unansweredCounts[slot]--;
+    } else {
+      peers.chargeUnproductiveFrame(slot, byteCount, nowNanos);
+    }
+  }
+
+  /** Returns how many of the oldest searches may have a fetch outstanding. */
+  private int computeWindow() {
+    long count = meanFetchNanos * FETCHES_PER_SECOND / TimeUnit.SECONDS.toNanos(1);
+    int maxCount = (int) Math.max(MIN_OUTSTANDING, Math.min(MAX_OUTSTANDING, count));
+    return Math.max(
+        MAX_SEARCHES_WITHOUT_BACKLOG,
+        Math.min(maxCount, MAX_OUTSTANDING_BYTES / (1 + meanBatchBytes)));
   }
 
   private void retryFailedRead(long nowNanos) {
@@ -306,7 +351,7 @@ public final class BatchFetcher {
             : isLatencyCritical ? Thresholds.MATCHING_COPIES : 1;
     // Links lose nothing, so the second attempt asks only those that the first did not.
     search.askedSlots = search.attemptCount == 1 ? search.askedSlots : 0;
-    byte[] frame = new PeerFrame.Fetch(digest).encode();
+    byte[] frame = new PeerFrame.Fetch(digest, search.attemptCount > 1).encode();
     for (int offset = 0; offset < Thresholds.SLOT_COUNT && sourceCount > 0; offset++) {
       int slot = (firstSourceSlot + offset) % Thresholds.SLOT_COUNT;
 

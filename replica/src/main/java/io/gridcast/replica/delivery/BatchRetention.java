@@ -15,10 +15,14 @@ final class BatchRetention {
   private static final long MAX_BYTES = 128 << 20;
   private static final int MAX_COUNT = 8192;
 
-  /** Multiplies the limits on bytes and count for recent batches: loading fills them in 4 s. */
-  private static final int RECENT_FACTOR = 4;
+  /** Batches up to this age have the following limits instead. */
+  private static final long RECENT_MICROS = TimeUnit.SECONDS.toMicros(20);
 
-  private static final long RECENT_MICROS = TimeUnit.SECONDS.toMicros(15);
+  /** Loading a group fills it in 4 s. */
+  private static final long MAX_RECENT_BYTES = 512 << 20;
+
+  /** It covers 8,000 batches a second. Each takes about 300 bytes of the heap. */
+  private static final int MAX_RECENT_COUNT = 160_000;
 
   private record Applied(LogEntry.BatchCommitted entry, int byteCount) {}
 
@@ -47,10 +51,10 @@ final class BatchRetention {
     int releasedCount = 0;
     for (Applied oldest; (oldest = applied.peek()) != null; applied.remove()) {
       long ageMicros = nowMicros - oldest.entry.timestampMicros();
-      int factor = ageMicros < RECENT_MICROS ? RECENT_FACTOR : 1;
+      boolean isRecent = ageMicros < RECENT_MICROS;
       boolean isOverLimit =
-          appliedBytes > factor * MAX_BYTES
-              || applied.size() > factor * MAX_COUNT
+          appliedBytes > (isRecent ? MAX_RECENT_BYTES : MAX_BYTES)
+              || applied.size() > (isRecent ? MAX_RECENT_COUNT : MAX_COUNT)
               || ageMicros > MAX_AGE_MICROS;
       if (oldest.entry.index() > obsoleteIndex || !isOverLimit) {
         return true;

@@ -221,7 +221,9 @@ public final class DeliveryQueue {
             || isAdoptionStalled(nowNanos);
     context.getCounters().set(ReplicaCounter.MISSING_BATCH, isStalled ? 1 : 0);
     if (isRestored) {
-      checkFetchProgress(isStalled && hearsQuorum);
+      boolean isLost =
+          awaited == null || fetcher.isReleased(awaited) || isAdoptionStalled(nowNanos);
+      checkFetchProgress(isStalled && isLost && hearsQuorum);
     } else {
       countStalledRestoreTicks(hearsQuorum);
     }

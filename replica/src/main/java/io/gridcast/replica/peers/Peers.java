@@ -48,9 +48,11 @@ public final class Peers implements LinkListener {
     void onProposal(int slot, PeerFrame.Proposal proposal, long nowNanos);
 
     /** {@code peerId} is a slot, or identifies a successor. {@link Peers} takes it for a slot. */
-    void onFetch(int peerId, Digest digest, long nowNanos);
+    void onFetch(int peerId, PeerFrame.Fetch fetch, long nowNanos);
 
     void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos);
+
+    void onNotStored(int slot, Digest digest, long nowNanos);
 
     void onLinkOpened(int peerId);
 
@@ -355,9 +357,11 @@ public final class Peers implements LinkListener {
         listener.onProposal(peer.slot, proposal, nowNanos);
       }
     } else if (frame instanceof PeerFrame.Fetch fetch) {
-      listener.onFetch(peer.getId(), fetch.digest(), nowNanos);
+      listener.onFetch(peer.getId(), fetch, nowNanos);
     } else if (frame instanceof PeerFrame.Fetched fetched && !peer.isSuccessor) {
       listener.onFetched(peer.slot, fetched, nowNanos);
+    } else if (frame instanceof PeerFrame.NotStored answer && !peer.isSuccessor) {
+      listener.onNotStored(peer.slot, answer.digest(), nowNanos);
     } else if (frame instanceof PeerFrame.PlacementOffer offer
         && !listener.onPlacement(peer.slot, offer.placement())) {
       markFaulty(peer.getId(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);

@@ -20,6 +20,22 @@ class BatchRetentionTest {
     assertThat(countKeptMib(10)).isEqualTo(512);
   }
 
+  @Test
+  void keeps20SecondsOf8000BatchesPerSecond() {
+    BatchRetention retention = new BatchRetention();
+    long lastIndex = 30 * 8000;
+    for (long index = 1; index <= lastIndex; index++) {
+      LogEntry.BatchCommitted entry =
+          new LogEntry.BatchCommitted(index, 125 * index, createDigest(index));
+      retention.onCommitted(entry);
+      retention.onApplied(entry, 400);
+      retention.releaseThrough(index, entry.timestampMicros(), Integer.MAX_VALUE);
+    }
+
+    assertThat(retention.isKept(createDigest(lastIndex - 20 * 8000 + 1))).isTrue();
+    assertThat(retention.isKept(createDigest(lastIndex - 20 * 8000))).isFalse();
+  }
+
   private static long countKeptMib(long ageSeconds) {
     BatchRetention retention = new BatchRetention();
     for (long index = 1; index <= BATCH_COUNT; index++) {
