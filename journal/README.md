@@ -108,6 +108,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Cryptography provider](cryptography-provider.md)
 - [Host names with several addresses](several-addresses.md)
 - [Thin links](thin-links.md)
+- [One flow control for distance, loss and overload](flow-control.md)
 - [What a client remembers, and what it asks for again](client-state.md)
 - [Clients when the cell begins another history](client-history.md)
 - [A random id for each branch](branch-ids.md)
@@ -843,7 +844,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [After a forced start, a restore can count one cell twice](bugs/forced-start-counts-cell-twice.md)
 - [A truncation printed too late a time of loss for a moved group](bugs/truncation-understates-loss-of-moved-group.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
-- [Two hostile consoles can make a busy shard delay its telemetry](bugs/two-consoles-start-backoff.md)
+- [Two hostile consoles can make a busy shard delay its telemetry (fixed)](bugs/two-consoles-start-backoff.md)
 - [`unreachable` came after 10 to 26 s](bugs/unreachable-comes-late.md)
 - [A valid command expired behind the substation's own telemetry](bugs/revocation-check-waits-behind-telemetry.md)
 - [`FleetClient` delivered a revoked console's waiting command as live](bugs/fleet-delivers-revoked-command.md)

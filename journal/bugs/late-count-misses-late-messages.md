@@ -37,4 +37,4 @@ It gains nearly nothing, and can count messages that were in time, since that ra
 **Why no replica can be exact.** Take two runs of `publish` with one stall. In the first, its lines arrive steadily. In the second, each line after the 16th arrives just as the window admits it.
 The client submits the same messages at the same times, so every replica has the same inputs, but only the first run's lines are late. A message that times out unsent likewise equals one that was never submitted.
 
-**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its cases with those never sent, and with inputs that become late while a backlog drains, are expected to fail. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.
+**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its case with those never sent is expected to fail. That with inputs that become late while a backlog drains passes since the [window of 12](../flow-control.md) shortened the drain; a longer drain is still undercounted. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.

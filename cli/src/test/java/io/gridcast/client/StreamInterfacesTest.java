@@ -398,11 +398,11 @@ class StreamInterfacesTest extends FleetFixture {
     }
   }
 
-  /** Delays replies and statuses by 3 s, as the events before them on a slow link do. */
+  /** Delays replies and pongs by 3 s, as the events before them on a slow link do. */
   private void delayAnswers(ScriptedReplica replica) {
     replica.outputFilter =
         frame -> {
-          if (frame instanceof ReplicaFrame.Reply || frame instanceof ReplicaFrame.RequestStatus) {
+          if (frame instanceof ReplicaFrame.Reply || frame instanceof ReplicaFrame.Pong) {
             group.scheduler.schedule(3 * ScriptedGroup.SECOND, () -> replica.injectFrame(frame));
             return null;
           }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.client.internal.Operations;
 import io.gridcast.client.internal.request.PendingMessage;
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -27,13 +29,13 @@ class BatchingTest {
   }
 
   @Test
-  void coalescesWhenLatencyRisesAndPipelinesAgainAfterwards() {
+  void coalescesDuringAnIntervalAndPipelinesAgainAfterwards() {
     fixture.submitSpaced(20, 7 * MILLI);
-    fixture.group.commitNanos = () -> 25 * MILLI;
+    setInterval(25);
     fixture.submitSpaced(400, 7 * MILLI);
     assertThat(fixture.group.replies.size() - 20).isLessThan(125);
 
-    fixture.group.commitNanos = () -> 2 * MILLI;
+    setInterval(0);
     fixture.submitSpaced(50, 7 * MILLI);
     List<CoreFixture.Call> calls = fixture.submitSpaced(4, MILLI / 10);
     fixture.runFor(SECOND);
@@ -41,13 +43,58 @@ class BatchingTest {
   }
 
   @Test
-  void followsOnlyTheBackoffOfAQuorumAndOnlyUntilItExpires() {
-    ReplicaFrame backoff = new ReplicaFrame.Backoff(300);
-    List.of(0, 1, 2).forEach(slot -> fixture.getReplica(slot).injectFrame(backoff));
+  void slowCommitsHoldNoMessageBackAndSaveNoCopy() {
+    fixture.group.commitNanos = () -> 160 * MILLI;
+    fixture.submitSpaced(2, SECOND);
+    List<CoreFixture.Call> calls = new ArrayList<>();
+    for (int count = 0; count < 200; count++) {
+      calls.add(
+          fixture.submit(
+              new Operation(Operation.Kind.UPDATE, new byte[2048]), SendOptions.DEFAULT));
+      fixture.runFor(15 * MILLI);
+    }
+    fixture.runFor(SECOND);
+
+    assertThat(calls).allMatch(call -> call.latencyNanos < 161 * MILLI);
+    assertThat(fixture.group.replicas)
+        .allMatch(replica -> replica.countFrames(ClientFrame.Submit.class) == 202);
+  }
+
+  @Test
+  void urgentMessagesHaveTheirOwnPositionsInTheWindow() {
+    fixture.submitSpaced(2, SECOND);
+    fixture.group.commitNanos = () -> 500 * MILLI;
+    fixture.submitSpaced(20, MILLI);
+    ScriptedReplica replica = fixture.getReplica(0);
+    assertThat(replica.countFrames(ClientFrame.Submit.class)).isEqualTo(2 + 12);
+
+    for (int count = 0; count < 5; count++) {
+      fixture.submit(SendOptions.DEFAULT.withUrgent(true));
+      fixture.runFor(MILLI);
+    }
+
+    assertThat(replica.countFrames(ClientFrame.Submit.class)).isEqualTo(2 + 16);
+  }
+
+  @Test
+  void twoHostileMembersCauseNoIntervalWhileOnlyTwoOthersAreHeard() {
+    List.of(4, 5, 6).forEach(slot -> fixture.getReplica(slot).becomeSilent());
+    fixture.runFor(3 * SECOND);
+    List.of(0, 1).forEach(slot -> fixture.getReplica(slot).intervalMillis = 1000);
+
+    assertThat(fixture.submitSpaced(20, 10 * MILLI))
+        .allMatch(call -> call.latencyNanos < 10 * MILLI);
+  }
+
+  @Test
+  void followsOnlyTheIntervalOfAQuorumAndOnlyUntilItExpires() {
+    ReplicaFrame feedback = new ReplicaFrame.Feedback(0, 300, 0);
+    List.of(0, 1, 2).forEach(slot -> fixture.getReplica(slot).intervalMillis = 300);
     assertThat(fixture.submitSpaced(20, 10 * MILLI))
         .allMatch(call -> call.latencyNanos < 10 * MILLI);
 
-    fixture.getReplica(3).injectFrame(backoff);
+    fixture.getReplica(3).intervalMillis = 300;
+    fixture.getReplica(3).injectFrame(feedback);
     int initialCount = fixture.group.replies.size();
     fixture.submitSpaced(100, 10 * MILLI);
     assertThat(fixture.group.replies.size() - initialCount).isBetween(3, 4);
@@ -55,6 +102,7 @@ class BatchingTest {
     fixture.runFor(3 * SECOND);
     assertThat(urgent.latencyNanos).isBetween(0L, 10 * MILLI);
 
+    Arrays.stream(fixture.group.replicas).forEach(replica -> replica.intervalMillis = 0);
     initialCount = fixture.group.replies.size();
     fixture.submitSpaced(20, 10 * MILLI);
     assertThat(fixture.group.replies).hasSize(initialCount + 20);
@@ -62,6 +110,7 @@ class BatchingTest {
 
   @Test
   void sendsUrgentMessageWithoutPacing() {
+    setInterval(200);
     fixture.submitSpaced(20, 7 * MILLI);
     fixture.group.commitNanos = () -> 25 * MILLI;
     fixture.submitSpaced(100, 7 * MILLI);
@@ -73,6 +122,7 @@ class BatchingTest {
 
   @Test
   void doesNotPaceMessagesWhoseExpiriesCannotShareARequest() {
+    setInterval(50);
     fixture.submitSpaced(20, 7 * MILLI);
     fixture.group.commitNanos = () -> 25 * MILLI;
     List<CoreFixture.Call> calls = new ArrayList<>();
@@ -106,34 +156,20 @@ class BatchingTest {
   }
 
   @Test
-  void coalescesStormOnlyOnceItRaisesLatency() {
+  void coalescesStormOnlyOnceTheMembersAskForIt() {
     SplittableRandom random = new SplittableRandom(1);
     fixture.group.commitNanos = () -> 5 * MILLI;
     assertThat(submitPoisson(300, 30, random)).allMatch(call -> call.latencyNanos < 6 * MILLI);
 
-    fixture.group.commitNanos = () -> 50 * MILLI;
+    fixture.group.commitNanos = () -> 20 * MILLI;
+    setInterval(80);
 
-    // At this latency the pacer's interval is 50 ms, which is 600 requests in these 30 s.
     int usualCount = fixture.group.replies.size();
     assertThat(submitPoisson(900, 30, random)).allMatch(call -> call.latencyNanos < 102 * MILLI);
-    assertThat(fixture.group.replies.size() - usualCount).as("requests, seed=1").isLessThan(600);
+    assertThat(fixture.group.replies.size() - usualCount).as("requests, seed=1").isLessThan(450);
 
     assertThat(fixture.submitSpaced(20, SECOND / 3))
-        .allMatch(call -> call.latencyNanos < 51 * MILLI);
-  }
-
-  @Test
-  void coalescesStormIntoFewerThan450Requests() {
-    SplittableRandom random = new SplittableRandom(1);
-    fixture.group.commitNanos = () -> 5 * MILLI;
-    submitPoisson(300, 30, random);
-    fixture.group.commitNanos = () -> 50 * MILLI;
-    int usualCount = fixture.group.replies.size();
-
-    submitPoisson(900, 30, random);
-
-    int requestCount = fixture.group.replies.size() - usualCount;
-    assertThat(requestCount).as("requestCount=%d, seed=1", requestCount).isLessThan(450);
+        .allMatch(call -> call.latencyNanos < 21 * MILLI);
   }
 
   @Test
@@ -202,6 +238,13 @@ class BatchingTest {
 
     assertThat(calls).allMatch(call -> call.result != null);
     assertThat(fixture.group.appliedOperations).hasSize(660);
+  }
+
+  private void setInterval(int intervalMillis) {
+    for (ScriptedReplica replica : fixture.group.replicas) {
+      replica.intervalMillis = intervalMillis;
+      replica.injectFrame(new ReplicaFrame.Feedback(0, intervalMillis, 0));
+    }
   }
 
   private List<CoreFixture.Call> submitPoisson(int count, int perSecond, SplittableRandom random) {

@@ -69,7 +69,7 @@ class RetryLoadTest {
 
     for (ScriptedReplica replica : group.replicas) {
       assertThat(replica.countFrames(ClientFrame.Submit.class)).isEqualTo(1);
-      assertThat(replica.countFrames(ClientFrame.CheckRequest.class)).isEqualTo(1);
+      assertThat(replica.countFrames(ClientFrame.FetchReply.class)).isEqualTo(1);
     }
   }
 

@@ -45,6 +45,7 @@ final class ScriptedReplica implements LinkListener {
   /** Answers each fetch as if its session had been evicted. */
   boolean isFetchEvicted;
 
+  int intervalMillis;
   int connectionCount;
   Link link;
 
@@ -56,6 +57,8 @@ final class ScriptedReplica implements LinkListener {
   private Credential credential;
   private ClientFrame.OpenSession openSession;
   private int digestThreshold;
+  private long measuredRequestId;
+  private long pingAtNanos;
 
   ScriptedReplica(ScriptedGroup group, int slot) {
     this(group, slot, Identity.generate());
@@ -85,6 +88,15 @@ final class ScriptedReplica implements LinkListener {
   }
 
   void send(ReplicaFrame frame) {
+    if (frame instanceof ReplicaFrame.Reply reply
+        && (intervalMillis > 0 || reply.requestId() == measuredRequestId)) {
+      long holdMicros = (group.scheduler.nowNanos - pingAtNanos) / 1000;
+      sendDelayed(
+          new ReplicaFrame.Feedback(
+              reply.requestId(),
+              intervalMillis,
+              Math.min(holdMicros, ReplicaFrame.Feedback.MAX_HOLD_MICROS)));
+    }
     byte[] bytes = frame.encode();
     if (bytes.length >= digestThreshold && frame instanceof ReplicaFrame.Reply reply) {
       sendUnchanged(new ReplicaFrame.ReplyDigest(reply.requestId(), Fingerprint.compute(bytes)));
@@ -190,9 +202,11 @@ final class ScriptedReplica implements LinkListener {
       digestThreshold = threshold.minBytes();
 
     } else if (frame instanceof ClientFrame.FetchReply fetch) {
-      sendStoredReply(fetch.requestId(), fetch.whole());
-    } else if (frame instanceof ClientFrame.CheckRequest check) {
-      checkRequest(check.requestId());
+      fetchReply(fetch);
+    } else if (frame instanceof ClientFrame.Ping ping) {
+      measuredRequestId = ping.requestsFeedback() ? ping.requestId() : measuredRequestId;
+      pingAtNanos = ping.requestsFeedback() ? nowNanos : pingAtNanos;
+      send(new ReplicaFrame.Pong(ping.requestId()));
     } else if (frame instanceof ClientFrame.Submit submit) {
       handleRequest(submit.request());
     } else if (frame instanceof ClientFrame.LeaseRequest request) {
@@ -233,9 +247,11 @@ final class ScriptedReplica implements LinkListener {
     return !replies.isEmpty();
   }
 
-  private void checkRequest(long requestId) {
-    boolean isMissing = !sendStoredReply(requestId, false) && !pendingIds.contains(requestId);
-    send(new ReplicaFrame.RequestStatus(requestId, isMissing));
+  private void fetchReply(ClientFrame.FetchReply fetch) {
+    long requestId = fetch.requestId();
+    if (!sendStoredReply(requestId, fetch.whole()) && !pendingIds.contains(requestId)) {
+      send(new ReplicaFrame.Dropped(requestId));
+    }
   }
 
   private void scheduleProgress(Link watcher) {
@@ -273,6 +289,9 @@ final class ScriptedReplica implements LinkListener {
           () -> {
             pendingIds.remove(signed.getId());
             group.commitRequest(signed);
+            if (!group.replies.containsKey(signed.digest())) {
+              send(new ReplicaFrame.Dropped(signed.getId()));
+            }
           });
     }
   }

@@ -64,9 +64,9 @@ class SessionTest {
           frame ->
               frame instanceof ReplicaFrame.Reply reply && reply.logIndex() == 1 ? null : frame;
     }
-    fixture.submitSpaced(10, 10 * MILLI);
+    fixture.submitSpaced(2 * Limits.SESSION_WINDOW, 10 * MILLI);
 
-    assertThat(fixture.group.nextSequences.values()).containsExactly(Limits.SESSION_WINDOW + 1L);
+    assertThat(fixture.group.nextSequences.values()).containsExactly(Limits.ORDINARY_WINDOW + 1L);
   }
 
   @Test

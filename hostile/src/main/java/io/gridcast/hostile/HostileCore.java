@@ -60,7 +60,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.verifier(),
                 ports.backgroundExecutor(),
                 ports.clock(),
-                ports.coreWait(),
+                ports.threadClock(),
                 ports.random(),
                 ports.host()));
     if (core instanceof ReplicaCore product) {

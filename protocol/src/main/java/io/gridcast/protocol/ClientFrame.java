@@ -132,12 +132,14 @@ public sealed interface ClientFrame extends Encodable {
       long expiryMicros,
       boolean urgent,
       boolean needsProposal,
+      int inFlightCount,
       List<Operation> operations,
       byte[] signature)
       implements ClientFrame {
     private static final int TYPE = 6;
     private static final int URGENT_FLAG = 1;
     private static final int PROPOSAL_FLAG = 2;
+    private static final int COUNT_SHIFT = 2;
 
     public static CompactSubmit compress(SignedRequest signed, boolean needsProposal) {
       Request request = signed.request();
@@ -146,6 +148,7 @@ public sealed interface ClientFrame extends Encodable {
           request.expiryMicros(),
           request.urgent(),
           needsProposal,
+          request.inFlightCount(),
           request.operations(),
           signed.signature());
     }
@@ -161,6 +164,7 @@ public sealed interface ClientFrame extends Encodable {
                   expiryMicros,
                   open.epochMicros(),
                   urgent,
+                  inFlightCount,
                   operations),
               signature);
       if (signed.body().length > Limits.MAX_REQUEST_BYTES) {
@@ -175,26 +179,33 @@ public sealed interface ClientFrame extends Encodable {
     public void writeTo(Encoder encoder) {
       encoder
           .putByte(TYPE)
-          .putByte((urgent ? URGENT_FLAG : 0) | (needsProposal ? PROPOSAL_FLAG : 0));
+          .putByte(
+              (urgent ? URGENT_FLAG : 0)
+                  | (needsProposal ? PROPOSAL_FLAG : 0)
+                  | inFlightCount << COUNT_SHIFT);
       Varint.write(encoder, sequence).putLong(expiryMicros);
       Varint.writeList(encoder, operations);
       encoder.putFixedBytes(signature);
     }
 
     private static CompactSubmit readBody(Decoder decoder) {
-      int flags = Varint.readInt(decoder, "flags", URGENT_FLAG | PROPOSAL_FLAG);
+      int flags =
+          Varint.readInt(
+              decoder, "flags", URGENT_FLAG | PROPOSAL_FLAG | Limits.SESSION_WINDOW << COUNT_SHIFT);
       return new CompactSubmit(
           Varint.readCounter(decoder),
           decoder.getLong(),
           (flags & URGENT_FLAG) != 0,
           (flags & PROPOSAL_FLAG) != 0,
+          flags >> COUNT_SHIFT,
           Request.readOperations(decoder),
           decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
     }
   }
 
   /**
-   * Asks for the reply to a request of the link's session, if the replica has it.
+   * Asks for the reply to a request of the link's session. A replica that has neither the reply nor
+   * the request answers {@link ReplicaFrame.Dropped}.
    *
    * @param whole whether to ignore the {@link DigestThreshold}
    */
@@ -220,13 +231,15 @@ public sealed interface ClientFrame extends Encodable {
   }
 
   /**
-   * Asks for the {@link ReplicaFrame.RequestStatus} of a request of the link's session, and for its
-   * reply if the link has not carried that.
+   * Asks for a {@link ReplicaFrame.Pong}, which follows the answers to the link's earlier frames.
+   *
+   * @param requestsFeedback whether a {@link ReplicaFrame.Feedback} must precede the reply to the
+   *     request with {@code requestId}
    */
-  record CheckRequest(long sequence, long requestId) implements ClientFrame {
+  record Ping(long requestId, boolean requestsFeedback) implements ClientFrame {
     @Override
     public void writeTo(Encoder encoder) {
-      Varint.write(encoder.putByte(9), sequence).putLong(requestId);
+      encoder.putByte(10).putLong(requestId).putBoolean(requestsFeedback);
     }
   }
 
@@ -281,7 +294,7 @@ public sealed interface ClientFrame extends Encodable {
       case 7 ->
           new FetchReply(Varint.readCounter(decoder), decoder.getLong(), decoder.getBoolean());
       case 8 -> new DigestThreshold(decoder.getInt());
-      case 9 -> new CheckRequest(Varint.readCounter(decoder), decoder.getLong());
+      case 10 -> new Ping(decoder.getLong(), decoder.getBoolean());
       case 15 -> {
         decoder.expectVersion("protocol", Limits.PROTOCOL_VERSION);
         yield new PlacementQuery(Credential.readFrom(decoder));

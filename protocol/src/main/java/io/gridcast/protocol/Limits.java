@@ -27,7 +27,19 @@ public final class Limits {
   public static final int MAX_FRAME_BYTES = 544 * 1024;
 
   /** Requests that a session may have in flight, and replies that are kept for its retries. */
-  public static final int SESSION_WINDOW = 4;
+  public static final int SESSION_WINDOW = 16;
+
+  /** The part of the window that requests without an urgent message may use. */
+  public static final int ORDINARY_WINDOW = SESSION_WINDOW - 4;
+
+  /**
+   * The requests in the window that have a query, or exceed {@code MAX_SMALL_REQUEST_BYTES} or
+   * {@code MAX_SMALL_REQUEST_OPERATIONS}. So it bounds the bytes of requests and replies in flight.
+   */
+  public static final int LARGE_REQUEST_WINDOW = 4;
+
+  public static final int MAX_SMALL_REQUEST_BYTES = 16 * 1024;
+  public static final int MAX_SMALL_REQUEST_OPERATIONS = 16;
 
   public static final int MAX_SESSIONS_PER_CLIENT = 64;
 

@@ -328,14 +328,41 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
-  /** Asks for this interval between requests without an urgent message, during an overload. */
-  record Backoff(int intervalMillis) implements ReplicaFrame {
-    public static final int MAX_INTERVAL_MILLIS = 500;
+  /**
+   * A member's report of its own delay. It is no part of the compared reply, which it precedes.
+   *
+   * @param requestId 0 if no reply follows
+   * @param intervalMillis the time that the member asks for between ordinary requests
+   * @param holdMicros the time from the request's arrival to this frame
+   */
+  record Feedback(long requestId, int intervalMillis, long holdMicros) implements ReplicaFrame {
+    public static final int MAX_INTERVAL_MILLIS = 1000;
+    public static final int MAX_HOLD_MICROS = 60_000_000;
+
+    /** A member repeats an unchanged interval with a reply after half of this time. */
+    public static final long VALIDITY_NANOS = 2_000_000_000L;
+
     private static final int TYPE = 14;
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(TYPE).putInt(intervalMillis);
+      Varint.write(
+          Varint.write(encoder.putByte(TYPE).putLong(requestId), intervalMillis), holdMicros);
+    }
+
+    private static Feedback readBody(Decoder decoder) {
+      return new Feedback(
+          decoder.getLong(),
+          Varint.readInt(decoder, "intervalMillis", MAX_INTERVAL_MILLIS),
+          Varint.readInt(decoder, "holdMicros", MAX_HOLD_MICROS));
+    }
+  }
+
+  /** Answers a {@link ClientFrame.Ping}. */
+  record Pong(long requestId) implements ReplicaFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(13).putLong(requestId);
     }
   }
 
@@ -364,15 +391,11 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
-  /**
-   * Answers every {@link ClientFrame.CheckRequest}.
-   *
-   * @param isMissing whether the request is neither pending at this replica nor ordered
-   */
-  record RequestStatus(long requestId, boolean isMissing) implements ReplicaFrame {
+  /** The request is neither pending at this replica nor ordered, so its client must resend it. */
+  record Dropped(long requestId) implements ReplicaFrame {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(11).putLong(requestId).putBoolean(isMissing);
+      encoder.putByte(11).putLong(requestId);
     }
   }
 
@@ -440,7 +463,7 @@ public sealed interface ReplicaFrame extends Encodable {
       case PlacementUpdate.TYPE -> new PlacementUpdate(Placement.readFrom(decoder));
       case OriginNotice.TYPE ->
           new OriginNotice(decoder.getCounter(), GroupOrigin.readFrom(decoder));
-      case 11 -> new RequestStatus(decoder.getLong(), decoder.getBoolean());
+      case 11 -> new Dropped(decoder.getLong());
       case 12 ->
           new CompactGrant(
               Varint.readCounter(decoder),
@@ -448,8 +471,8 @@ public sealed interface ReplicaFrame extends Encodable {
               decoder.getFixedBytes(Signer.SIGNATURE_BYTES),
               Digest.readFrom(decoder),
               decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
-      case Backoff.TYPE ->
-          new Backoff(decoder.getBoundedInt("intervalMillis", Backoff.MAX_INTERVAL_MILLIS));
+      case 13 -> new Pong(decoder.getLong());
+      case Feedback.TYPE -> Feedback.readBody(decoder);
       case VersionNotice.TYPE -> new VersionNotice(decoder.getByte());
       case Progress.TYPE ->
           new Progress(

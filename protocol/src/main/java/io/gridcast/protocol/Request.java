@@ -16,6 +16,8 @@ import java.util.List;
  * @param expiryMicros a request committed after this agreed time is answered as expired
  * @param epochMicros the epoch of the agreed time in which the expiry was computed
  * @param urgent whether proposers take it before others; it is honoured for consoles only
+ * @param inFlightCount its client has the replies of all but this many of the session's requests up
+ *     to this one, or 0 if the client does not say
  */
 public record Request(
     Credential credential,
@@ -24,6 +26,7 @@ public record Request(
     long expiryMicros,
     long epochMicros,
     boolean urgent,
+    int inFlightCount,
     List<Operation> operations)
     implements Encodable {
   /** An upper bound on the encoded size of a signed request without its operations. */
@@ -32,18 +35,36 @@ public record Request(
   /** The fields before the operations. An encoder of the exact size makes no copy. */
   private static final int HEADER_BYTES = 146;
 
+  public Request(
+      Credential credential,
+      long session,
+      long sequence,
+      long expiryMicros,
+      long epochMicros,
+      boolean urgent,
+      List<Operation> operations) {
+    this(credential, session, sequence, expiryMicros, epochMicros, urgent, 0, operations);
+  }
+
   public ClientId getClient() {
     return credential.client();
   }
 
   public static Request readFrom(Decoder decoder) {
+    Credential credential = Credential.readFrom(decoder);
+    long session = decoder.getCounter();
+    long sequence = decoder.getCounter();
+    long expiryMicros = decoder.getLong();
+    long epochMicros = decoder.getCounter();
+    int flags = Decoder.checkRange("flags", decoder.getByte(), 2 * Limits.SESSION_WINDOW + 1);
     return new Request(
-        Credential.readFrom(decoder),
-        decoder.getCounter(),
-        decoder.getCounter(),
-        decoder.getLong(),
-        decoder.getCounter(),
-        decoder.getBoolean(),
+        credential,
+        session,
+        sequence,
+        expiryMicros,
+        epochMicros,
+        (flags & 1) != 0,
+        flags >> 1,
         readOperations(decoder));
   }
 
@@ -80,7 +101,7 @@ public record Request(
         .putLong(sequence)
         .putLong(expiryMicros)
         .putLong(epochMicros)
-        .putBoolean(urgent);
+        .putByte(inFlightCount << 1 | (urgent ? 1 : 0));
 
     Varint.writeList(encoder, operations);
   }

@@ -16,7 +16,6 @@ import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.ordering.Backpressure;
 import io.gridcast.replica.ordering.GroupOrdering;
 import io.gridcast.replica.ordering.GroupStatus;
-import io.gridcast.replica.ordering.RequestCosts;
 import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.TransferStore;
 import java.util.List;
@@ -127,6 +126,7 @@ final class GroupReplica implements GroupStatus {
 
   @Override
   public void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {
+    clients.reportDroppedRequest(signed);
     // After a move, the other shard has answered it.
     if (executor.getOwnership().isServing()) {
       lateMessages.recordRequest(signed.request(), arrivalNanos, nowNanos);
@@ -189,6 +189,12 @@ final class GroupReplica implements GroupStatus {
     return executor.getUnsavedBytes() >= MaintenanceVoter.CHECKPOINT_BYTES
         || transfers.needsCheckpoint(sealedIndex)
         || adopter.needsCheckpoint(sealedIndex);
+  }
+
+  /** Without {@code hasRunnableWork}, a backlog waits for a disk or a fetch. */
+  void updateInterval(LoadMeter.Sample sample, boolean hasRunnableWork, long nowNanos) {
+    clients.updateInterval(
+        sample, hasRunnableWork ? nowNanos - Math.min(nowNanos, getBacklogStartNanos()) : 0);
   }
 
   void runTick(long nowNanos) {
@@ -261,14 +267,11 @@ final class GroupReplica implements GroupStatus {
           arrivalNanos = recordedNanos;
           long latencyNanos = replica.getPollNanos() - arrivalNanos;
           latencies.recordLatency(latencyNanos);
-          if (RequestCosts.isCommand(request)) {
-            shard.clients().recordCommandLatency(request.request().credential(), latencyNanos);
-          }
           replica.getCounters().recordLatency(latencyNanos);
         }
         lateMessages.recordRequest(request.request(), arrivalNanos, replica.getPollNanos());
         transfers.handleReply(request.request(), reply, replica.getPollNanos());
-        clients.sendReply(request, reply);
+        clients.sendReply(request, reply, arrivalNanos, replica.getPollNanos());
       }
     }
 

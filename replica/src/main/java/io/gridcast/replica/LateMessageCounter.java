@@ -21,7 +21,7 @@ final class LateMessageCounter {
   /** A client sends its queue over several round trips. */
   private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Of the messages that the window's rate predicts. That rate is from only 3 intervals. */
+  /** Of the messages that the window's rate predicts. That rate is from few intervals. */
   private static final double MIN_QUEUED_FRACTION = 0.75;
 
   private static final int MAX_SESSION_COUNT = 1024;
@@ -80,7 +80,7 @@ final class LateMessageCounter {
       delay.endNanos = nowNanos; // It was counted at its drop.
       return;
     }
-    if (delay != null && delay.requestCount == Limits.SESSION_WINDOW) {
+    if (delay != null && delay.requestCount >= Limits.LARGE_REQUEST_WINDOW) {
       long submittedNanos = estimateSubmissionNanos(delay, request);
       boolean wasQueued = Math.abs(arrivalNanos - submittedNanos) > LATE_NANOS;
       if (arrivalNanos - delay.endNanos <= MAX_DRAIN_NANOS && (wasQueued || hasBacklog(delay))) {
@@ -96,8 +96,13 @@ final class LateMessageCounter {
         addQueuedMessages(delay, messageCount, arrivalNanos, nowNanos);
         return;
       }
-      delays.remove(new SessionKey(request));
-      delay = null;
+      // Small requests have a larger window.
+      if (delay.requestCount == Limits.ORDINARY_WINDOW
+          || arrivalNanos > delay.endNanos
+          || delay.queuedCount > 0) {
+        delays.remove(new SessionKey(request));
+        delay = null;
+      }
     }
     long startNanos = stalls.getWaitStartNanos(arrivalNanos);
     if (nowNanos - startNanos > LATE_NANOS) {

@@ -9,7 +9,7 @@ public final class ReplicaContext {
   private final ReplicaPorts ports;
 
   private final Counters counters;
-  private final CongestionMeter congestion;
+  private final LoadMeter loadMeter;
   private final AgreedTimeEstimator agreedTime = new AgreedTimeEstimator();
   private final StallDetector stalls = new StallDetector();
   private View view = View.INITIAL;
@@ -25,7 +25,7 @@ public final class ReplicaContext {
     this.ports = ports;
 
     this.counters = new Counters(ports.clock().getAsLong());
-    this.congestion = new CongestionMeter(ports.clock().getAsLong());
+    this.loadMeter = new LoadMeter(ports.threadClock(), ports.clock().getAsLong());
   }
 
   public ReplicaSettings getSettings() {
@@ -40,8 +40,8 @@ public final class ReplicaContext {
     return counters;
   }
 
-  public CongestionMeter getCongestion() {
-    return congestion;
+  public LoadMeter getLoadMeter() {
+    return loadMeter;
   }
 
   public StallDetector getStalls() {
@@ -130,6 +130,11 @@ public final class ReplicaContext {
   void setView(View view) {
     this.view = view;
     isMember = view.isMember(settings.slot()) && !isSuccessor();
+  }
+
+  /** Returns whether this poll has left work that it could have done. */
+  boolean hasRunnableWork() {
+    return nextPollNanos <= pollNanos;
   }
 
   long takeNextPollNanos() {

@@ -78,7 +78,7 @@ public final class ReplicaCore implements ReplicaHandler {
     context = new ReplicaContext(settings, ports);
     heartbeats = new HeartbeatSender(context);
 
-    loadMeter = new LoadMeter(ports.coreWait());
+    loadMeter = context.getLoadMeter();
 
     authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
@@ -145,7 +145,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
-    context.getCongestion().recordEvent(nowNanos);
+    loadMeter.recordEvent(nowNanos);
     if (peers.ownsLink(link)) {
       peers.onFrame(link, frame, nowNanos);
     } else if (!clients.handleFrame(link, frame, nowNanos)) {
@@ -186,8 +186,7 @@ public final class ReplicaCore implements ReplicaHandler {
   @Override
   public long poll(long nowNanos) {
     context.setPollNanos(nowNanos);
-    context.getCongestion().recordEvent(nowNanos);
-    loadMeter.countRound();
+    loadMeter.recordEvent(nowNanos);
     if (!hasSentHello) {
       hasSentHello = true;
       ports
@@ -198,8 +197,12 @@ public final class ReplicaCore implements ReplicaHandler {
     if (context.isDue(nextTickNanos, nowNanos)) {
       runTick(nowNanos);
     }
+    boolean hasRunnableEntries = false;
     if (delivery != null) {
+      long applyStartNanos = ports.clock().getAsLong();
       delivery.applyEntries(context.isMember() || isReadyToJoin(nowNanos), nowNanos);
+      loadMeter.addApplyTime(ports.clock().getAsLong() - applyStartNanos);
+      hasRunnableEntries = context.hasRunnableWork();
       pollGroups(delivery, nowNanos);
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.requestLeases(nowNanos);
@@ -213,8 +216,17 @@ public final class ReplicaCore implements ReplicaHandler {
 
       peers.maintainLinks(nowNanos);
     }
-    context.getCongestion().finishRound(ports.clock().getAsLong());
+    finishRound(hasRunnableEntries);
     return context.takeNextPollNanos();
+  }
+
+  private void finishRound(boolean hasRunnableEntries) {
+    long nowNanos = ports.clock().getAsLong();
+    LoadMeter.Sample sample = loadMeter.finishRound(nowNanos);
+    if (sample != null) {
+      clients.finishSample(sample, ordering.getLoadNanos());
+      groups.values().forEach(group -> group.updateInterval(sample, hasRunnableEntries, nowNanos));
+    }
   }
 
   private boolean isReadyToJoin(long nowNanos) {
@@ -280,8 +292,7 @@ public final class ReplicaCore implements ReplicaHandler {
     acceptedLinks.closeOverdueLinks(nowNanos);
 
     ordering.runTick(nowNanos);
-    clients.updateBackoff(
-        context.getCongestion().sampleCpuDemand(ports.coreWait().getAsLong(), nowNanos));
+    clients.runTick();
     groups.values().forEach(group -> group.runTick(nowNanos));
     if (delivery != null) {
       placements.runTick(nowNanos);

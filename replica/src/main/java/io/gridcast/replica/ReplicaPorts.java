@@ -15,7 +15,6 @@ import java.util.function.LongSupplier;
  * @param backgroundExecutor runs optional work beside the core, or drops it; no result depends on
  *     which
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
- * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
  */
 public record ReplicaPorts(
@@ -27,7 +26,7 @@ public record ReplicaPorts(
     Verifier verifier,
     Executor backgroundExecutor,
     LongSupplier clock,
-    LongSupplier coreWait,
+    ThreadClock threadClock,
     LongSupplier random,
     HostPort host) {
 
@@ -41,7 +40,7 @@ public record ReplicaPorts(
         verifier,
         backgroundExecutor,
         clock,
-        coreWait,
+        threadClock,
         random,
         host);
   }

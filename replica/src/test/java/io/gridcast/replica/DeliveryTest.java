@@ -426,6 +426,7 @@ class DeliveryTest {
                   case "equals" -> proxy == arguments[0];
                   case "getQueuedBytes" -> 0;
                   case "hasPartialFrame" -> false;
+                  case "getArrivalNanos" -> arguments[0];
                   default -> null;
                 });
     openLinks.add(link);

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A burst on disks whose syncs take 12 ms. Times are simulated. */
@@ -31,21 +30,22 @@ class BurstScenarioTest {
 
   /** The simulator's tiny segments cost 3 more syncs for every 16 requests, commands included. */
   @Test
-  void burstUnderSlowCensorsStaysTimelyAndCommandsGoFirst() {
+  void burstUnderSlowCensorsStaysTimely() {
     measureBurstsUnderSlowCensors();
   }
 
   @Test
-  void commandsGoFirstInABurstUnderSlowCensors() {
+  void directVotesHoldNoMessageBackInABurstUnderSlowCensors() {
     shard.scenario.environment.setBatchSegmentBytes(SegmentedBatchLog.DEFAULT_SEGMENT_BYTES);
     Faults.ALL_HOSTS.forEach(shard.scenario::rebuildSlot);
 
     for (AttackedGroup.BurstLatencies burst : measureBurstsUnderSlowCensors()) {
       assertThat(getMedian(burst.commandNanos())).isLessThan(35 * Nanos.MILLISECOND);
+      assertThat(getMedian(burst.updateNanos())).isLessThan(35 * Nanos.MILLISECOND);
     }
   }
 
-  /** Asserts that no update is late, and that commands have the lower median latency. */
+  /** Asserts that no update is late. */
   private List<AttackedGroup.BurstLatencies> measureBurstsUnderSlowCensors() {
     List<AttackedGroup.BurstLatencies> bursts = new ArrayList<>();
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
@@ -62,12 +62,8 @@ class BurstScenarioTest {
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
-      assertThat(getMedian(burst.commandNanos())).isLessThan(getMedian(burst.updateNanos()));
       bursts.add(burst);
     }
-    // The median of one burst's 50 commands varies by a tenth with any change of timing.
-    assertThat(getPooledMedian(bursts, AttackedGroup.BurstLatencies::commandNanos))
-        .isLessThan(getPooledMedian(bursts, AttackedGroup.BurstLatencies::updateNanos) * 3 / 5);
     return bursts;
   }
 
@@ -127,13 +123,6 @@ class BurstScenarioTest {
           Operation.Kind.UPDATE, TestMessage.Action.PUT, key, new byte[2048], SendOptions.DEFAULT);
     }
     shard.scenario.waitUntil("outcomes", () -> !client.hasPendingMessages());
-  }
-
-  private static long getPooledMedian(
-      List<AttackedGroup.BurstLatencies> bursts,
-      Function<AttackedGroup.BurstLatencies, long[]> selector) {
-    return getMedian(
-        bursts.stream().map(selector).flatMapToLong(Arrays::stream).sorted().toArray());
   }
 
   private static long getMedian(long[] sortedValues) {

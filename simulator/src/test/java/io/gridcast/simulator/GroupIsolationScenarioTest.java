@@ -142,7 +142,7 @@ class GroupIsolationScenarioTest {
 
     heldVotes.forEach(Runnable::run);
     scenario.cell.runFor(2 * Nanos.SECOND);
-    assertThat(listOutcomes()).hasSize(answeredCount + Limits.SESSION_WINDOW);
+    assertThat(listOutcomes()).hasSize(answeredCount + Limits.LARGE_REQUEST_WINDOW);
   }
 
   @Test
@@ -286,7 +286,7 @@ class GroupIsolationScenarioTest {
       for (int index = 0; index < clientCount; index++) {
         RawClient client = disruptors.get(index);
         while (sentCounts[index]
-            < client.getReplies().size() / Thresholds.SLOT_COUNT + Limits.SESSION_WINDOW) {
+            < client.getReplies().size() / Thresholds.SLOT_COUNT + Limits.LARGE_REQUEST_WINDOW) {
           long sequence = ++sentCounts[index];
           Operation[] operations = new Operation[callsPerRequest];
           Arrays.fill(

@@ -143,7 +143,7 @@ class HostRosterScenarioTest {
         ports.verifier(),
         ports.backgroundExecutor(),
         ports.clock(),
-        ports.coreWait(),
+        ports.threadClock(),
         ports.random(),
         new HostPort() {
           @Override

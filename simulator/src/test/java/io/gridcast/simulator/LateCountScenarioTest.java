@@ -35,7 +35,7 @@ class LateCountScenarioTest {
 
     assertThat(clientLateCount).isGreaterThan(5);
     // A message that times out in the client's queue reaches no replica.
-    int unsentCount = Math.max(0, scenario.workload.getFailureCount() - Limits.SESSION_WINDOW);
+    int unsentCount = Math.max(0, scenario.workload.getFailureCount() - Limits.ORDINARY_WINDOW);
     assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
         .as("the third-highest of %s", listLateCounts())
         .isCloseTo(clientLateCount - unsentCount, within(5L));
@@ -65,7 +65,6 @@ class LateCountScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("late-count-misses-late-messages")
   void countIncludesInputsThatBecameLateWhileTheBacklogDrained() {
     runPauseWithWindow();
 

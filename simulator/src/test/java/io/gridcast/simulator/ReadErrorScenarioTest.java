@@ -110,7 +110,7 @@ class ReadErrorScenarioTest {
                 ports.verifier(),
                 ports.backgroundExecutor(),
                 ports.clock(),
-                ports.coreWait(),
+                ports.threadClock(),
                 ports.random(),
                 ports.host()));
       }

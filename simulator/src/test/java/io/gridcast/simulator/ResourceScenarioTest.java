@@ -106,7 +106,7 @@ class ResourceScenarioTest {
     Operation query = createLargeQuery(scenario, first);
 
     for (int index = 0; index < sessions.size(); index++) {
-      for (int sequence = 1; sequence <= Limits.SESSION_WINDOW; sequence++) {
+      for (int sequence = 1; sequence <= Limits.LARGE_REQUEST_WINDOW; sequence++) {
         sessions
             .get(index)
             .sendRequest(Faults.ALL_HOSTS, first.signRequest(index + 1, sequence, query));

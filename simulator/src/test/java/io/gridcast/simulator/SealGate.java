@@ -43,7 +43,7 @@ record SealGate(int group, BooleanSupplier isOpen) implements ReplicaWrapper {
             ports.verifier(),
             ports.backgroundExecutor(),
             ports.clock(),
-            ports.coreWait(),
+            ports.threadClock(),
             ports.random(),
             ports.host()));
   }

@@ -236,7 +236,7 @@ class VerifiedScenarioTest implements AutoCloseable {
     byte[] payload = new TestMessage(TestMessage.Action.PUT, 0, 0, new byte[65_000]).encode();
     Operation query = new Operation(Operation.Kind.QUERY, payload);
     sender.submitFault(CallFault.HANG);
-    for (int sequence = 1; sequence <= Limits.SESSION_WINDOW; sequence++) { // 12 MiB in all.
+    for (int sequence = 1; sequence <= Limits.LARGE_REQUEST_WINDOW; sequence++) { // 12 MiB in all.
       scenario.cell.runFor(100 * Nanos.MILLISECOND);
       for (RawClient writer : writers) {
         writer.sendRequest(
@@ -253,7 +253,9 @@ class VerifiedScenarioTest implements AutoCloseable {
 
     scenario.waitUntil(
         "the answers",
-        () -> writers.stream().allMatch(writer -> countAnswers(writer) == Limits.SESSION_WINDOW));
+        () ->
+            writers.stream()
+                .allMatch(writer -> countAnswers(writer) == Limits.LARGE_REQUEST_WINDOW));
     scenario.waitForConvergence();
     assertThat(bystander.getResultCount()).isOne();
   }

@@ -354,10 +354,12 @@ public final class ClientCore {
         pipeline.onReply(slot, reply, frameBytes, nowNanos);
       } else if (frame instanceof ReplicaFrame.ReplyDigest reply) {
         pipeline.onReplyDigest(slot, reply, nowNanos);
-      } else if (frame instanceof ReplicaFrame.RequestStatus status) {
-        pipeline.onStatus(slot, status, nowNanos);
-      } else if (frame instanceof ReplicaFrame.Backoff backoff) {
-        pipeline.onBackoff(slot, backoff, nowNanos);
+      } else if (frame instanceof ReplicaFrame.Feedback feedback) {
+        pipeline.onFeedback(slot, feedback, nowNanos);
+      } else if (frame instanceof ReplicaFrame.Pong pong) {
+        pipeline.onPong(slot, pong, nowNanos);
+      } else if (frame instanceof ReplicaFrame.Dropped dropped) {
+        pipeline.onDropped(slot, dropped);
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
       } else if (frame instanceof ReplicaFrame.Progress report) {

@@ -23,7 +23,8 @@ final class ClientAccount {
   private static final int BYTE_BURST = 4 << 20;
 
   /** A full window of the largest replies. */
-  private static final int MAX_QUEUED_BYTES = (Limits.SESSION_WINDOW + 1) * Limits.MAX_FRAME_BYTES;
+  private static final int MAX_QUEUED_BYTES =
+      (Limits.LARGE_REQUEST_WINDOW + 1) * Limits.MAX_FRAME_BYTES;
 
   final ClientId client;
   final List<ClientLink> links = new ArrayList<>();
@@ -37,16 +38,27 @@ final class ClientAccount {
   /** Covers what the client sends, and what it has sent again to it. */
   final TokenBucket byteBudget;
 
+  final IntervalController.Sender sender = new IntervalController.Sender();
+
+  /** Until when its links are not read, since it has ignored the interval between requests. */
+  long pausedUntilNanos;
+
+  /** The end of its last pause. The wait for that is no delay of the member's. */
+  long resumedAtNanos = Long.MIN_VALUE;
+
   ClientAccount(ClientId client, long nowNanos) {
     this.client = client;
+    this.pausedUntilNanos = nowNanos;
     this.frameBudget = new TokenBucket(FRAMES_PER_SECOND, FRAME_BURST, nowNanos);
     this.resendBudget = new TokenBucket(FRAMES_PER_SECOND, FRAME_BURST, nowNanos);
     this.byteBudget = new TokenBucket(BYTES_PER_SECOND, BYTE_BURST, nowNanos);
   }
 
-  /** Returns the time until both budgets are out of debt. */
+  /** Returns the time until its links may be read. */
   long getWaitNanos(long nowNanos) {
-    return Math.max(frameBudget.getWaitNanos(0, nowNanos), byteBudget.getWaitNanos(0, nowNanos));
+    return Math.max(
+        pausedUntilNanos - nowNanos,
+        Math.max(frameBudget.getWaitNanos(0, nowNanos), byteBudget.getWaitNanos(0, nowNanos)));
   }
 
   boolean isIdle(long nowNanos) {

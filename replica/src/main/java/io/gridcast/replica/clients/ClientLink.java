@@ -37,8 +37,12 @@ final class ClientLink {
   /** Whether an administrator has chosen this shard, whatever the placement says. */
   boolean isPinned;
 
-  /** The last backoff that it was sent, compared by identity. */
-  byte @Nullable [] backoffFrame;
+  /** The request whose reply needs a feedback, since the client measures its link with it. */
+  long measuredRequestId;
+
+  // The last feedback.
+  private int intervalMillis;
+  private long feedbackAtNanos;
 
   int digestThreshold = ClientFrame.DigestThreshold.NONE;
 
@@ -75,6 +79,25 @@ final class ClientLink {
       throw new MalformedDataException("the link has not opened a session");
     }
     return openSession;
+  }
+
+  /** Returns whether the client must learn of {@code newMillis} before its request is answered. */
+  boolean isIntervalOutdated(int newMillis) {
+    return newMillis > 2L * intervalMillis + IntervalController.TARGET_DELAY_NANOS / 1_000_000;
+  }
+
+  /** Returns whether the reply to {@code requestId} needs a feedback with {@code newMillis}. */
+  boolean needsFeedback(long requestId, int newMillis, long nowNanos) {
+    return requestId == measuredRequestId
+        || Math.abs(newMillis - intervalMillis) > intervalMillis / 16
+        || (newMillis > 0 && nowNanos - feedbackAtNanos > ReplicaFrame.Feedback.VALIDITY_NANOS / 2);
+  }
+
+  byte[] prepareFeedback(long requestId, int newMillis, long holdNanos, long nowNanos) {
+    intervalMillis = newMillis;
+    feedbackAtNanos = nowNanos;
+    long holdMicros = Math.min(ReplicaFrame.Feedback.MAX_HOLD_MICROS, holdNanos / 1000);
+    return new ReplicaFrame.Feedback(requestId, newMillis, Math.max(0, holdMicros)).encode();
   }
 
   /** Returns {@code reply} or its digest, or null if the link already has or carries it. */

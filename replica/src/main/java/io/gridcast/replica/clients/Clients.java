@@ -6,6 +6,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.GroupContext;
+import io.gridcast.replica.LoadMeter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.ordering.Authenticator;
@@ -48,15 +49,15 @@ public final class Clients {
   private final Map<Link, ClientLink> links = new LinkedHashMap<>();
   private final ClientBacklog backlog = new ClientBacklog(this::listAccounts, this::closeLink);
   private final PacedBroadcast<ClientLink> viewBroadcast;
-  private final OverloadController overload = new OverloadController();
-  private byte @Nullable [] backoffFrame;
   private final Set<ClientLink> progressLinks = new LinkedHashSet<>();
+  private final IntervalController intervals;
   private long announcedViewNumber;
 
   public Clients(ReplicaContext context, Authenticator authenticator) {
     this.context = context;
     this.authenticator = authenticator;
     this.leases = new LeaseBroker(context);
+    this.intervals = new IntervalController(context.getPorts().clock().getAsLong());
     this.viewBroadcast = new PacedBroadcast<>(context.getSlot());
   }
 
@@ -220,22 +221,17 @@ public final class Clients {
     leases.requestCertificate(nowNanos);
   }
 
-  public void recordCommandLatency(Credential sender, long latencyNanos) {
-    overload.recordCommand(sender.group(), sender.client(), latencyNanos);
+  /** See {@link IntervalController#finishSample}. Each group's interval must be updated next. */
+  public void finishSample(LoadMeter.Sample sample, long commitNanos) {
+    intervals.finishSample(sample, commitNanos);
   }
 
-  /** See {@link OverloadController#finishSample}. */
-  public void updateBackoff(double cpuDemand) {
-    int intervalMillis = overload.finishSample(cpuDemand, groups.size());
-    backoffFrame = intervalMillis == 0 ? null : new ReplicaFrame.Backoff(intervalMillis).encode();
+  public void runTick() {
+    intervals.runTick();
   }
 
-  /** Precedes a reply, so that it costs no write of its own. */
-  void sendBackoff(ClientLink recipient) {
-    if (recipient.backoffFrame != backoffFrame) {
-      recipient.backoffFrame = backoffFrame;
-      send(recipient, backoffFrame);
-    }
+  IntervalController getIntervals() {
+    return intervals;
   }
 
   LeaseBroker getLeases() {

@@ -14,11 +14,13 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.transfer.Ownership;
 import io.gridcast.replica.GroupContext;
+import io.gridcast.replica.LoadMeter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.session.Sessions;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.ordering.GroupOrdering;
+import io.gridcast.replica.ordering.RequestCosts;
 import io.gridcast.replica.rounds.RoundDriver;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one group's clients: admits requests within each one's budget, and sends the answers. */
 public final class GroupClients {
@@ -45,6 +48,7 @@ public final class GroupClients {
   private final GroupOrdering ordering;
   private final RosterSynchronizer roster;
   private final Subscribers subscriptions;
+  private final IntervalController.GroupInterval interval;
   private final Map<ClientId, ClientAccount> accounts = new HashMap<>();
 
   /** A revoked key is told so on a budget of its own, which spares that of the client's new key. */
@@ -63,6 +67,7 @@ public final class GroupClients {
     this.clients = clients;
     this.executor = executor;
     this.ordering = ordering;
+    interval = clients.getIntervals().new GroupInterval();
     roster = new RosterSynchronizer(group, executor.getSessions(), ordering);
     subscriptions =
         new Subscribers(
@@ -73,17 +78,34 @@ public final class GroupClients {
   }
 
   /** Sends {@code reply} to one link, since its client has paid for one copy. */
-  public void sendReply(SignedRequest signed, byte[] reply) {
+  public void sendReply(SignedRequest signed, byte[] reply, long arrivalNanos, long nowNanos) {
     roster.exportUpdates(signed, reply); // First, so that the host can find a confirmed update.
     Request request = signed.request();
     subscriptions.onRequestApplied(request);
-    ClientAccount account = accounts.get(request.getClient());
-    ClientLink link = account == null ? null : account.findReplyLink(request);
+    ClientLink link = findReplyLink(request);
     // Without a link, the request is answered from the session when it arrives.
     if (link != null) {
-      clients.sendBackoff(link);
+      int intervalMillis = getIntervalMillis(link.account, nowNanos);
+      if (link.needsFeedback(signed.getId(), intervalMillis, nowNanos)) {
+        long holdNanos = context.getPorts().clock().getAsLong() - arrivalNanos;
+        clients.send(
+            link, link.prepareFeedback(signed.getId(), intervalMillis, holdNanos, nowNanos));
+      }
       clients.send(link, link.prepareReply(request.sequence(), signed.getId(), reply, false));
     }
+  }
+
+  /** Tells the client of a pending request that this member has discarded it. */
+  public void reportDroppedRequest(SignedRequest signed) {
+    ClientLink link = findReplyLink(signed.request());
+    if (link != null) {
+      clients.send(link, new ReplicaFrame.Dropped(signed.getId()).encode());
+    }
+  }
+
+  /** {@code backlogNanos} is the age of the group's oldest runnable entry. */
+  public void updateInterval(LoadMeter.Sample sample, long backlogNanos) {
+    interval.updateInterval(sample, backlogNanos);
   }
 
   public void onStreamChanged(StreamKey stream) {
@@ -190,6 +212,21 @@ public final class GroupClients {
     }
   }
 
+  private @Nullable ClientLink findReplyLink(Request request) {
+    ClientAccount account = accounts.get(request.getClient());
+    return account == null ? null : account.findReplyLink(request);
+  }
+
+  /** An identity near its limit of requests gets an interval that all its links can keep. */
+  private int getIntervalMillis(ClientAccount account, long nowNanos) {
+    long ownNanos =
+        account.links.size() * ordering.getRequestSpacingNanos(account.client, nowNanos);
+    long ownMillis =
+        Math.min(
+            ReplicaFrame.Feedback.MAX_INTERVAL_MILLIS, TimeUnit.NANOSECONDS.toMillis(ownNanos));
+    return Math.max(interval.getIntervalMillis(), (int) ownMillis);
+  }
+
   boolean isRevoked(Credential credential) {
     return context.isMember() && executor.getSessions().isRevoked(credential);
   }
@@ -201,6 +238,7 @@ public final class GroupClients {
     }
     boolean isDue = group.isDue(nowNanos + account.getWaitNanos(nowNanos), nowNanos);
     if (isDue) {
+      account.resumedAtNanos = nowNanos;
       account.setReading(true);
     }
     return isDue;
@@ -210,7 +248,7 @@ public final class GroupClients {
     return ordering.hasRoom(account.client, account.links.size(), nowNanos);
   }
 
-  /** Returns whether the frame is a request that is already pending or answered. */
+  /** Returns whether the frame concerns a request that is already pending or answered. */
   private boolean dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
     sender.isActive |= !(frame instanceof ClientFrame.LeaseRequest);
     if (frame instanceof ClientFrame.Submit submit) {
@@ -224,9 +262,12 @@ public final class GroupClients {
     } else if (frame instanceof ClientFrame.OpenSession open) {
       sender.openSession(open);
     } else if (frame instanceof ClientFrame.FetchReply fetch) {
-      fetchReply(sender, fetch);
-    } else if (frame instanceof ClientFrame.CheckRequest check) {
-      checkRequest(sender, check, nowNanos);
+      fetchReply(sender, fetch, nowNanos);
+      return !fetch.whole();
+    } else if (frame instanceof ClientFrame.Ping ping) {
+      sender.measuredRequestId =
+          ping.requestsFeedback() ? ping.requestId() : sender.measuredRequestId;
+      clients.send(sender, new ReplicaFrame.Pong(ping.requestId()).encode());
       return true;
     } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
       sender.digestThreshold = threshold.minBytes();
@@ -250,9 +291,11 @@ public final class GroupClients {
       return false;
     }
     if (!context.isMember() || !roster.synchronizeState(nowNanos)) {
+      clients.send(sender, new ReplicaFrame.Dropped(signed.getId()).encode());
       return false;
     }
     sender.session = request.session();
+    recordRequest(sender, signed, nowNanos);
     if (!executor.getSessions().getSequenceStatus(request).canApply()) {
       sendStoredReply(sender, request, signed.getId(), false);
       return true;
@@ -264,15 +307,16 @@ public final class GroupClients {
     return true;
   }
 
-  private void checkRequest(ClientLink sender, ClientFrame.CheckRequest check, long nowNanos) {
-    Request header = createHeader(sender, check.sequence());
-    boolean isMissing = !context.isMember() || !roster.synchronizeState(nowNanos);
-    if (!isMissing && executor.getSessions().getSequenceStatus(header).canApply()) {
-      isMissing = !ordering.isPending(sender.credential, header.session(), check.sequence());
-    } else if (!isMissing) {
-      sendStoredReply(sender, header, check.requestId(), false);
+  private void recordRequest(ClientLink sender, SignedRequest signed, long nowNanos) {
+    long delayNanos =
+        nowNanos - Math.max(sender.link.getArrivalNanos(nowNanos), sender.account.resumedAtNanos);
+    sender.account.pausedUntilNanos =
+        interval.recordRequest(
+            sender.account.sender, RequestCosts.isCommand(signed), delayNanos, nowNanos);
+    int intervalMillis = getIntervalMillis(sender.account, nowNanos);
+    if (sender.isIntervalOutdated(intervalMillis)) {
+      clients.send(sender, sender.prepareFeedback(0, intervalMillis, 0, nowNanos));
     }
-    clients.send(sender, new ReplicaFrame.RequestStatus(check.requestId(), isMissing).encode());
   }
 
   private static Request createHeader(ClientLink sender, long sequence) {
@@ -280,10 +324,14 @@ public final class GroupClients {
         sender.credential, sender.getOpenSession().session(), sequence, 0, 0, false, List.of());
   }
 
-  private void fetchReply(ClientLink sender, ClientFrame.FetchReply fetch) {
+  private void fetchReply(ClientLink sender, ClientFrame.FetchReply fetch, long nowNanos) {
     Request header = createHeader(sender, fetch.sequence());
-    if (context.isMember()) {
+    boolean isServing = context.isMember() && roster.synchronizeState(nowNanos);
+    if (isServing && !executor.getSessions().getSequenceStatus(header).canApply()) {
       sendStoredReply(sender, header, fetch.requestId(), fetch.whole());
+    } else if (!isServing
+        || !ordering.isPending(sender.credential, header.session(), fetch.sequence())) {
+      clients.send(sender, new ReplicaFrame.Dropped(fetch.requestId()).encode());
     }
   }
 

@@ -140,6 +140,15 @@ final class ClientBudgets {
         Math.max(budget.work.getReadyNanos(), budget.spread.getReadyNanos()));
   }
 
+  /** Returns the spacing of light requests that ends a debt, or 0 while none is near. */
+  long getRequestSpacingNanos(ClientId client, long nowNanos) {
+    CostRateLimiter requests = getBudget(client).requests;
+    boolean isPenalized = requests.isPenalized(nowNanos) && isContended(client, nowNanos);
+    return isPenalized || requests.getUnpaidNanos(nowNanos) > OrderingLimits.BURST_NANOS / 2
+        ? RequestCosts.getMinCostNanos(isPenalized) * 5 / 4
+        : 0;
+  }
+
   /** Returns when {@code pending} may be ordered. */
   long getAdmissionNanos(PendingRequest pending, long nowNanos) {
     ClientQueue queue = pending.queue;

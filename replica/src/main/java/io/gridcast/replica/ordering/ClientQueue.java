@@ -48,7 +48,7 @@ final class ClientQueue {
     if (admittedCount > 0 && expectedWorkCostNanos > OrderingLimits.UNPRICED_INTERVAL_NANOS) {
       return lastAdmissionNanos + expectedWorkCostNanos;
     }
-    return admittedCount < Limits.SESSION_WINDOW
+    return admittedCount < Limits.LARGE_REQUEST_WINDOW
             || admittedOperationCount < OrderingLimits.MAX_UNPRICED_OPERATIONS
         ? CostRateLimiter.NEVER
         : lastAdmissionNanos + OrderingLimits.UNPRICED_INTERVAL_NANOS;

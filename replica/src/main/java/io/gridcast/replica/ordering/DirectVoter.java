@@ -43,16 +43,16 @@ final class DirectVoter {
     Usage group = groups.getGroup(pending.signed).voteUsage;
     int freeCount = OrderingLimits.MAX_OPEN_DIRECT_VOTES - getRecordVoteCount() - openVoteCount;
     boolean hasSpareVotes = group.openVoteCount < freeCount / 2;
-    int maxCount =
-        queue.commandCount > 0 && hasSpareVotes
-            ? OrderingLimits.MAX_OPEN_COMMAND_VOTES
-            : OrderingLimits.MAX_OPEN_BATCHES;
-    if (queue.openVoteCount >= maxCount) {
-      // One session's window soon frees a vote. Several sessions can keep all of them in use.
-      if (queue.hasOpenVoteOutside(pending.signed.request().session())) {
-        setVote(pending, Vote.EXCLUDED);
+    if (queue.openVoteCount >= OrderingLimits.MAX_OPEN_BATCHES) {
+      // One session's window soon frees a vote. Several sessions can keep all of them in use, and
+      // near a higher limit the members would disagree about more of their requests.
+      boolean isShared = queue.hasOpenVoteOutside(pending.signed.request().session());
+      if (!hasSpareVotes
+          || queue.openVoteCount >= OrderingLimits.MAX_OPEN_CLIENT_VOTES
+          || (isShared && queue.commandCount == 0)) {
+        setVote(pending, isShared ? Vote.EXCLUDED : Vote.NONE);
+        return;
       }
-      return;
     }
     int maxGroupVoteCount =
         queue.commandCount > 0 ? 2 * freeCount : freeCount - OrderingLimits.RESERVED_COMMAND_VOTES;

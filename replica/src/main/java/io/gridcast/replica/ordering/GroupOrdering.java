@@ -83,6 +83,11 @@ public final class GroupOrdering {
         && pool.hasRoom(client, linkCount);
   }
 
+  /** Returns the time between the requests of {@code client} that its limit needs, or 0. */
+  public long getRequestSpacingNanos(ClientId client, long nowNanos) {
+    return budgets.getRequestSpacingNanos(client, nowNanos);
+  }
+
   /**
    * Takes a request that can apply, from its client's own link.
    *

@@ -9,8 +9,8 @@ import io.gridcast.wormhole.api.Thresholds;
 public final class OrderingLimits {
   private static final long MILLISECOND = 1_000_000;
 
-  /** Votes for one client's or proposer's uncommitted batches. It covers a session's window. */
-  public static final int MAX_OPEN_BATCHES = Limits.SESSION_WINDOW;
+  /** Votes for one client's or proposer's uncommitted batches. */
+  public static final int MAX_OPEN_BATCHES = Limits.LARGE_REQUEST_WINDOW;
 
   /**
    * A member votes for at most one record of each kind in each group. Two kinds are the shard's.
@@ -24,8 +24,8 @@ public final class OrderingLimits {
   /** The part of {@code MAX_OPEN_DIRECT_VOTES} that only commands use: 8 consoles' windows. */
   static final int RESERVED_COMMAND_VOTES = 8 * MAX_OPEN_BATCHES;
 
-  /** For one client's commands, while half of the votes are free: a proposer could delay them. */
-  static final int MAX_OPEN_COMMAND_VOTES = 4 * MAX_OPEN_BATCHES;
+  /** For one session, or one client's commands, while half of the votes are free. */
+  static final int MAX_OPEN_CLIENT_VOTES = Limits.SESSION_WINDOW;
 
   /**
    * Bounds the batch log's direct batches that never commit, if no void releases them. One group
@@ -102,7 +102,7 @@ public final class OrderingLimits {
   static final long MAX_READ_DEBT_NANOS = 100 * MILLISECOND;
 
   /** A client with more than a window of the largest requests pending is not read. */
-  static final int MAX_CLIENT_BYTES = Limits.SESSION_WINDOW * Limits.MAX_REQUEST_BYTES;
+  static final int MAX_CLIENT_BYTES = Limits.LARGE_REQUEST_WINDOW * Limits.MAX_REQUEST_BYTES;
 
   /**
    * Beyond one window, a client has at most this many unanswered operations: one for each session.
@@ -113,7 +113,7 @@ public final class OrderingLimits {
   static final long UNPRICED_INTERVAL_NANOS = 50 * MILLISECOND;
 
   /** A correct client exceeds its window only at a replica that lags behind the others. */
-  static final int MAX_REQUESTS_PER_LINK = 4 * Limits.SESSION_WINDOW;
+  static final int MAX_REQUESTS_PER_LINK = 2 * Limits.SESSION_WINDOW;
 
   /**
    * The pending bytes of a shard. Once a group holds more of them than are free, its clients are
@@ -126,7 +126,7 @@ public final class OrderingLimits {
   /** Counted for each request, so that the byte limits also bound the count. */
   static final int REQUEST_OVERHEAD_BYTES = 2048;
 
-  /** A request that waits this long is dropped. Its client sends it again. */
+  /** A request that waits this long is dropped. Its client is told to resend it. */
   static final long MAX_REQUEST_AGE_NANOS = 10_000 * MILLISECOND;
 
   /** How often a request asks again while {@link Backpressure} delays it. */

@@ -59,6 +59,11 @@ public final class RequestCosts {
             NANOS_PER_SECOND * signed.getEncodedSize() / PENALIZED_BYTES_PER_SECOND));
   }
 
+  /** Returns the cost of a light request. */
+  static long getMinCostNanos(boolean isPenalized) {
+    return NANOS_PER_SECOND / (isPenalized ? PENALIZED_REQUESTS_PER_SECOND : REQUESTS_PER_SECOND);
+  }
+
   /** Returns whether it is urgent, and from a role that may send commands. */
   public static boolean isCommand(SignedRequest signed) {
     return signed.request().urgent() && signed.request().getClient().role() != Role.SUBSTATION;

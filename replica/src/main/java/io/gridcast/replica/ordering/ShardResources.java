@@ -28,7 +28,7 @@ final class ShardResources {
     this.authenticator = authenticator;
     this.commits = commits;
     schedule = new ProposalSchedule(context, peers, groups);
-    bulkLimiter = new BulkLimiter(context.getCongestion()::getFactor);
+    bulkLimiter = new BulkLimiter(context.getLoadMeter()::getCongestionFactor);
     voter = new Voter(context);
     directVoter = new DirectVoter(context, voter, groups);
   }

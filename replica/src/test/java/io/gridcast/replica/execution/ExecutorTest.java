@@ -30,6 +30,7 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.replica.execution.session.ClientRecord;
 import io.gridcast.replica.execution.session.Roster;
 import io.gridcast.replica.execution.session.Sessions;
 import io.gridcast.replica.execution.stream.Outbox;
@@ -45,6 +46,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExecutorTest {
@@ -120,6 +122,56 @@ class ExecutorTest {
 
     assertThat(executor.getSessions().findReply(first)).isEqualTo(firstReply);
     assertThat(executor.getSessions().findReply(second)).isEqualTo(secondReply);
+  }
+
+  @Test
+  void keepsOnlyTheRepliesThatTheClientMayLack() {
+    List<SignedRequest> requests = new ArrayList<>();
+    for (int sequence = 1; sequence <= 40; sequence++) {
+      Request plain = createUpdate(1, sequence).request();
+      Request request =
+          new Request(
+              plain.credential(),
+              1,
+              sequence,
+              plain.expiryMicros(),
+              plain.epochMicros(),
+              false,
+              sequence < 40 ? Math.min(sequence, Limits.SESSION_WINDOW) : 3,
+              plain.operations());
+      requests.add(
+          new SignedRequest(
+              request,
+              request.encode(),
+              Digest.compute(request.encode()),
+              new byte[Signer.SIGNATURE_BYTES]));
+      commit(requests.get(sequence - 1));
+      if (sequence == 39) {
+        executor.sealCheckpoint();
+        assertThat(listAnsweredSequences(requests)).hasSize(Limits.SESSION_WINDOW).startsWith(24L);
+      }
+    }
+    assertThat(listAnsweredSequences(requests)).containsExactly(38L, 39L, 40L);
+
+    executor.sealCheckpoint();
+    executor = new Executor(store, counter, 0);
+    executor.resumeFrom(40, 0, GroupLimits.DEFAULT);
+
+    assertThat(listAnsweredSequences(requests)).containsExactly(38L, 39L, 40L);
+    ClientRecord.Session session =
+        Decoder.decode(store.get(StateKeys.getClientKey(CLIENT)), ClientRecord::readFrom)
+            .sessions
+            .get(0);
+    assertThat(IntStream.range(0, Limits.SESSION_WINDOW))
+        .filteredOn(index -> store.get(StateKeys.getReplyKey(CLIENT, session, index)) != null)
+        .hasSize(3);
+  }
+
+  private List<Long> listAnsweredSequences(List<SignedRequest> requests) {
+    return requests.stream()
+        .filter(signed -> executor.getSessions().findReply(signed) != null)
+        .map(signed -> signed.request().sequence())
+        .toList();
   }
 
   @Test

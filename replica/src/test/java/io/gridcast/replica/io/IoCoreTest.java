@@ -223,7 +223,7 @@ class IoCoreTest {
   /** Returns the start of a compact request, padded to {@code length}. */
   private static byte[] createRequest(int length, boolean isUrgent) {
     return Arrays.copyOf(
-        new ClientFrame.CompactSubmit(1, 0, isUrgent, false, List.of(), new byte[0]).encode(),
+        new ClientFrame.CompactSubmit(1, 0, isUrgent, false, 1, List.of(), new byte[0]).encode(),
         length);
   }
 

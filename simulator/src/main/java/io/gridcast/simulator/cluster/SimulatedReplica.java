@@ -390,7 +390,7 @@ public final class SimulatedReplica {
             this::verifySignature,
             Runnable::run,
             orderingThread::getMonotonicNanos,
-            orderingThread::getCoreWaitNanos,
+            orderingThread,
             random::nextLong,
             createHostPort());
     handler =

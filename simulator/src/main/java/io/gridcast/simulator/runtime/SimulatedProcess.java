@@ -1,5 +1,6 @@
 package io.gridcast.simulator.runtime;
 
+import io.gridcast.replica.ThreadClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,7 +15,7 @@ import java.util.function.LongUnaryOperator;
  * whatever the process sends afterwards and its next events. CPU time does the same, on a machine
  * whose {@link Cpu} is limited.
  */
-public final class SimulatedProcess {
+public final class SimulatedProcess implements ThreadClock {
   /** Bounds the sleep, so that a core may return {@code Long.MAX_VALUE}. */
   private static final long MAX_SLEEP_NANOS = 3600 * Nanos.SECOND;
 
@@ -38,6 +39,7 @@ public final class SimulatedProcess {
   private long enqueuedNanos;
   private long runQueueDelayNanos;
   private long coreWaitNanos;
+  private long runNanos;
   private boolean isInRunQueue;
   private boolean hasPriority;
   private int pauseCount;
@@ -96,9 +98,14 @@ public final class SimulatedProcess {
     return machine.toEpochMicros(getSimulatedNanos());
   }
 
-  /** Returns the total time that the process has spent in the run queue. */
-  public long getCoreWaitNanos() {
+  @Override
+  public long getWaitNanos() {
     return coreWaitNanos;
+  }
+
+  @Override
+  public long getRunNanos() {
+    return runNanos;
   }
 
   /** Accounts for a blocking call. */
@@ -128,6 +135,7 @@ public final class SimulatedProcess {
     if (machine.getCpu().isLimited()) {
       long durationNanos = machine.getCpu().chargeWork(cost, byteCount);
       roundCpuNanos += durationNanos;
+      runNanos += cost.computeNanos(byteCount);
       blockFor(durationNanos);
     }
   }

@@ -2,12 +2,14 @@ package io.gridcast.client.internal.link;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The latency of a client's requests, and the rate of the link that its 7 connections share. The
  * latency that an idle cell cannot explain is attributed to the bytes of the request and its reply,
- * so the rate is a lower bound, and unlimited on a fast link. See journal/thin-links.md.
+ * so that rate is a lower bound, which sets timeouts and windows. Whether to save copies depends on
+ * the measurements of {@link LinkProbe}, which exclude the distance. See journal/thin-links.md.
  */
 public final class LinkEstimate {
   /** What IPv4, TCP, TLS and the length add to a frame. */
@@ -35,7 +37,7 @@ public final class LinkEstimate {
 
   private static final int MIN_WINDOW_BYTES = 4096;
   private static final int INITIAL_WINDOW_BYTES = 16 * 1024;
-  public static final int FULL_PACKET_BYTES = 1500;
+  private static final int FULL_PACKET_BYTES = 1500;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -46,7 +48,26 @@ public final class LinkEstimate {
   /** Two requests in a row that take longer show that the link has slowed. */
   private static final long SLOWDOWN_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The pauses of both ends' event loops differ by this much between a ping and a request. */
+  private static final long JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** A lost packet or a stall spoils single measurements, so the lowest of this many counts. */
+  private static final int MEASUREMENT_COUNT = 3;
+
+  private static final long QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The time that {@code wireBytes} took. */
+  private record Measurement(long durationNanos, long wireBytes) {}
+
   private final long hedgeDelayNanos;
+  private final ArrayDeque<Measurement> measurements = new ArrayDeque<>();
+  private long measuredNanosPerByte = MAX_NANOS_PER_BYTE;
+  private long roundTripNanos;
+
+  /** How long the members held the last measured request. */
+  private long holdNanos;
+
+  private boolean isCellOverloaded;
   private final RecentMinimum minLatency = new RecentMinimum();
   private final RecentMinimum minByteCost = new RecentMinimum();
 
@@ -78,27 +99,27 @@ public final class LinkEstimate {
   public void addSample(
       int requestBytes, int copyCount, int replyBytes, long latencyNanos, long nowNanos) {
     long wireBytes =
-        (long) Math.min(copyCount, Thresholds.QUORUM) * (requestBytes + PACKET_OVERHEAD_BYTES)
-            + Thresholds.MATCHING_COPIES * PACKET_OVERHEAD_BYTES
+        getWireBytes(requestBytes, copyCount)
             + (long) replyBytes
                 * (replyBytes < getDigestThreshold() ? Thresholds.MATCHING_COPIES : 1);
-    long excessNanos = Math.max(0, latencyNanos - 3 * hedgeDelayNanos - MARGIN_NANOS);
+    long excessNanos = Math.max(0, latencyNanos - getIdleCellNanos());
     long cost = Math.min(MAX_NANOS_PER_BYTE, excessNanos / wireBytes);
     long largeCost = excessNanos > DEADLINE_NANOS ? cost : 0;
     long sentAtNanos = nowNanos - latencyNanos;
     if (sentAtNanos >= countedAtNanos
         && copyCount == Thresholds.SLOT_COUNT // No member can delay such a request.
-        && Math.min(latencyNanos, countedLatencyNanos) > SLOWDOWN_LATENCY_NANOS) {
+        && !isCellOverloaded
+        && Math.min(latencyNanos, countedLatencyNanos) - holdNanos > SLOWDOWN_LATENCY_NANOS) {
       // The faster link's estimate would send 7 copies, and resend them, for up to 10 minutes.
       minByteCost.clearSamples();
       minLargeByteCost.clearSamples();
+      measurements.clear();
+      measuredNanosPerByte = MAX_NANOS_PER_BYTE;
     }
     minByteCost.addSample(cost, nowNanos);
     minLargeByteCost.addSample(
         requestBytes + replyBytes >= LARGE_FRAME_BYTES ? largeCost : Long.MAX_VALUE, nowNanos);
-    long minCost = minByteCost.getOrDefault(0);
-    nanosPerByte =
-        Math.max(minCost, Math.min(MAX_BURST_FACTOR * minCost, minLargeByteCost.getOrDefault(0)));
+    updateByteCost();
 
     long sampleNanos =
         Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
@@ -116,6 +137,61 @@ public final class LinkEstimate {
     }
   }
 
+  /** Records whether the members ask for an interval, which then explains any latency. */
+  public void setCellOverloaded(boolean value) {
+    isCellOverloaded = value;
+  }
+
+  /** Records a request that went to all members, and spent {@code transitNanos} outside them. */
+  void addMeasurement(
+      int requestBytes, long pingNanos, long transitNanos, long cellNanos, long nowNanos) {
+    long wireBytes = getWireBytes(requestBytes, Thresholds.SLOT_COUNT);
+    if (measurements.size() == MEASUREMENT_COUNT) {
+      measurements.removeFirst();
+    }
+    measurements.add(new Measurement(transitNanos - pingNanos, wireBytes));
+    measuredNanosPerByte = computeMeasuredCost(JITTER_NANOS);
+    roundTripNanos = pingNanos;
+    holdNanos = cellNanos;
+    long excessNanos = Math.max(0, transitNanos - MARGIN_NANOS);
+    minByteCost.addSample(Math.min(MAX_NANOS_PER_BYTE, excessNanos / wireBytes), nowNanos);
+    updateByteCost();
+  }
+
+  /** A link that is fast by any latency needs no further one, and an overload would distort it. */
+  boolean allowsMeasurement() {
+    return isThin() || (!isCellOverloaded && (measurements.isEmpty() || nanosPerByte > 0));
+  }
+
+  /** Returns whether requests queue although the link counts as fast, as behind a shaper. */
+  boolean isDoubtful() {
+    return measurements.isEmpty()
+        || (!isThin() && meanNanos > getMinLatencyNanos() + QUEUEING_NANOS);
+  }
+
+  /** Returns whether 7 copies of even a small frame take noticeable time. */
+  public boolean isThin() {
+    return getCopiesNanos(MIN_DIGESTED_BYTES, Math.min(nanosPerByte, measuredNanosPerByte))
+        > hedgeDelayNanos + 2 * MARGIN_NANOS;
+  }
+
+  public boolean isCellOverloaded() {
+    return isCellOverloaded;
+  }
+
+  /** Returns whether a lost packet costs so much more than a round trip that probes pay. */
+  public boolean isDistant() {
+    return roundTripNanos > MARGIN_NANOS && !isThin() && !isCellOverloaded;
+  }
+
+  /**
+   * Returns how long the first large request may take. Until then the distance explains most of
+   * {@link #getTransferNanos}, and a silent primary would get seconds.
+   */
+  public long getFirstTransferNanos(long byteCount) {
+    return Math.min(getTransferNanos(byteCount), 2 * byteCount * computeMeasuredCost(0));
+  }
+
   void recordHandshake(long durationNanos) {
     handshakeNanos = Math.min(handshakeNanos, durationNanos);
   }
@@ -129,10 +205,6 @@ public final class LinkEstimate {
    */
   public boolean hasLargeSample() {
     return minLargeByteCost.getOrDefault(-1) >= 0;
-  }
-
-  public long getHedgeDelayNanos() {
-    return hedgeDelayNanos;
   }
 
   public long getMeanLatencyNanos() {
@@ -200,17 +272,22 @@ public final class LinkEstimate {
     boolean isLarge =
         frameBytes >= Math.min(messageCount * LARGE_FRAME_BYTES, LARGE_COALESCED_BYTES);
     // No member can delay a request that all get, so that is preferred while it meets the deadline.
-    boolean wouldBeLate = meanNanos + getCopiesNanos(frameBytes) > DEADLINE_NANOS;
+    boolean wouldBeLate = meanNanos + getCopiesNanos(frameBytes, nanosPerByte) > DEADLINE_NANOS;
     if (!isLarge && !(wouldBeLate && areCopiesSlow(frameBytes))) {
       return Thresholds.SLOT_COUNT;
     }
-    boolean isRateKnown = sampleCount >= MIN_SAMPLE_COUNT || nanosPerByte == 0;
+    boolean isRateKnown =
+        sampleCount >= MIN_SAMPLE_COUNT || (hasSample() && meanNanos <= getIdleCellNanos());
     return isRateKnown ? 1 : Thresholds.MATCHING_COPIES; // A hedge needs a known rate.
   }
 
   /** Returns the size from which only the primary sends a reply or event whole. */
   int getDigestThreshold() {
     return areCopiesSlow(MIN_DIGESTED_BYTES) ? MIN_DIGESTED_BYTES : LARGE_FRAME_BYTES;
+  }
+
+  private long getIdleCellNanos() {
+    return 3 * hedgeDelayNanos + MARGIN_NANOS;
   }
 
   private long computeWindowBytes(long byteCostNanos) {
@@ -221,11 +298,37 @@ public final class LinkEstimate {
 
   /** Returns whether the 6 further copies of a frame take longer than a hedge. */
   private boolean areCopiesSlow(int frameBytes) {
-    return getCopiesNanos(frameBytes)
+    // Small requests cannot resolve the rates at which only large copies are slow.
+    long costNanos =
+        frameBytes < LARGE_FRAME_BYTES
+            ? Math.min(nanosPerByte, measuredNanosPerByte)
+            : nanosPerByte;
+    return getCopiesNanos(frameBytes, costNanos)
         > (sampleCount < MIN_SAMPLE_COUNT ? WINDOW_NANOS : hedgeDelayNanos + 2 * MARGIN_NANOS);
   }
 
-  private long getCopiesNanos(int frameBytes) {
-    return (Thresholds.SLOT_COUNT - 1) * nanosPerByte * (frameBytes + PACKET_OVERHEAD_BYTES);
+  private static long getCopiesNanos(int frameBytes, long byteCostNanos) {
+    return (Thresholds.SLOT_COUNT - 1) * byteCostNanos * (frameBytes + PACKET_OVERHEAD_BYTES);
+  }
+
+  /** Returns the bytes that precede a request's result, without those of its reply. */
+  private static long getWireBytes(int requestBytes, int copyCount) {
+    return (long) Math.min(copyCount, Thresholds.QUORUM) * (requestBytes + PACKET_OVERHEAD_BYTES)
+        + Thresholds.MATCHING_COPIES * PACKET_OVERHEAD_BYTES;
+  }
+
+  private long computeMeasuredCost(long ignoredNanos) {
+    long costNanos = MAX_NANOS_PER_BYTE;
+    for (Measurement measurement : measurements) {
+      long durationNanos = Math.max(0, measurement.durationNanos - ignoredNanos);
+      costNanos = Math.min(costNanos, durationNanos / measurement.wireBytes);
+    }
+    return costNanos;
+  }
+
+  private void updateByteCost() {
+    long minCost = minByteCost.getOrDefault(0);
+    nanosPerByte =
+        Math.max(minCost, Math.min(MAX_BURST_FACTOR * minCost, minLargeByteCost.getOrDefault(0)));
   }
 }

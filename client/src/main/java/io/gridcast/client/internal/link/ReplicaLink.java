@@ -21,7 +21,8 @@ public final class ReplicaLink {
   private static final int MAX_PLACEMENT_COUNT = 16;
 
   /** Two full windows of the largest requests. */
-  public static final int MAX_QUEUED_BYTES = 2 * Limits.SESSION_WINDOW * Limits.MAX_REQUEST_BYTES;
+  public static final int MAX_QUEUED_BYTES =
+      2 * Limits.LARGE_REQUEST_WINDOW * Limits.MAX_REQUEST_BYTES;
 
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -37,6 +38,7 @@ public final class ReplicaLink {
 
   final int endpoint;
   boolean owesGrant;
+  long frameAtNanos = Long.MIN_VALUE;
 
   /** The protocol version that the last answer to a hello suggests. */
   int refusingVersion = HelloRefusals.NOT_REFUSED;
@@ -235,7 +237,8 @@ public final class ReplicaLink {
     refusingVersion = HelloRefusals.NOT_REFUSED;
   }
 
-  void onFrame() {
+  void onFrame(long nowNanos) {
+    frameAtNanos = nowNanos;
     onGreeting();
     isTimeoutExtended = false;
     answerDueNanos = Long.MAX_VALUE;

@@ -20,6 +20,7 @@ import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -160,9 +161,18 @@ public final class ReplicaLinks implements LinkListener {
 
   /** Returns the slots from which a frame has begun to arrive. */
   public int getReceivingMask() {
+    return selectLinks(ReplicaLink::hasPartialFrame);
+  }
+
+  /** Returns the active slots that have sent a frame since {@code startNanos}. */
+  public int getHeardMask(long startNanos) {
+    return activeMask & selectLinks(link -> link.frameAtNanos >= startNanos);
+  }
+
+  private int selectLinks(Predicate<ReplicaLink> condition) {
     int mask = 0;
     for (int slot = 0; slot < links.length; slot++) {
-      mask |= links[slot].hasPartialFrame() ? 1 << slot : 0;
+      mask |= condition.test(links[slot]) ? 1 << slot : 0;
     }
     return mask;
   }
@@ -178,11 +188,7 @@ public final class ReplicaLinks implements LinkListener {
 
   /** Returns the slots that have not answered the last lease request on their link. */
   public int getOwedGrantMask() {
-    int mask = 0;
-    for (int slot = 0; slot < links.length; slot++) {
-      mask |= links[slot].owesGrant ? 1 << slot : 0;
-    }
-    return mask;
+    return selectLinks(link -> link.owesGrant);
   }
 
   public void requestLease(int slotMask, ClientFrame.LeaseRequest request, long nowNanos) {
@@ -322,7 +328,7 @@ public final class ReplicaLinks implements LinkListener {
 
   private void handleFrame(Link link, byte[] frameBytes, long nowNanos) {
     int slot = findSlot(link);
-    links[slot].onFrame();
+    links[slot].onFrame(nowNanos);
     busyUntilNanos = nowNanos + estimate.getPacketPairNanos();
     if (floodDetector.addFrame(slot, frameBytes, nowNanos)) {
       dropLink(slot, PENALTY_NANOS, nowNanos);

@@ -13,6 +13,7 @@ import io.gridcast.client.internal.link.CopyFetcher;
 import io.gridcast.client.internal.link.LinkEstimate;
 import io.gridcast.client.internal.link.ReplyQuorum;
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplyPart;
@@ -33,6 +34,9 @@ final class InFlightRequest {
   final List<PendingMessage> messages;
   final long sentAtNanos;
 
+  /** See {@link Limits#LARGE_REQUEST_WINDOW}. */
+  final boolean isLarge;
+
   /** A log position that was committed before the first transmission. */
   long priorIndex;
 
@@ -48,24 +52,34 @@ final class InFlightRequest {
   int recipientMask;
   int repeatedMask;
 
-  /** The slots that owe the request's status. */
-  int checkedMask;
+  /** The recipients that have discarded it. */
+  int droppedMask;
 
-  /** The slots that were asked for the status when the request was already overdue. */
-  int lateCheckedMask;
+  /** The slots that were asked for the reply when the request was already overdue. */
+  int lateFetchedMask;
 
-  /** Those of {@code lateCheckedMask} that have answered. */
-  int lateStatusMask;
+  /** Those of {@code lateFetchedMask} that have answered the ping behind that question. */
+  int latePongMask;
 
-  long inFlightBytes;
-  @Nullable RateProbe probe;
-
-  /** The slot whose answers to {@code probe} have shortened {@code transferNanos}, or -1. */
-  int probedSlot = -1;
+  /** Whether the link's measured rate has set {@code transferNanos}. */
+  boolean hasMeasuredTransfer;
 
   long transferNanos;
   long resendDelayNanos;
+
+  /** When to add recipients, or to ask for replies that have not sufficed. */
   long retryAtNanos;
+
+  /** The earliest time for resending it to {@code droppedMask}. */
+  long resendAtNanos;
+
+  /** When it was last found overdue, or else sent. */
+  long checkedAtNanos;
+
+  /** When to ping the silent members, so that TCP notices a lost reply. */
+  long pingAtNanos = Long.MAX_VALUE;
+
+  boolean wasPinged;
   @Nullable CopyFetcher fetcher;
 
   private final SignedRequest signed;
@@ -82,6 +96,11 @@ final class InFlightRequest {
 
     this.priorIndex = priorIndex;
     this.sentAtNanos = nowNanos;
+    this.checkedAtNanos = nowNanos;
+    isLarge =
+        frameBytes > Limits.MAX_SMALL_REQUEST_BYTES
+            || messages.size() > Limits.MAX_SMALL_REQUEST_OPERATIONS
+            || messages.stream().anyMatch(MessageQueue::isQuery);
   }
 
   /** Returns about the length of {@link #encodeFrame}. */

@@ -31,8 +31,8 @@ final class MessageQueue {
     this.completions = completions;
   }
 
-  long getFirstSubmittedNanos() {
-    return messages.getFirst().submittedAtNanos;
+  boolean hasUrgentMessage() {
+    return urgentCount > 0;
   }
 
   boolean isEmpty() {
@@ -203,7 +203,7 @@ final class MessageQueue {
     deferrableCount += message.isDeferrable ? sign : 0;
   }
 
-  private static boolean isQuery(PendingMessage message) {
+  static boolean isQuery(PendingMessage message) {
     return message.operation.kind() == Operation.Kind.QUERY;
   }
 

@@ -9,6 +9,7 @@ import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.internal.lease.Lease;
 import io.gridcast.client.internal.link.LinkEstimate;
+import io.gridcast.client.internal.link.LinkProbe;
 import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Fingerprint;
@@ -30,6 +31,9 @@ public final class RequestPipeline {
 
   private static final int REQUEST_BURST = 64;
 
+  /** The window during an interval, besides the requests that the distance keeps in flight. */
+  private static final int MIN_WINDOW = 2;
+
   /** The scan for overdue messages is linear, so an outage must not cause one per message. */
   private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -42,12 +46,13 @@ public final class RequestPipeline {
 
   private final MessageQueue queue;
   private final Session session;
-  private final RequestPacer pacer;
-  private final BackoffQuorum backoffs = new BackoffQuorum();
+  private final IntervalQuorum intervals;
+  private final LinkProbe probe;
   private final LinkEstimate estimate;
   private final RequestSender sender;
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
+  private long sentAtNanos = Long.MIN_VALUE;
   private boolean isPacing;
   private boolean needsClockSample;
   private long checkedEpochMicros;
@@ -67,8 +72,9 @@ public final class RequestPipeline {
     this.links = links;
 
     this.estimate = estimate;
-    this.pacer = new RequestPacer(estimate);
-    this.sender = new RequestSender(links, estimate, nowNanos);
+    this.intervals = new IntervalQuorum(links::getHeardMask);
+    this.probe = new LinkProbe(estimate);
+    this.sender = new RequestSender(links, estimate, probe, nowNanos);
     this.completions = completions;
 
     this.queue = new MessageQueue(completions);
@@ -122,14 +128,20 @@ public final class RequestPipeline {
     }
   }
 
-  public void onBackoff(int slot, ReplicaFrame.Backoff backoff, long nowNanos) {
-    backoffs.addBackoff(slot, backoff, nowNanos);
+  public void onFeedback(int slot, ReplicaFrame.Feedback feedback, long nowNanos) {
+    intervals.addFeedback(slot, feedback, nowNanos);
+    probe.addFeedback(slot, feedback, nowNanos);
   }
 
-  public void onStatus(int slot, ReplicaFrame.RequestStatus status, long nowNanos) {
-    InFlightRequest request = session.findUnanswered(status.requestId());
+  public void onPong(int slot, ReplicaFrame.Pong pong, long nowNanos) {
+    probe.addPong(slot, pong, nowNanos);
+    sender.onPong(session.findUnanswered(pong.requestId()), slot);
+  }
+
+  public void onDropped(int slot, ReplicaFrame.Dropped dropped) {
+    InFlightRequest request = session.findUnanswered(dropped.requestId());
     if (request != null) {
-      sender.onStatus(request, slot, status.isMissing(), nowNanos);
+      request.droppedMask |= request.recipientMask & (1 << slot);
     }
   }
 
@@ -182,20 +194,24 @@ public final class RequestPipeline {
       failOverdue(timeouts, nowNanos);
     }
     session.abandonIfExpired(lease.getCertifiedMicros());
-    long deadlineNanos = Math.min(scanAtNanos, sendRequests(nowNanos));
+    long intervalNanos = intervals.getIntervalNanos(nowNanos);
+    estimate.setCellOverloaded(intervalNanos > 0);
+    long deadlineNanos = Math.min(scanAtNanos, sendRequests(intervalNanos, nowNanos));
+    boolean isOldest = true;
     for (InFlightRequest request : session.getRequests()) {
       if (request.acceptedReply == null) {
-        deadlineNanos = Math.min(deadlineNanos, sender.pollRequest(request, nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, sender.pollRequest(request, isOldest, nowNanos));
+        isOldest = false;
       }
     }
     return deadlineNanos;
   }
 
-  /** See {@link GroupClient#hasOverdueRequest}. A member's reply precedes its status. */
+  /** See {@link GroupClient#hasOverdueRequest}. A member's reply precedes its pong. */
   public boolean hasOverdueRequest() {
     for (InFlightRequest request : session.getRequests()) {
       if (request.acceptedReply == null
-          && Integer.bitCount(request.lateStatusMask & ~request.finalReplyMask)
+          && Integer.bitCount(request.latePongMask & ~request.finalReplyMask)
               >= Thresholds.MATCHING_COPIES) {
         return true;
       }
@@ -207,7 +223,9 @@ public final class RequestPipeline {
     return !queue.isEmpty();
   }
 
-  /** Returns whether the last poll left messages waiting for the pace, whose end is a deadline. */
+  /**
+   * Returns whether the last poll left messages waiting for the interval, whose end is a deadline.
+   */
   public boolean isPacing() {
     return isPacing;
   }
@@ -226,6 +244,7 @@ public final class RequestPipeline {
   private void acceptResult(InFlightRequest request, long nowNanos) {
     ReplicaFrame.Reply reply = request.quorum.getResult();
     if (reply == null) {
+      sender.schedulePing(request, nowNanos);
       return;
     }
     request.acceptedReply = reply;
@@ -238,7 +257,6 @@ public final class RequestPipeline {
       lease.observeReply(reply, request.sentAtNanos, nowNanos);
       request.completeMessages(reply, lease, session.getFirstId(), completions);
       sender.recordReply(request, nowNanos);
-      pacer.recordReply();
     }
     session.retireAnswered();
   }
@@ -259,15 +277,16 @@ public final class RequestPipeline {
   }
 
   /**
-   * Returns when the pace or the rate limit allows the next request, if that is what it waits for.
+   * Returns when the interval or the rate limit allows the next request, if that is what it waits
+   * for.
    */
-  private long sendRequests(long nowNanos) {
+  private long sendRequests(long intervalNanos, long nowNanos) {
     isPacing = false;
     // With fewer than 3 members no reply could be accepted, and an unsent message has a known
     // outcome.
     while (queue.hasSendableMessage()
         && Integer.bitCount(links.getActiveMask()) >= Thresholds.MATCHING_COPIES
-        && session.getRequests().size() < Limits.SESSION_WINDOW
+        && session.hasFreePosition(getWindow(intervalNanos))
         && (queue.isNextUrgent() || session.hasRoom(estimate.getWindowBytes()))) {
       if (queue.exceedsExpiryTolerance(lease.getClock().getReducibleErrorNanos())) {
         needsClockSample = true;
@@ -276,10 +295,7 @@ public final class RequestPipeline {
       if (queue.getFlushNanos() > nowNanos) {
         return queue.getFlushNanos();
       }
-      long readyNanos =
-          Math.max(
-              pacer.getReadyNanos(!session.getRequests().isEmpty(), queue.getFirstSubmittedNanos()),
-              pacer.getSentAtNanos() + backoffs.getIntervalNanos(nowNanos));
+      long readyNanos = sentAtNanos + intervalNanos;
       if (readyNanos > nowNanos && !queue.shouldFlush(estimate.getWindowBytes() / 2)) {
         isPacing = true;
         return readyNanos;
@@ -296,6 +312,20 @@ public final class RequestPipeline {
     return Long.MAX_VALUE;
   }
 
+  private int getWindow(long intervalNanos) {
+    if (queue.hasUrgentMessage()) {
+      return Limits.SESSION_WINDOW;
+    }
+    // Further requests would queue on a thin link, where their messages could have shared one.
+    int window =
+        estimate.isThin() && estimate.hasSample()
+            ? Limits.LARGE_REQUEST_WINDOW
+            : Limits.ORDINARY_WINDOW;
+    return intervalNanos == 0
+        ? window
+        : (int) Math.min(window, MIN_WINDOW + estimate.getMinLatencyNanos() / intervalNanos);
+  }
+
   private void sendRequest(List<PendingMessage> messages, long nowNanos) {
 
     SignedRequest signed =
@@ -307,7 +337,7 @@ public final class RequestPipeline {
     InFlightRequest request =
         new InFlightRequest(signed, messages, lease.getCommittedIndex(), nowNanos);
     session.addRequest(request);
-    pacer.recordRequest(messages.size(), nowNanos);
+    sentAtNanos = nowNanos;
     sender.sendRequest(request, session.getInFlightBytes(), nowNanos);
   }
 }

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.TokenBucket;
 import io.gridcast.client.internal.link.CopyFetcher;
 import io.gridcast.client.internal.link.LinkEstimate;
+import io.gridcast.client.internal.link.LinkProbe;
 import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.client.internal.link.Slots;
 import io.gridcast.protocol.ClientFrame;
@@ -18,9 +19,7 @@ public final class RequestSender {
   private static final long MAX_FIRST_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * Links are reliable, so a resend is rarely the cure. It must not multiply an overload's bytes.
-   */
+  /** A hostile member can claim to have dropped each copy, which must not fill a thin link. */
   private static final long RESEND_NANOS_PER_BYTE = 20_000;
 
   /**
@@ -30,8 +29,17 @@ public final class RequestSender {
 
   private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Members that ask for an interval are slow, and questions would slow them further. */
+  private static final long OVERLOADED_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final ReplicaLinks links;
   private final LinkEstimate estimate;
+  private final LinkProbe probe;
+
+  /** The slots that owe a pong. They are not asked again, so that a slowed link gets few frames. */
+  private int pingedMask;
 
   /** In an overload every primary is late, and each change costs two frames. */
   private final TokenBucket primaryChanges;
@@ -40,7 +48,8 @@ public final class RequestSender {
   private final ClientFrame.@Nullable OpenSession[] openSessions =
       new ClientFrame.OpenSession[Thresholds.SLOT_COUNT];
 
-  RequestSender(ReplicaLinks links, LinkEstimate estimate, long nowNanos) {
+  RequestSender(ReplicaLinks links, LinkEstimate estimate, LinkProbe probe, long nowNanos) {
+    this.probe = probe;
     this.links = links;
     this.estimate = estimate;
     this.primaryChanges = new TokenBucket(1, 2 * Thresholds.MATCHING_COPIES, nowNanos);
@@ -50,6 +59,13 @@ public final class RequestSender {
   void sendRequest(InFlightRequest request, long inFlightBytes, long nowNanos) {
     int recipientCount =
         estimate.getRecipientCount(request.getFrameBytes(), request.messages.size());
+    if (Integer.bitCount(links.getActiveMask()) >= Thresholds.QUORUM
+        && probe.tryStart(request.id, request.getFrameBytes(), recipientCount, nowNanos)) {
+      recipientCount = Thresholds.SLOT_COUNT;
+      links.send(
+          links.getActiveMask(), new ClientFrame.Ping(request.id, true).encode(), true, nowNanos);
+      links.flushFrames(); // The pings must leave before all copies, in their own packets.
+    }
     request.copyCount = recipientCount;
     request.primarySlot = links.choosePrimary(links.getActiveMask());
     request.transferNanos = estimate.getTransferNanos(inFlightBytes);
@@ -57,22 +73,19 @@ public final class RequestSender {
         Math.min(
             MAX_FIRST_RESEND_DELAY_NANOS,
             Math.max(MIN_RESEND_DELAY_NANOS, 3 * estimate.getExpectedLatencyNanos()));
-    request.inFlightBytes = inFlightBytes;
+    long timeoutNanos = estimate.getProposalTimeoutNanos(inFlightBytes);
     if (recipientCount == 1
         && !estimate.hasLargeSample()
-        && request.getFrameBytes() >= LinkEstimate.LARGE_FRAME_BYTES
-        && request.transferNanos > MAX_PRIMARY_DELAY_NANOS) {
-      request.probe = new RateProbe(links.getActiveMask(), request.primarySlot);
+        && request.getFrameBytes() >= LinkEstimate.LARGE_FRAME_BYTES) {
+      long savedNanos = request.transferNanos - estimate.getFirstTransferNanos(inFlightBytes);
+      request.hasMeasuredTransfer = true;
+      request.transferNanos -= savedNanos;
+      timeoutNanos -= savedNanos;
     }
-    sendProbe(request, nowNanos);
     submitRequest(request, addRecipients(request, recipientCount), nowNanos);
-    sendProbe(request, nowNanos);
     openSession(request, links.getActiveMask(), nowNanos); // The others route their replies by it.
-    if (recipientCount == 1) {
-      request.retryAtNanos = nowNanos + estimate.getProposalTimeoutNanos(inFlightBytes);
-    } else {
-      scheduleResend(request, nowNanos);
-    }
+    request.resendAtNanos = getResendNanos(request, nowNanos);
+    request.retryAtNanos = recipientCount == 1 ? nowNanos + timeoutNanos : request.resendAtNanos;
   }
 
   /**
@@ -80,6 +93,7 @@ public final class RequestSender {
    * count.
    */
   void resetSlots(int slotMask) {
+    pingedMask &= ~slotMask;
     for (int slot = 0; slot < openSessions.length; slot++) {
       openSessions[slot] = Slots.contains(slotMask, slot) ? null : openSessions[slot];
     }
@@ -90,7 +104,7 @@ public final class RequestSender {
    * recipients. Further ones wait for the retry timer, so that reconnecting cannot fill the link.
    */
   void resumeRequest(InFlightRequest request, int slotMask, long nowNanos) {
-    request.checkedMask &= ~slotMask;
+    request.droppedMask &= ~slotMask;
     if (request.copyCount == Thresholds.SLOT_COUNT) {
       submitRequest(request, slotMask, nowNanos);
       return;
@@ -104,63 +118,105 @@ public final class RequestSender {
     fetchReply(request, slotMask & ~repeatMask, false, nowNanos);
   }
 
-  /** Sends what is due for an unanswered request, and returns its next deadline. */
-  long pollRequest(InFlightRequest request, long nowNanos) {
+  /**
+   * Sends what is due for an unanswered request, and returns its next deadline.
+   *
+   * @param isOldest whether the session's later requests wait for it
+   */
+  long pollRequest(InFlightRequest request, boolean isOldest, long nowNanos) {
     if (request.quorum.lacksWholeCopy()) {
-      if (request.fetcher == null) {
-        // The digests' arrival measures the link, perhaps for the first time.
-        estimate.addSample(
-            request.getFrameBytes(),
-            request.copyCount,
-            Digest.BYTES,
-            nowNanos - request.sentAtNanos,
-            nowNanos);
-        request.fetcher = new CopyFetcher(links, estimate, request.primarySlot);
-      }
-      int slot = request.fetcher.pollSource(request.quorum, nowNanos);
-      fetchReply(request, slot < 0 ? 0 : 1 << slot, true, nowNanos);
+      return pollWholeCopy(request, nowNanos);
+    }
+    if (nowNanos >= request.pingAtNanos) {
+      request.pingAtNanos = Long.MAX_VALUE;
+      pingMembers(request, ~request.quorum.getVoterMask(), nowNanos);
+    }
+    long deadlineNanos = request.pingAtNanos;
+    if (request.droppedMask != 0 && nowNanos >= request.resendAtNanos) {
+      submitRequest(request, request.droppedMask & links.getActiveMask(), nowNanos);
+      request.droppedMask = 0;
+      doubleResendDelay(request);
+      request.resendAtNanos = getResendNanos(request, nowNanos);
+    } else if (request.droppedMask != 0) {
+      deadlineNanos = Math.min(deadlineNanos, request.resendAtNanos);
+    }
+    // Refusals may differ for a while, and a member repeats its own only when it is asked.
+    boolean hasConflict =
+        Integer.bitCount(request.quorum.getVoterMask()) >= Thresholds.MATCHING_COPIES;
+    if (request.copyCount < Thresholds.SLOT_COUNT || hasConflict) {
       if (nowNanos >= request.retryAtNanos) {
-        // After an eviction no member has the reply, and the holders alone may be too few to say
-        // so.
-        checkRequest(request, ~request.quorum.getHolderMask(), nowNanos);
-        scheduleResend(request, nowNanos);
-        doubleResendDelay(request);
+        retryRequest(request, hasConflict, nowNanos);
       }
-      return Math.min(request.retryAtNanos, request.fetcher.getDeadlineNanos());
+      deadlineNanos = Math.min(deadlineNanos, request.retryAtNanos);
     }
-    if (nowNanos >= request.retryAtNanos) {
-      int recipientCount = Thresholds.MATCHING_COPIES;
-      if (Integer.bitCount(request.recipientMask) > 1) {
-        recipientCount =
-            Thresholds.QUORUM; // The correct one of 3 may have failed with an open link.
-        checkRequest(request, ~request.finalReplyMask, nowNanos);
-        doubleResendDelay(request);
-      } else if (request.probedSlot >= 0) {
-        // The link has carried the request, so the primary would withhold the whole reply too.
-        links.choosePrimary(links.getActiveMask() & (1 << request.probedSlot));
-      }
-      submitRequest(request, addRecipients(request, recipientCount), nowNanos);
-      scheduleResend(request, nowNanos);
-    }
-    return request.retryAtNanos;
+    return isOldest ? Math.min(deadlineNanos, pollOverdue(request, nowNanos)) : deadlineNanos;
   }
 
-  /** Resends to a recipient that lacks the request. Its answer shows that no copy is under way. */
-  void onStatus(InFlightRequest request, int slot, boolean isMissing, long nowNanos) {
-    if (Slots.contains(request.checkedMask, slot)) {
-      request.checkedMask &= ~(1 << slot);
-      request.lateStatusMask |= request.lateCheckedMask & (1 << slot);
-      if (isMissing && !request.quorum.lacksWholeCopy()) {
-        submitRequest(request, request.recipientMask & (1 << slot), nowNanos);
-      }
-    } else if (request.probe != null && !request.isHedged()) {
-      long transferNanos = request.probe.addAnswer(slot, request.inFlightBytes, nowNanos);
-      if (transferNanos < request.transferNanos) {
-        request.retryAtNanos -= request.transferNanos - transferNanos;
-        request.transferNanos = transferNanos;
-        request.probedSlot = slot;
-      }
+  /**
+   * Follows a reply that has not completed the result. A sender's TCP waits 200 ms for the
+   * acknowledgement of a lone segment, but resends it after a round trip if a pong overtakes it.
+   */
+  void schedulePing(InFlightRequest request, long nowNanos) {
+    if (!request.wasPinged && estimate.isDistant()) {
+      request.wasPinged = true;
+      request.pingAtNanos =
+          Math.max(nowNanos, request.sentAtNanos + estimate.getMeanLatencyNanos())
+              + PING_DELAY_NANOS;
     }
+  }
+
+  /** {@code request} is the one that the pong names, unless that is answered. */
+  void onPong(@Nullable InFlightRequest request, int slot) {
+    pingedMask &= ~(1 << slot);
+    if (request != null) {
+      request.latePongMask |= request.lateFetchedMask & (1 << slot);
+    }
+  }
+
+  private long pollWholeCopy(InFlightRequest request, long nowNanos) {
+    if (request.fetcher == null) {
+      // The digests' arrival measures the link, perhaps for the first time.
+      estimate.addSample(
+          request.getFrameBytes(),
+          request.copyCount,
+          Digest.BYTES,
+          nowNanos - request.sentAtNanos,
+          nowNanos);
+      request.fetcher = new CopyFetcher(links, estimate, request.primarySlot);
+    }
+    int slot = request.fetcher.pollSource(request.quorum, nowNanos);
+    fetchReply(request, slot < 0 ? 0 : 1 << slot, true, nowNanos);
+    if (nowNanos >= request.retryAtNanos) {
+      // After an eviction no member has the reply, and the holders alone may be too few to say so.
+      checkRequest(request, ~request.quorum.getHolderMask(), nowNanos);
+      request.retryAtNanos = getResendNanos(request, nowNanos);
+      doubleResendDelay(request);
+    }
+    return Math.min(request.retryAtNanos, request.fetcher.getDeadlineNanos());
+  }
+
+  private void retryRequest(InFlightRequest request, boolean hasConflict, long nowNanos) {
+    int recipientCount = Thresholds.MATCHING_COPIES;
+    if (Integer.bitCount(request.recipientMask) > 1) {
+      recipientCount = Thresholds.QUORUM; // The correct one of 3 may have failed with an open link.
+      checkRequest(request, hasConflict ? ~request.finalReplyMask : 0, nowNanos);
+      doubleResendDelay(request);
+    } else if (request.hasMeasuredTransfer) {
+      // The link has carried the request, so the primary would withhold the whole reply too.
+      links.choosePrimary(links.getActiveMask() & ~(1 << request.primarySlot));
+    }
+    submitRequest(request, addRecipients(request, recipientCount), nowNanos);
+    request.retryAtNanos = getResendNanos(request, nowNanos);
+  }
+
+  /** Links lose nothing, so only a request that is long overdue causes questions. */
+  private long pollOverdue(InFlightRequest request, long nowNanos) {
+    long timeoutNanos = estimate.isCellOverloaded() ? OVERLOADED_OVERDUE_NANOS : OVERDUE_NANOS;
+    if (nowNanos >= request.checkedAtNanos + timeoutNanos) {
+      request.checkedAtNanos = nowNanos;
+      checkRequest(request, ~request.finalReplyMask, nowNanos);
+    }
+    return request.checkedAtNanos + timeoutNanos;
   }
 
   /** Learns from a request that was applied or has expired. */
@@ -202,12 +258,11 @@ public final class RequestSender {
     request.resendDelayNanos = Math.min(2 * request.resendDelayNanos, MAX_RESEND_DELAY_NANOS);
   }
 
-  private void scheduleResend(InFlightRequest request, long nowNanos) {
+  private static long getResendNanos(InFlightRequest request, long nowNanos) {
     long copiesNanos = Thresholds.MATCHING_COPIES * request.transferNanos;
-    request.retryAtNanos =
-        nowNanos
-            + Math.max(request.resendDelayNanos, copiesNanos)
-            + request.getFrameBytes() * RESEND_NANOS_PER_BYTE;
+    return nowNanos
+        + Math.max(request.resendDelayNanos, copiesNanos)
+        + request.getFrameBytes() * RESEND_NANOS_PER_BYTE;
   }
 
   private void submitRequest(InFlightRequest request, int slotMask, long nowNanos) {
@@ -217,27 +272,19 @@ public final class RequestSender {
     }
   }
 
-  /** Asks each slot only once it has answered, so that a slowed link gets fewer frames. */
+  /** Asks for the reply. The pong shows that the member has nothing more to say. */
   private void checkRequest(InFlightRequest request, int slotMask, long nowNanos) {
-    int askedMask = slotMask & links.getActiveMask() & ~request.checkedMask;
-    request.checkedMask |= askedMask;
-    request.lateCheckedMask |= nowNanos - request.sentAtNanos >= OVERDUE_NANOS ? askedMask : 0;
-    sendCheck(request, askedMask, nowNanos);
+    int askedMask = slotMask & links.getActiveMask() & ~pingedMask;
+    request.lateFetchedMask |= nowNanos - request.sentAtNanos >= OVERDUE_NANOS ? askedMask : 0;
+    fetchReply(request, askedMask, false, nowNanos);
+    pingMembers(request, askedMask, nowNanos);
   }
 
-  /** The flushes keep the order of the frames across links, and each in its own packet. */
-  private void sendProbe(InFlightRequest request, long nowNanos) {
-    if (request.probe != null) {
-      sendCheck(request, request.probe.slotMask, nowNanos);
-      links.flushFrames();
-    }
-  }
-
-  private void sendCheck(InFlightRequest request, int slotMask, long nowNanos) {
-    if (slotMask != 0) {
-      openSession(request, slotMask, nowNanos);
-      byte[] frame = new ClientFrame.CheckRequest(request.request.sequence(), request.id).encode();
-      links.send(slotMask, frame, true, nowNanos);
+  private void pingMembers(InFlightRequest request, int slotMask, long nowNanos) {
+    int askedMask = slotMask & links.getActiveMask() & ~pingedMask;
+    if (askedMask != 0) {
+      pingedMask |= askedMask;
+      links.send(askedMask, new ClientFrame.Ping(request.id, false).encode(), true, nowNanos);
     }
   }
 

@@ -6,6 +6,7 @@ import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.internal.lease.CellClock;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -62,6 +63,15 @@ final class Session {
         || (!requests.getFirst().isHedged() && getInFlightBytes() < windowBytes);
   }
 
+  /** Returns whether another request fits {@code window}, whatever its size. */
+  boolean hasFreePosition(int window) {
+    int largeCount = 0;
+    for (InFlightRequest request : requests) {
+      largeCount += request.isLarge ? 1 : 0;
+    }
+    return requests.size() < window && largeCount < Limits.LARGE_REQUEST_WINDOW;
+  }
+
   /** Returns what the unanswered requests occupy of the link. */
   long getInFlightBytes() {
     long byteCount = 0;
@@ -105,6 +115,7 @@ final class Session {
         clock.getEarliestMicros(expiryNanos),
         clock.getEpochMicros(),
         urgent,
+        requests.size() + 1,
         operations);
   }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's replicated record: its sessions, its floors and its revocation. */
 public final class ClientRecord implements Encodable {
+  /** A row has this many reply lengths of each session, and then any further ones of each. */
+  private static final int BASE_REPLY_COUNT = 4;
+
   /** An open session. */
   public static final class Session implements Encodable {
     public final long id;
@@ -24,6 +27,9 @@ public final class ClientRecord implements Encodable {
 
     /** The length of each kept reply, stored or not. */
     public final int[] replyLengths = new int[Limits.SESSION_WINDOW];
+
+    /** A bit for each position whose reply has a row in the store. */
+    int storedMask;
 
     Session(long id, long generation, long nextSequence, long lastUsedIndex) {
       this.id = id;
@@ -89,12 +95,20 @@ public final class ClientRecord implements Encodable {
         decoder.getList(
             Limits.MAX_SESSIONS_PER_CLIENT,
             in -> new Session(in.getLong(), in.getLong(), in.getLong(), in.getLong())));
-    for (Session session : record.sessions) {
-      for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
-        record.setReplyLength(session, replyIndex, decoder.getInt());
-      }
+    record.readReplyLengths(decoder, 0, BASE_REPLY_COUNT);
+    if (decoder.getRemaining() > 0) {
+      record.readReplyLengths(decoder, BASE_REPLY_COUNT, Limits.SESSION_WINDOW);
     }
     return record;
+  }
+
+  private void readReplyLengths(Decoder decoder, int startIndex, int endIndex) {
+    for (Session session : sessions) {
+      for (int replyIndex = startIndex; replyIndex < endIndex; replyIndex++) {
+        setReplyLength(session, replyIndex, decoder.getInt());
+        session.storedMask |= session.replyLengths[replyIndex] > 0 ? 1 << replyIndex : 0;
+      }
+    }
   }
 
   @Override
@@ -102,9 +116,14 @@ public final class ClientRecord implements Encodable {
     encoder.putInt(floors.size());
     floors.forEach((generation, floor) -> encoder.putLong(generation).putLong(floor));
     encoder.putLong(evictedIndex).putLong(minGeneration).putList(sessions);
+    writeReplyLengths(encoder, 0, BASE_REPLY_COUNT);
+    writeReplyLengths(encoder, BASE_REPLY_COUNT, Limits.SESSION_WINDOW);
+  }
+
+  private void writeReplyLengths(Encoder encoder, int startIndex, int endIndex) {
     for (Session session : sessions) {
-      for (int length : session.replyLengths) {
-        encoder.putInt(length);
+      for (int replyIndex = startIndex; replyIndex < endIndex; replyIndex++) {
+        encoder.putInt(session.replyLengths[replyIndex]);
       }
     }
   }

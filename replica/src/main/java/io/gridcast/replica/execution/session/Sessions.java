@@ -45,10 +45,13 @@ public final class Sessions {
     }
   }
 
-  /** It holds one session's largest replies, and a small one in every other position. */
+  /**
+   * It holds the replies of one session's requests in flight, and a small one in every other
+   * position.
+   */
   static final int MAX_REPLY_BYTES_PER_CLIENT = 4 << 20;
 
-  private static final int SMALL_REPLY_BYTES = 4096;
+  private static final int SMALL_REPLY_BYTES = 1024;
   private static final int MAX_REVOKED_REPLY_BYTES = 256;
 
   private static final int MAX_CLEAN_RECORDS = 8192;
@@ -162,6 +165,7 @@ public final class Sessions {
     }
     session.nextSequence++;
     session.lastUsedIndex = logIndex;
+    discardReceivedReplies(request, record, session);
     if (reply != null) {
       addReply(request, record, session, reply);
     }
@@ -176,12 +180,27 @@ public final class Sessions {
     }
   }
 
+  /** Most sessions then have one reply for a checkpoint to write, and not a window of them. */
+  private void discardReceivedReplies(
+      Request request, ClientRecord record, ClientRecord.Session session) {
+    for (int age = request.inFlightCount(); age > 0 && age < Limits.SESSION_WINDOW; age++) {
+      int replyIndex = Math.floorMod(request.sequence() - age, Limits.SESSION_WINDOW);
+      byte[] discarded = session.unflushedReplies[replyIndex];
+      unflushedBytes -= discarded == null ? 0 : discarded.length + WRITE_OVERHEAD_BYTES;
+      session.unflushedReplies[replyIndex] = null;
+      record.setReplyLength(session, replyIndex, 0);
+    }
+  }
+
   private void addReply(
       Request request, ClientRecord record, ClientRecord.Session session, byte[] reply) {
     ClientId client = request.getClient();
     keepReply(record, session, getReplyIndex(request), reply);
     for (int index = 0; record.replyBytes > MAX_REPLY_BYTES_PER_CLIENT; index++) {
-      discardOutcomes(client, record, record.sessions.get(index), SMALL_REPLY_BYTES);
+      // Oldest first, since a session's newest replies are those that its client may still lack.
+      ClientRecord.Session other = record.sessions.get(index / Limits.SESSION_WINDOW);
+      int replyIndex = (int) ((other.nextSequence + index) % Limits.SESSION_WINDOW);
+      discardOutcomes(client, record, other, replyIndex, SMALL_REPLY_BYTES);
     }
   }
 
@@ -199,6 +218,9 @@ public final class Sessions {
           if (reply != null) {
             store.put(StateKeys.getReplyKey(client, session, replyIndex), reply);
             session.unflushedReplies[replyIndex] = null;
+            session.storedMask |= 1 << replyIndex;
+          } else if (session.replyLengths[replyIndex] == 0) {
+            deleteStoredReply(client, session, replyIndex);
           }
         }
       }
@@ -251,8 +273,10 @@ public final class Sessions {
     ClientRecord record = loadRecordForUpdate(client);
     record.minGeneration = Math.max(record.minGeneration, generation);
     for (ClientRecord.Session session : record.sessions) {
-      if (session.generation < generation) {
-        discardOutcomes(client, record, session, MAX_REVOKED_REPLY_BYTES);
+      for (int replyIndex = 0;
+          replyIndex < Limits.SESSION_WINDOW && session.generation < generation;
+          replyIndex++) {
+        discardOutcomes(client, record, session, replyIndex, MAX_REVOKED_REPLY_BYTES);
       }
     }
   }
@@ -262,19 +286,28 @@ public final class Sessions {
     record.floors.merge(oldest.generation, oldest.id, Math::max);
     record.evictedIndex = Math.max(record.evictedIndex, oldest.lastUsedIndex);
     for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
-      store.delete(StateKeys.getReplyKey(client, oldest, replyIndex));
+      deleteStoredReply(client, oldest, replyIndex);
       record.setReplyLength(oldest, replyIndex, 0);
     }
   }
 
-  /** Reduces each longer reply to its header, which still tells a retry that it was applied. */
+  private void deleteStoredReply(ClientId client, ClientRecord.Session session, int replyIndex) {
+    if ((session.storedMask & 1 << replyIndex) != 0) {
+      store.delete(StateKeys.getReplyKey(client, session, replyIndex));
+      session.storedMask &= ~(1 << replyIndex);
+    }
+  }
+
+  /** Reduces a longer reply to its header, which still tells a retry that it was applied. */
   private void discardOutcomes(
-      ClientId client, ClientRecord record, ClientRecord.Session session, int maxLength) {
-    for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
-      if (session.replyLengths[replyIndex] > maxLength) {
-        byte[] reply = Objects.requireNonNull(readReply(client, session, replyIndex));
-        keepReply(record, session, replyIndex, decodeReply(reply).withoutOutcomes().encode());
-      }
+      ClientId client,
+      ClientRecord record,
+      ClientRecord.Session session,
+      int replyIndex,
+      int maxLength) {
+    if (session.replyLengths[replyIndex] > maxLength) {
+      byte[] reply = Objects.requireNonNull(readReply(client, session, replyIndex));
+      keepReply(record, session, replyIndex, decodeReply(reply).withoutOutcomes().encode());
     }
   }
 
@@ -289,7 +322,9 @@ public final class Sessions {
   private byte @Nullable [] readReply(
       ClientId client, ClientRecord.Session session, int replyIndex) {
     byte[] reply = session.unflushedReplies[replyIndex];
-    return reply != null ? reply : store.get(StateKeys.getReplyKey(client, session, replyIndex));
+    return reply != null || session.replyLengths[replyIndex] == 0
+        ? reply
+        : store.get(StateKeys.getReplyKey(client, session, replyIndex));
   }
 
   private static ReplicaFrame.Reply decodeReply(byte[] reply) {

@@ -1,0 +1,50 @@
+# One flow control for distance, loss and overload
+
+**Problem.** The client inferred overload and thin links from its own latency, and the members inferred overload from the latency of commands. Under stress at `165f9e50`:
+
+| case | result |
+| --- | --- |
+| 80 ms round trip, 1% loss, 2 silent members, a rebuild | 1.1 to 1.6% of commands late: distance looked like a thin link, so requests went to one member |
+| 7 hosts on one core for 15 s | goodput 348 to 504 of 1,000 messages/s; 35,506 status checks beside 13,608 requests; late for 5.7 s afterwards |
+| a cell whose commits take 160 ms | the pacer added 40 to 75 ms to the p99, and saved no CPU |
+
+## Rules
+
+Members state their own delay, and clients coalesce by that alone.
+
+| part | rule |
+| --- | --- |
+| `LoadMeter` | Samples the ordering thread every 10 ms: its idle time, and the mean length of a round with its wait for a core. |
+| `IntervalController` | The delay is that length without applying, or the age of the group's oldest runnable entry. Above 10 ms, the group's interval rises by a quarter of the elapsed time, less half of the idle time. Otherwise it falls by a twentieth of it, plus the idle time. |
+| its limits | No interval starts while requests take under 20% of the thread, at 100 µs each times the thread's slowdown. It ends where the active identities' requests would take 25%. |
+| hostile clients | Requests beyond 4 an interval share a tenth of the thread. Then their identity is not read until it is within that rate. Commands are exempt. |
+| `Feedback` | Precedes a reply if the interval has changed by a sixteenth, or each second. It is also sent on reading a request, if the interval has doubled. Without an interval no frame is sent. |
+| `IntervalQuorum` | The fourth smallest report of the members that were heard within 2 s, but none of the two highest. The window is then 2 requests, and those that the distance keeps in flight. |
+| `LinkProbe` | Pings precede a request to all members, which report how long they held it. The third shortest transit, less the third pong, is the time of its bytes. The lowest of 3 such measurements decides whether to save copies. |
+| resending | Only after `Dropped` or a reconnection. A request that is 1 s overdue, or 3 s during an interval, causes one `FetchReply` and one ping for each member that owes no pong. |
+
+`RequestPacer`, `BackoffQuorum`, `RateProbe`, `OverloadController`, `SlowCommandCounter` and `CongestionMeter` are deleted.
+
+## Hostile members that report no delay
+
+Two members that report 0 and withhold their votes make clients follow the second fastest correct member, while a commit needs the fourth. A model of 20,000 messages/s on unequal hosts then had a p99 of 605 ms, against 173.
+Clients cannot follow a higher report, since the same two could send that. So a member that is over 60% busy also counts as delayed while its commits take over 50 ms beyond the distance.
+This trusts nobody, and ends at 60% utilization. It covers hosts whose speeds differ by up to that ratio.
+
+## What failed
+
+- **One estimate of the link without the distance** was rejected on paper. Timeouts and windows need an upper bound on the time of a byte, and the choice of recipients a lower bound. So the old estimate stays for the former.
+- **Keeping the replies of a whole window** made each checkpoint write up to 16 rows for a session, and a rebuild on a starved host overdue. A request now states how many are in flight, and the older replies are discarded.
+- **A feedback with every reply** would add 7 frames to each request of an unloaded cell. The time held is only needed for a measurement, which asks for it.
+- **Rate limits without an interval.** The pacer had also ended the debt of 64 processes that share one identity: without it they stayed 4 to 7 s late. The members now state that delay too, as the links' number times the price of a request.
+- **4 direct votes for a session with 12 requests in flight** sent the others to hostile proposers: 224 ms in `WideAreaAttackTest`. A session now gets 16 while half of the votes are free.
+  The same for an identity with many sessions gave 222 ms in `SharedIdentityScenarioTest`, since members then disagree about more requests.
+- **`BurstScenarioTest` expected commands to take under two thirds of the updates' time,** which held because the pacer delayed the updates. With syncs of 12 ms, the medians of commands and updates were 26 and 45 ms, and are now 26 and 25.
+  The test now holds both to the commands' limit of 35 ms. With the simulator's tiny segments, which block the thread for each few requests, coalescing had helped: 35 and 67 ms became 64 and 61.
+
+## A member that fetches every batch
+
+With the whole fleet's load in one cell, correct replicas exited with `no peer supplies the batch`. In the simulator, a member without its clients' requests, and with round trips of about 100 ms to its peers,
+fetched 1,600 batches a second against 5,000 commits. After 10 s its peers had released the next one, and it made no further progress. The cause was the window of 256 fetches; the retention only set the time.
+The window now follows the latency, up to 4,096, and peers keep 20 s of batches. A member restarts only after 3 peers have answered that they lack the batch.
+Fetching by index range was not built: a digest costs 32 bytes, the frames share one write, and a range would repeat batches that the member has.
