@@ -42,6 +42,22 @@ This trusts nobody, and ends at 60% utilization. It covers hosts whose speeds di
 - **`BurstScenarioTest` expected commands to take under two thirds of the updates' time,** which held because the pacer delayed the updates. With syncs of 12 ms, the medians of commands and updates were 26 and 45 ms, and are now 26 and 25.
   The test now holds both to the commands' limit of 35 ms. With the simulator's tiny segments, which block the thread for each few requests, coalescing had helped: 35 and 67 ms became 64 and 61.
 
+## Packet loss
+
+With one segment in flight, Linux waits 200 ms more than a round trip before it probes for a loss. The acknowledgement of a later segment lets it resend after 1.25 round trips.
+So while a distant client hears at most 4 members that answer truly, both ends follow their last write with a heartbeat after 2 ms. Otherwise it pings the silent members once a result is 10 ms late.
+
+A script sent 6 requests a second and their replies on each of 120 connections, with a round trip of 80 ms and 1% loss each way (Linux 7.3, BBR, one run on a crowded machine, 43,000 frames a row):
+
+| probes | frames delayed by over 10 ms | 100 ms | 110 ms | 200 ms |
+| --- | --- | --- | --- | --- |
+| none | 2.85% | 1.18% | 1.00% | 0.54% |
+| 1 | 3.29% | 1.06% | 0.16% | 0.05% |
+| 3 | 4.41% | 0.62% | 0.13% | 0.04% |
+
+Three probes skip TCP's wait for reordering, but a lost probe delays the next frame too, so one is sent. A result needs 3 replies. With 4 members and no probe, 2 are late for 0.06% of the requests; with 5 members, 3 are late for 0.001%.
+So the probes start at 4 members, and not at 5 as designed, since they double the packets.
+
 ## A member that fetches every batch
 
 With the whole fleet's load in one cell, correct replicas exited with `no peer supplies the batch`. In the simulator, a member without its clients' requests, and with round trips of about 100 ms to its peers,

@@ -15,6 +15,7 @@ public final class MemoryLink implements Link {
   public MemoryLink peer;
   public boolean isClosed;
   boolean hasPartialFrame;
+  boolean hasTailProbes;
   long receivedBytes;
 
   /** While true, frames stay in this end's queue. */
@@ -85,6 +86,11 @@ public final class MemoryLink implements Link {
   @Override
   public boolean hasPartialFrame() {
     return hasPartialFrame;
+  }
+
+  @Override
+  public void setTailProbes(boolean isEnabled) {
+    hasTailProbes = isEnabled;
   }
 
   @Override

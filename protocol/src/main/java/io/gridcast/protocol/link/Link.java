@@ -72,6 +72,12 @@ public interface Link {
   default void useSparseHeartbeats() {}
 
   /**
+   * Has both ends send a heartbeat shortly after their last write. TCP then resends a lost segment
+   * after about a round trip, and not after 200 ms more. Only the dialer's call has an effect.
+   */
+  default void setTailProbes(boolean isEnabled) {}
+
+  /**
    * States that the hello has a genuine credential, although it is not admitted. A client repeats
    * such a hello until its group is served, which must not count against its other groups.
    */

@@ -51,6 +51,7 @@ final class Channel implements Link {
   private boolean isReading = true;
   private boolean isKnownToPeer;
   private boolean hasOpened;
+  private boolean isProbing;
   private boolean isClosed;
 
   Channel(int id, MultiplexedLink parent, LinkListener listener, Runnable onAbandoned) {
@@ -125,6 +126,14 @@ final class Channel implements Link {
   }
 
   @Override
+  public void setTailProbes(boolean isEnabled) {
+    if (isEnabled != isProbing && !isClosed) {
+      isProbing = isEnabled;
+      parent.countProbingChannel(isEnabled ? 1 : -1);
+    }
+  }
+
+  @Override
   public void close() {
     if (hasOpened && !isClosed) {
       onAbandoned.run();
@@ -134,6 +143,7 @@ final class Channel implements Link {
 
   private void releaseChannel() {
     if (!isClosed) {
+      setTailProbes(false);
       isClosed = true;
       outgoingFrames.clear();
       incomingFrames.clear();

@@ -60,6 +60,7 @@ public final class MultiplexedLink implements LinkListener {
 
   private long handshakeNanos;
   private int liveChannelCount;
+  private int probingChannelCount;
   private boolean isOpen;
   private boolean isAuthorized;
   private boolean isClosed;
@@ -205,6 +206,11 @@ public final class MultiplexedLink implements LinkListener {
     if (acceptor != null && channel.isHelloRefused()) {
       acceptor.onChannelRefused(this, nowNanos);
     }
+  }
+
+  void countProbingChannel(int change) {
+    probingChannelCount += change;
+    getLink().setTailProbes(probingChannelCount > 0);
   }
 
   void scheduleEvents() {

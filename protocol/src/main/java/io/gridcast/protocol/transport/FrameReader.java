@@ -14,10 +14,16 @@ final class FrameReader {
   private int lengthByteCount;
   private byte @Nullable [] body;
   private int bodyOffset;
+  private boolean areProbesRequested;
 
   /** {@code allocator} returns an array of at least the given length. */
   FrameReader(IntFunction<byte[]> allocator) {
     this.allocator = allocator;
+  }
+
+  /** Returns whether the last heartbeat has asked for tail probes. */
+  boolean areProbesRequested() {
+    return areProbesRequested;
   }
 
   boolean hasPartialFrame() {
@@ -57,7 +63,9 @@ final class FrameReader {
         lengthByteCount++;
       }
       lengthByteCount = 0;
-      if (length == FrameWriter.HEARTBEAT_LENGTH) {
+      if (length == FrameWriter.HEARTBEAT_LENGTH
+          || length == FrameWriter.PROBING_HEARTBEAT_LENGTH) {
+        areProbesRequested = length == FrameWriter.PROBING_HEARTBEAT_LENGTH;
         return null;
       }
       if (length < 0 || length > maxFrameBytes) {

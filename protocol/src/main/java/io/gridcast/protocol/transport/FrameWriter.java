@@ -8,11 +8,15 @@ final class FrameWriter {
   /** The length that marks a heartbeat, which has no body and is not delivered. */
   static final int HEARTBEAT_LENGTH = -1;
 
+  /** Marks a heartbeat that asks for tail probes, until an ordinary heartbeat follows. */
+  static final int PROBING_HEARTBEAT_LENGTH = -2;
+
   private record Frame(byte[] buffer, int length, Runnable onReleased) {}
 
   private final ArrayDeque<Frame> frames = new ArrayDeque<>(2);
   private long queuedBytes;
   private boolean heartbeatQueued;
+  private boolean requestsProbes;
 
   /** The serialized bytes of the first frame's body, or -1 before its length. */
   private int bodyOffset = -1;
@@ -27,6 +31,14 @@ final class FrameWriter {
     if (isEmpty()) {
       heartbeatQueued = true;
     }
+  }
+
+  void setRequestsProbes(boolean value) {
+    requestsProbes = value;
+  }
+
+  boolean hasFrames() {
+    return !frames.isEmpty();
   }
 
   boolean isEmpty() {
@@ -46,7 +58,7 @@ final class FrameWriter {
   void drainTo(ByteBuffer target) {
     if (heartbeatQueued) {
       heartbeatQueued = false;
-      target.putInt(HEARTBEAT_LENGTH);
+      target.putInt(requestsProbes ? PROBING_HEARTBEAT_LENGTH : HEARTBEAT_LENGTH);
     }
     int startPosition = target.position();
     while (!frames.isEmpty() && target.remaining() >= Integer.BYTES) {

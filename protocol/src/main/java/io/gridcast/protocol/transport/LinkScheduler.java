@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 
 /** What the links of one event loop share: buffers, queues of pending work, handshake threads. */
 final class LinkScheduler {
@@ -13,17 +15,27 @@ final class LinkScheduler {
 
   private static final int MAX_DIALERS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  /** A later frame within this time serves as the probe. */
+  private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private record Probe(TlsLink link, long writtenAtNanos) {}
+
   private final EventLoop loop;
   private final ScratchBuffers scratch = new ScratchBuffers();
   private final ArrayDeque<TlsLink> pendingReads = new ArrayDeque<>();
   private final ArrayDeque<TlsLink> pendingFlushes = new ArrayDeque<>();
   private final CoreHandle readHandle;
+  private final PriorityQueue<Probe> pendingProbes =
+      new PriorityQueue<>(Comparator.comparingLong(Probe::writtenAtNanos));
+  private final CoreHandle probeHandle;
   private final List<Handshaker> dialers = new ArrayList<>();
 
   LinkScheduler(EventLoop loop) {
     this.loop = loop;
     this.readHandle = loop.createHandle();
     readHandle.start(this::continueReads);
+    this.probeHandle = loop.createHandle();
+    probeHandle.start(this::sendProbes);
   }
 
   EventLoop getLoop() {
@@ -63,6 +75,14 @@ final class LinkScheduler {
     pendingFlushes.add(link);
   }
 
+  /** Has {@code link} send a tail probe shortly after {@code writtenAtNanos}. */
+  void scheduleProbe(TlsLink link, long writtenAtNanos) {
+    if (pendingProbes.isEmpty()) {
+      probeHandle.requestPoll();
+    }
+    pendingProbes.add(new Probe(link, writtenAtNanos));
+  }
+
   void flush() {
     while (!pendingFlushes.isEmpty()) {
       pendingFlushes.remove().runScheduledFlush();
@@ -71,6 +91,16 @@ final class LinkScheduler {
 
   synchronized void close() {
     dialers.forEach(Handshaker::close);
+  }
+
+  private long sendProbes(long nowNanos) {
+    for (Probe probe; (probe = pendingProbes.peek()) != null; ) {
+      if (nowNanos < probe.writtenAtNanos + PROBE_DELAY_NANOS) {
+        return probe.writtenAtNanos + PROBE_DELAY_NANOS;
+      }
+      pendingProbes.remove().link.runScheduledProbe(probe.writtenAtNanos);
+    }
+    return Long.MAX_VALUE;
   }
 
   private long continueReads(long unusedNowNanos) {

@@ -47,9 +47,12 @@ final class OverheadLimit {
     addSteps(plaintextBytes >= LARGE_RECORD_BYTES ? 3 : -1);
   }
 
-  /** A frame pays for its record, and for the parsing of the next frame's start in that record. */
+  /**
+   * A frame pays for its record, for the parsing of the next frame's start in that record, and for
+   * a tail probe.
+   */
   void countParse(boolean completesFrame) throws ProtocolException {
-    addSteps(completesFrame ? 2 : -1);
+    addSteps(completesFrame ? 4 : -1);
   }
 
   private void addSteps(int stepCount) throws ProtocolException {

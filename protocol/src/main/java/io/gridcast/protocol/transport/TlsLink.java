@@ -46,6 +46,14 @@ final class TlsLink implements Link, ChannelHandler {
   private int idleIntervalCount = 1;
   private int silentIntervalCount;
   private long receivedBytes;
+  private boolean isAccepted;
+  private boolean isProbing;
+
+  /** Whether the other end must still be told that the tail probes have ended. */
+  private boolean owesLastProbe;
+
+  /** When a frame was last written, while a tail probe is scheduled. */
+  private long writtenAtNanos = Long.MIN_VALUE;
 
   TlsLink(TlsNetwork network, LinkScheduler scheduler, LinkListener listener) {
     this.network = network;
@@ -118,6 +126,13 @@ final class TlsLink implements Link, ChannelHandler {
   }
 
   @Override
+  public void setTailProbes(boolean isEnabled) {
+    owesLastProbe |= isProbing && !isEnabled;
+    isProbing = isEnabled;
+    writer.setRequestsProbes(isEnabled);
+  }
+
+  @Override
   public void close() {
     if (closed) {
       return;
@@ -141,6 +156,10 @@ final class TlsLink implements Link, ChannelHandler {
     if ((readyOps & SelectionKey.OP_READ) != 0 && !readScheduled) {
       read(true);
     }
+  }
+
+  void markAccepted() {
+    isAccepted = true;
   }
 
   /** Takes over an authenticated channel, or closes it if the link was closed meanwhile. */
@@ -219,6 +238,20 @@ final class TlsLink implements Link, ChannelHandler {
   void runScheduledRead() {
     readScheduled = false;
     read(false);
+  }
+
+  /** Sends a tail probe, unless a frame was written after {@code scheduledAtNanos}. */
+  void runScheduledProbe(long scheduledAtNanos) {
+    if (writtenAtNanos > scheduledAtNanos) {
+      scheduler.scheduleProbe(this, writtenAtNanos);
+      return;
+    }
+    writtenAtNanos = Long.MIN_VALUE;
+    if (writer.isEmpty() && !awaitingWritable) {
+      owesLastProbe = false;
+      writer.addHeartbeat();
+      flush();
+    }
   }
 
   void runScheduledFlush() {
@@ -313,6 +346,14 @@ final class TlsLink implements Link, ChannelHandler {
   private void flush() {
     if (connection == null || closed || writeFailed) {
       return;
+    }
+    if (writer.hasFrames()
+        && (isAccepted ? reader.areProbesRequested() : isProbing || owesLastProbe)) {
+      boolean isScheduled = writtenAtNanos != Long.MIN_VALUE;
+      writtenAtNanos = BootClock.getNanos();
+      if (!isScheduled) {
+        scheduler.scheduleProbe(this, writtenAtNanos);
+      }
     }
     TlsChannel channel = connection.channel();
     try {

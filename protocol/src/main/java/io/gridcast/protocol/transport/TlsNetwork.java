@@ -257,6 +257,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       helloDeadlines.keySet().iterator().next().fail();
     }
     TlsLink link = new TlsLink(this, scheduler, listener);
+    link.markAccepted();
     links.add(link);
     helloDeadlines.put(link, BootClock.getNanos() + limits.helloTimeout().toNanos());
     link.open(channel, remoteKey);

@@ -7,6 +7,7 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.ref.Reference;
@@ -101,6 +102,30 @@ class TransportLimitsTest {
     takeNext(serverEvents.closedLinks);
     assertThat(ByteBuffer.wrap(socket.getInputStream().readNBytes(4)).getInt())
         .isEqualTo(FrameWriter.HEARTBEAT_LENGTH);
+  }
+
+  @Test
+  void followsEachWriteWithATailProbeWhileTheDialerAsksForIt() throws Exception {
+    TestEndpoint server = track(new TestEndpoint(NO_TIMEOUTS));
+    SSLSocket socket = openTlsSocket(server.listen(serverEvents));
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    Link link = takeNext(serverEvents.openedLinks);
+
+    // Each frame pays for a probe, so these exceed no limit.
+    for (int count = 0; count < 300; count++) {
+      boolean isProbing = count % 100 != 1;
+      int marker = isProbing ? FrameWriter.PROBING_HEARTBEAT_LENGTH : FrameWriter.HEARTBEAT_LENGTH;
+      output.write(ByteBuffer.allocate(Integer.BYTES).putInt(marker).array());
+      output.write(new byte[Integer.BYTES]);
+      takeNext(serverEvents.frames);
+      server.loop.execute(() -> link.send(new byte[0]));
+
+      assertThat(input.readInt()).as("the length of frame %d", count).isZero();
+      if (isProbing) {
+        assertThat(input.readInt()).isEqualTo(FrameWriter.HEARTBEAT_LENGTH);
+      }
+    }
   }
 
   @Test

@@ -148,6 +148,12 @@ public final class ReplicaLink {
     }
   }
 
+  void setTailProbes(boolean isEnabled) {
+    if (link != null) {
+      link.setTailProbes(isEnabled);
+    }
+  }
+
   /** Returns {@code certificate} with the forks that the replica has omitted. */
   ViewCertificate restoreForks(ViewCertificate certificate) {
     return certificate.forks().isEmpty() && lastCertificate != null

@@ -198,6 +198,13 @@ public final class ReplicaLinks implements LinkListener {
     send(slotMask, request.encode(), true, nowNanos);
   }
 
+  /** See {@link Link#setTailProbes}. */
+  public void setTailProbes(boolean isEnabled) {
+    for (ReplicaLink link : links) {
+      link.setTailProbes(isEnabled);
+    }
+  }
+
   public void flushFrames() {
     route.getNetwork().flush();
   }

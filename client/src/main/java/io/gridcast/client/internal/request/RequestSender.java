@@ -10,6 +10,7 @@ import io.gridcast.client.internal.link.Slots;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ public final class RequestSender {
   /** Members that ask for an interval are slow, and questions would slow them further. */
   private static final long OVERLOADED_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A member that has sent nothing from this long before the previous request on is silent. */
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ReplicaLinks links;
@@ -44,12 +50,19 @@ public final class RequestSender {
   /** In an overload every primary is late, and each change costs two frames. */
   private final TokenBucket primaryChanges;
 
+  private long lastSentAtNanos;
+
+  /** For each slot, until when its last false reply discounts it. */
+  private final long[] distrustedUntilNanos = new long[Thresholds.SLOT_COUNT];
+
   /** What each link was last told. */
   private final ClientFrame.@Nullable OpenSession[] openSessions =
       new ClientFrame.OpenSession[Thresholds.SLOT_COUNT];
 
   RequestSender(ReplicaLinks links, LinkEstimate estimate, LinkProbe probe, long nowNanos) {
     this.probe = probe;
+    this.lastSentAtNanos = nowNanos;
+    Arrays.fill(distrustedUntilNanos, Long.MIN_VALUE);
     this.links = links;
     this.estimate = estimate;
     this.primaryChanges = new TokenBucket(1, 2 * Thresholds.MATCHING_COPIES, nowNanos);
@@ -66,6 +79,7 @@ public final class RequestSender {
           links.getActiveMask(), new ClientFrame.Ping(request.id, true).encode(), true, nowNanos);
       links.flushFrames(); // The pings must leave before all copies, in their own packets.
     }
+    updateTailProbes(nowNanos);
     request.copyCount = recipientCount;
     request.primarySlot = links.choosePrimary(links.getActiveMask());
     request.transferNanos = estimate.getTransferNanos(inFlightBytes);
@@ -173,6 +187,18 @@ public final class RequestSender {
     }
   }
 
+  /** Probes double the packets. With 5 members that answer, 3 lost replies are rare enough. */
+  private void updateTailProbes(long nowNanos) {
+    int answeringMask =
+        estimate.isDistant() ? links.getHeardMask(lastSentAtNanos - SILENCE_NANOS) : 0;
+    for (int slot = 0; slot < distrustedUntilNanos.length; slot++) {
+      answeringMask &= nowNanos < distrustedUntilNanos[slot] ? ~(1 << slot) : ~0;
+    }
+    links.setTailProbes(
+        estimate.isDistant() && Integer.bitCount(answeringMask) <= Thresholds.QUORUM);
+    lastSentAtNanos = nowNanos;
+  }
+
   private long pollWholeCopy(InFlightRequest request, long nowNanos) {
     if (request.fetcher == null) {
       // The digests' arrival measures the link, perhaps for the first time.
@@ -221,6 +247,10 @@ public final class RequestSender {
 
   /** Learns from a request that was applied or has expired. */
   void recordReply(InFlightRequest request, long nowNanos) {
+    int falseMask = request.quorum.getVoterMask() & ~request.quorum.getHolderMask();
+    for (; falseMask != 0; falseMask &= falseMask - 1) {
+      distrustedUntilNanos[Integer.numberOfTrailingZeros(falseMask)] = nowNanos + DISTRUST_NANOS;
+    }
     long latencyNanos = nowNanos - request.sentAtNanos;
     int replyBytes = request.quorum.getAgreedLength();
     long expectedNanos =
