@@ -55,12 +55,6 @@ final class InFlightRequest {
   /** The recipients that have discarded it. */
   int droppedMask;
 
-  /** The slots that were asked for the reply when the request was already overdue. */
-  int lateFetchedMask;
-
-  /** Those of {@code lateFetchedMask} that have answered the ping behind that question. */
-  int latePongMask;
-
   /** Whether the link's measured rate has set {@code transferNanos}. */
   boolean hasMeasuredTransfer;
 

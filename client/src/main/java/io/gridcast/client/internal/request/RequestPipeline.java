@@ -135,7 +135,7 @@ public final class RequestPipeline {
 
   public void onPong(int slot, ReplicaFrame.Pong pong, long nowNanos) {
     probe.addPong(slot, pong, nowNanos);
-    sender.onPong(session.findUnanswered(pong.requestId()), slot);
+    sender.onPong(slot);
   }
 
   public void onDropped(int slot, ReplicaFrame.Dropped dropped) {
@@ -205,18 +205,6 @@ public final class RequestPipeline {
       }
     }
     return deadlineNanos;
-  }
-
-  /** See {@link GroupClient#hasOverdueRequest}. A member's reply precedes its pong. */
-  public boolean hasOverdueRequest() {
-    for (InFlightRequest request : session.getRequests()) {
-      if (request.acceptedReply == null
-          && Integer.bitCount(request.latePongMask & ~request.finalReplyMask)
-              >= Thresholds.MATCHING_COPIES) {
-        return true;
-      }
-    }
-    return false;
   }
 
   public boolean hasUnsentMessages() {

@@ -179,12 +179,8 @@ public final class RequestSender {
     }
   }
 
-  /** {@code request} is the one that the pong names, unless that is answered. */
-  void onPong(@Nullable InFlightRequest request, int slot) {
+  void onPong(int slot) {
     pingedMask &= ~(1 << slot);
-    if (request != null) {
-      request.latePongMask |= request.lateFetchedMask & (1 << slot);
-    }
   }
 
   /** Probes double the packets. With 5 members that answer, 3 lost replies are rare enough. */
@@ -305,7 +301,6 @@ public final class RequestSender {
   /** Asks for the reply. The pong shows that the member has nothing more to say. */
   private void checkRequest(InFlightRequest request, int slotMask, long nowNanos) {
     int askedMask = slotMask & links.getActiveMask() & ~pingedMask;
-    request.lateFetchedMask |= nowNanos - request.sentAtNanos >= OVERDUE_NANOS ? askedMask : 0;
     fetchReply(request, askedMask, false, nowNanos);
     pingMembers(request, askedMask, nowNanos);
   }
