@@ -256,7 +256,8 @@ public sealed interface ReplicaFrame extends Encodable {
 
     private static byte[] readFrame(Decoder decoder, StreamId stream) {
       byte[] frame =
-          decoder.getFixedBytes(Varint.readInt(decoder, "frameBytes", Limits.MAX_FRAME_BYTES));
+          decoder.getFixedBytes(
+              Varint.readInt(decoder, "frameBytes", PageMode.MAX_EVENT_BYTES - 1));
       int type = frame.length < 2 + Long.BYTES || frame[1] != stream.ordinal() ? -1 : frame[0];
       if (type != Delivery.TYPE && type != DeliveryDigest.TYPE && type != Skip.TYPE) {
         throw new MalformedDataException("a page of stream=" + stream + " holds a foreign frame");

@@ -1,7 +1,6 @@
 package io.gridcast.client.internal.link;
 
 import io.gridcast.protocol.Fingerprint;
-import io.gridcast.protocol.PageMode;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +20,16 @@ public final class ReplyQuorum<T> {
   private @Nullable Fingerprint agreed;
   private @Nullable T result;
 
+  /** Returns a quorum on {@code agreed}, of which the slots in {@code holderMask} claim a copy. */
+  public static <T> ReplyQuorum<T> createIncomplete(Fingerprint agreed, int holderMask) {
+    ReplyQuorum<T> quorum = new ReplyQuorum<>();
+    quorum.agreed = agreed;
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      quorum.copies.set(slot, Slots.contains(holderMask, slot) ? new Copy<>(agreed, null) : null);
+    }
+    return quorum;
+  }
+
   /** Replaces the vote of {@code slot}. {@code value} is null unless the copy was whole. */
   public void addVote(int slot, Fingerprint fingerprint, @Nullable T value) {
     copies.set(slot, new Copy<>(fingerprint, value));
@@ -30,19 +39,6 @@ public final class ReplyQuorum<T> {
     for (int index = 0; index < copies.size() && agreed != null && result == null; index++) {
       Copy<T> copy = copies.get(index);
       result = copy != null && copy.fingerprint.equals(agreed) ? copy.value : null;
-    }
-  }
-
-  /** Keeps only the fingerprint of each large copy but that of {@code keptSlot}. */
-  public void discardLargeValuesExcept(int keptSlot) {
-    for (int slot = 0; slot < copies.size(); slot++) {
-      Copy<T> copy = copies.get(slot);
-      if (slot != keptSlot
-          && copy != null
-          && copy.value != null
-          && copy.fingerprint.length() >= PageMode.MAX_EVENT_BYTES) {
-        copies.set(slot, new Copy<>(copy.fingerprint, null));
-      }
     }
   }
 

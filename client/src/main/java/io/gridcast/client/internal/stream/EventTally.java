@@ -1,18 +1,12 @@
 package io.gridcast.client.internal.stream;
 
-import io.gridcast.base.Decoder;
-import io.gridcast.base.MalformedDataException;
 import io.gridcast.client.internal.link.ReplyQuorum;
 import io.gridcast.client.internal.link.Slots;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.PageMode;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.wormhole.api.Thresholds;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +15,11 @@ import org.jspecify.annotations.Nullable;
  * and one body for each large event: the primary's, until 3 members agree on one.
  */
 public final class EventTally {
-  /** The votes on one event, and the last whole copy, which spares equal ones their decoding. */
-  private static final class Copies {
-    final ReplyQuorum<Event> quorum = new ReplyQuorum<>();
-    @Nullable WholeCopy lastCopy;
-  }
+  /**
+   * The copies from {@code nextSequence} on, by sequence number modulo the length, a power of 2.
+   */
+  private @Nullable EventCopy[] copies = new EventCopy[4];
 
-  private record WholeCopy(byte[] frame, Fingerprint fingerprint, Event event) {}
-
-  private final Map<Long, Copies> quorums = new HashMap<>();
-  private final Map<Long, Event> matched = new HashMap<>();
   private final RangeVotes gaps = new RangeVotes();
   private final RangeVotes skips = new RangeVotes();
   private final long[] streamEnds = new long[Thresholds.SLOT_COUNT];
@@ -52,57 +41,45 @@ public final class EventTally {
       Supplier<Fingerprint> fingerprint,
       @Nullable Event event,
       int primarySlot) {
-    Copies copies = findOpenCopies(slot, sequence);
-    if (copies != null) {
-      addVote(copies, slot, sequence, fingerprint.get(), event, primarySlot);
+    if (needsCopy(slot, sequence)) {
+      int index = getIndex(sequence);
+      copies[index] =
+          EventCopy.addVote(copies[index], slot, fingerprint.get(), null, event, primarySlot);
     }
   }
 
-  /**
-   * Adds the encoded {@link ReplicaFrame.Delivery} of a page.
-   *
-   * @throws MalformedDataException if it is needed and cannot be decoded
-   */
+  /** Adds the encoded {@link ReplicaFrame.Delivery} of a page. Only the agreed one is decoded. */
   void addEncodedCopy(int slot, long sequence, byte[] frame, int primarySlot) {
-    Copies copies = findOpenCopies(slot, sequence);
-    if (copies == null) {
-      return;
+    if (needsCopy(slot, sequence)) {
+      int index = getIndex(sequence);
+      Fingerprint fingerprint = EventCopy.getFingerprint(copies[index], frame);
+      copies[index] = EventCopy.addVote(copies[index], slot, fingerprint, frame, null, primarySlot);
     }
-    WholeCopy copy = copies.lastCopy;
-    if (copy == null || !Arrays.equals(copy.frame(), frame)) {
-      Event event = ((ReplicaFrame.Delivery) Decoder.decode(frame, ReplicaFrame::readFrom)).event();
-      copy = new WholeCopy(frame, Fingerprint.compute(frame), event);
-      copies.lastCopy = frame.length < PageMode.MAX_EVENT_BYTES ? copy : null;
-    }
-    addVote(copies, slot, sequence, copy.fingerprint(), copy.event(), primarySlot);
   }
 
-  /** Returns null if the event is agreed, or outside the window. */
-  private @Nullable Copies findOpenCopies(int slot, long sequence) {
+  /** Returns false if the event is complete or outside the window, and otherwise makes room. */
+  private boolean needsCopy(int slot, long sequence) {
     streamEnds[slot] = Math.max(streamEnds[slot], sequence + 1);
-    if (sequence < nextSequence
-        || sequence >= nextSequence + Limits.SUBSCRIPTION_WINDOW
-        || matched.containsKey(sequence)) {
-      return null;
+    if (sequence < nextSequence || sequence >= nextSequence + Limits.SUBSCRIPTION_WINDOW) {
+      return false;
     }
-    return quorums.computeIfAbsent(sequence, unused -> new Copies());
+    if (sequence - nextSequence >= copies.length) {
+      @Nullable EventCopy[] old = copies;
+      copies = new EventCopy[2 * Integer.highestOneBit((int) (sequence - nextSequence))];
+      for (long held = nextSequence; held < nextSequence + old.length; held++) {
+        copies[getIndex(held)] = old[(int) held & (old.length - 1)];
+      }
+    }
+    return !isComplete(sequence);
   }
 
-  private void addVote(
-      Copies copies,
-      int slot,
-      long sequence,
-      Fingerprint fingerprint,
-      @Nullable Event event,
-      int primarySlot) {
-    copies.quorum.addVote(slot, fingerprint, event);
-    Event result = copies.quorum.getResult();
-    if (result != null) {
-      quorums.remove(sequence);
-      matched.put(sequence, result);
-    } else if (event != null && fingerprint.length() >= PageMode.MAX_EVENT_BYTES) {
-      copies.quorum.discardLargeValuesExcept(primarySlot);
-    }
+  private int getIndex(long sequence) {
+    return (int) sequence & (copies.length - 1);
+  }
+
+  private boolean isComplete(long sequence) {
+    EventCopy first = copies[getIndex(sequence)];
+    return first != null && first.isComplete();
   }
 
   /** Returns the position up to which {@code slot} claims to have sent the stream. */
@@ -114,8 +91,8 @@ public final class EventTally {
    * Returns the quorum of the next event, if 3 members agree on it and its whole copy is missing.
    */
   @Nullable ReplyQuorum<Event> findIncompleteQuorum() {
-    Copies copies = quorums.isEmpty() ? null : quorums.get(nextSequence);
-    return copies != null && copies.quorum.lacksWholeCopy() ? copies.quorum : null;
+    EventCopy first = copies[getIndex(nextSequence)];
+    return first == null ? null : first.findIncompleteQuorum();
   }
 
   public void addGap(int slot, long firstMissing, long endSequence) {
@@ -133,7 +110,11 @@ public final class EventTally {
   }
 
   void discardSlot(int slot) {
-    quorums.values().forEach(copies -> copies.quorum.discardVote(slot));
+    for (EventCopy first : copies) {
+      if (first != null) {
+        first.discardVotes(slot);
+      }
+    }
     gaps.discardSlot(slot);
     skips.discardSlot(slot);
     streamEnds[slot] = 0;
@@ -151,14 +132,15 @@ public final class EventTally {
 
   /** Returns the next event, if 3 members agree on it. */
   @Nullable Event peekEvent() {
-    return matched.get(nextSequence);
+    EventCopy first = copies[getIndex(nextSequence)];
+    return first == null ? null : first.findEvent();
   }
 
   /** Removes and returns the next event, if 3 members agree on it. */
   public @Nullable Event takeEvent() {
-    Event event = matched.remove(nextSequence);
+    Event event = peekEvent();
     if (event != null) {
-      nextSequence++;
+      copies[getIndex(nextSequence++)] = null;
     }
     return event;
   }
@@ -178,10 +160,10 @@ public final class EventTally {
     if (endSequence <= nextSequence) {
       return false;
     }
-    long windowEndSequence = nextSequence + Limits.SUBSCRIPTION_WINDOW;
-    while (nextSequence < endSequence && !matched.containsKey(nextSequence)) {
-      quorums.remove(nextSequence);
-      nextSequence = nextSequence + 1 < windowEndSequence ? nextSequence + 1 : endSequence;
+    long heldEndSequence = nextSequence + copies.length;
+    while (nextSequence < endSequence && !isComplete(nextSequence)) {
+      copies[getIndex(nextSequence)] = null;
+      nextSequence = nextSequence + 1 < heldEndSequence ? nextSequence + 1 : endSequence;
     }
     return true;
   }
