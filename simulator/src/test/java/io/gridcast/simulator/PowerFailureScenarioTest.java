@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.client.internal.lease.Lease;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +40,30 @@ class PowerFailureScenarioTest {
     assertThat(lease.getHistoryCount()).isEqualTo(1);
     assertThat(lease.getGroupLog().getLastEntry().commitBranchId())
         .isEqualTo(lease.getShardBranchId());
+  }
+
+  @Test
+  void clientCountsNoMemberThatHasLeftTheBranchOfItsLease() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(20);
+    List<SimulatedClient> clients = scenario.workload.getClients();
+    IntSupplier resultCount =
+        () -> clients.stream().mapToInt(SimulatedClient::getResultCount).sum();
+    int initialCount = resultCount.getAsInt();
+
+    announceBranch(scenario, Fork.createRandom(0, 1).id());
+    scenario.runTraffic(100, 2 * Nanos.SECOND);
+    assertThat(resultCount.getAsInt()).isEqualTo(initialCount);
+
+    announceBranch(scenario, Fork.ROOT_ID);
+    scenario.waitUntil("results", () -> resultCount.getAsInt() > initialCount);
+  }
+
+  private static void announceBranch(Scenario scenario, long branchId) {
+    for (int slot = 0; slot < 5; slot++) {
+      scenario.getReplica(slot).injectNotice(new WormholeNotice.BranchBegun(branchId));
+    }
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
   }
 
   @Test

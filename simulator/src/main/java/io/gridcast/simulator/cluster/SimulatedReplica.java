@@ -272,6 +272,11 @@ public final class SimulatedReplica {
     callFilter = filter;
   }
 
+  /** Delivers a notice that the wormhole has not sent. */
+  public void injectNotice(WormholeNotice notice) {
+    orderingThread.submitEvent(() -> handleNotice(notice));
+  }
+
   public void wakeThreads() {
     getThreads().forEach(SimulatedProcess::requestPoll);
   }
