@@ -657,6 +657,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A returning host stepped the agreed time forward](bugs/returning-host-undoes-slew.md)
 - [A scan read the large values that a memtable hid](bugs/scan-reads-hidden-values.md)
 - [After a truncation or a rollback, `cancel N` can stop another command](bugs/truncation-reuses-command-numbers.md)
+- [Two restores of one copy under slow clocks repeat numbers](bugs/second-restore-repeats-numbers.md)
 - [After a restore, `readHistory` omitted the earlier alarms](bugs/restore-hides-alarms-from-history.md)
 - [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)
 - [With an extension, `topical_for_ms` overstated by the call's wait](bugs/topical-time-includes-queue-wait.md)

@@ -44,6 +44,6 @@ A fleet's cursor of 300 groups still fits 8 KiB. Command numbers jump at each ep
 
 ## What still rests on clocks
 
-- A number's base is its epoch in whole seconds, since a number must increase and fit a double. If one copy of all disks is restored twice under slow clocks, both epochs follow the same last record, and numbers can repeat.
+- A number's base is its epoch in whole seconds, since a number must increase and fit a double. If one copy of all disks is restored twice under slow clocks, both epochs follow the same last record, and [numbers can repeat](bugs/second-restore-repeats-numbers.md).
 - Those two epochs are equal once in 100,000 times. A hostile member could then replay a request of the first until its expiry.
 - Hosts that resume from snapshots of their memory leave no fork.

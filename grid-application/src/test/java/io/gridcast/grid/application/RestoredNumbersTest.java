@@ -19,6 +19,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -113,6 +114,16 @@ class RestoredNumbersTest {
     group.rollbackMicros = group.advanceTime(1_234_567);
 
     assertThat(sendCommand(group)).isGreaterThan(sendCommand(new InMemoryGroup()));
+  }
+
+  @Test
+  @ExpectedFailure("second-restore-repeats-numbers")
+  void twoEpochsInOneSecondRepeatNoCommandNumber() {
+    InMemoryGroup firstRestore = new InMemoryGroup();
+    firstRestore.rollbackMicros = firstRestore.advanceTime(1_010_000);
+    group.rollbackMicros = group.advanceTime(1_060_000);
+
+    assertThat(sendCommand(group)).isNotEqualTo(sendCommand(firstRestore));
   }
 
   @Test
