@@ -23,3 +23,7 @@ After an outage, `reachable` needs one more read, so a lapse at 256 kbit/s was s
 The script is `fixes-of-clients/own-backlog-reports-false-unreachable`.
 With one busy and one idle group at 512 kbit/s, it had 16 reports in 60 s before. It had 2 afterwards, both for a lapsed lease, so it can still exit with 1.
 At 256 kbit/s it had 4 of those, and at 4 Mbit/s none. The earlier script `backlog-reports-false-reachable` still passes.
+
+**After [pushed progress](../pushed-progress.md),** which has replaced the probes above, the script still had 2 reports in 60 s at 256 kbit/s, in each of two runs on a busy machine. Three of the four were for a lapsed lease, and one for a frame that was overdue.
+From reading, `StreamWindow` takes its least size from the latency of small requests, which does not show such a link's rate. A small first window for a subscription that starts behind was not tried.
+The test's scripted replicas ignore the window, so they must learn it before the test can pass.
