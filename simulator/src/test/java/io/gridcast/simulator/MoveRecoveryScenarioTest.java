@@ -51,7 +51,7 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
   private static final List<Integer> RESTORED_HOSTS = List.of(0, 1);
 
   @ParameterizedTest
-  @ValueSource(strings = {"command", "source", "target", "hosts", "power", "disks"})
+  @ValueSource(strings = {"command", "source", "target", "hosts", "links", "power", "disks"})
   void survivesFaultAtEachStep(String fault) {
     startCell(1, 1, false, List.of());
     injectFaultAtEachStep(fault);
@@ -89,6 +89,9 @@ class MoveRecoveryScenarioTest extends GrowthFixture {
           move = administrator.startMove();
         }
         case "hosts" -> killAllWormholes();
+        case "links" ->
+            Faults.ALL_HOSTS.forEach(
+                host -> scenario.faults.cutHostLink(host, host % 2 == 0).end());
         case "power" -> cutAllPower();
         case "disks" -> {
           List<Fault> outages =

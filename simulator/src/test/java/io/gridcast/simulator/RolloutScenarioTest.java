@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each version computes other results, so the history checker sees any entry that two versions
@@ -63,6 +65,45 @@ class RolloutScenarioTest {
             Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList())
         .end();
     scenario.sendMessages(20);
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void survivesLossOfEveryHostLinkAtEachStep() {
+    scenario.workload.setRate(20);
+    Image image = scenario.cell.getImages().buildImage(1, false);
+    scenario.faults.pinImage(0, image);
+    scenario.waitUntil("the proposal", () -> scenario.getStatus().rollout().pinPending());
+    cutAllHostLinks();
+    scenario.waitUntil(
+        "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
+    scenario.waitForConvergence();
+    cutAllHostLinks();
+    waitForActivation(1); // A host that returns starts the pinned image.
+    cutAllHostLinks();
+    scenario.sendMessages(20);
+    scenario.waitForConvergence();
+  }
+
+  /** Each return of a host cancels the restore of an older checkpoint, until the host is fenced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFromBackupBesideAHostThatKeepsReconnecting(boolean isFenced) {
+    commitCheckpoint();
+    Faults.ALL_HOSTS.forEach(scenario.faults::saveBackup);
+    commitCheckpoint();
+    commitCheckpoint();
+    List<Fault> outages =
+        Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
+    outages.forEach(Fault::end);
+    scenario.cell.runFor(Nanos.SECOND);
+    scenario.cell.getHost(1).getWormhole().orElseThrow().setFenced(isFenced);
+
+    repeatRecoveryUntil(Step.NONE, () -> scenario.faults.cutHostLink(1, false).end());
+
+    assertThat(scenario.shard.getTruncationIndexes()).isNotEmpty();
+    scenario.cell.getHost(1).getWormhole().orElseThrow().setFenced(false);
     scenario.waitForConvergence();
   }
 
@@ -131,9 +172,18 @@ class RolloutScenarioTest {
     return scenario.shard.getLog().getCheckpoint().index();
   }
 
+  private void cutAllHostLinks() {
+    Faults.ALL_HOSTS.forEach(host -> scenario.faults.cutHostLink(host, false).end());
+  }
+
   private ShardRecovery repeatRecoveryUntil(Step expected) {
+    return repeatRecoveryUntil(expected, () -> {});
+  }
+
+  private ShardRecovery repeatRecoveryUntil(Step expected, Runnable disturbance) {
     Map<Step, ShardRecovery> answers = new EnumMap<>(Step.class);
     for (int orderCount = 0; orderCount < 480 && !answers.containsKey(expected); orderCount++) {
+      disturbance.run();
       scenario.faults.recoverShard(0, 0, answer -> answers.put(answer.step(), answer));
       scenario.cell.runFor(250 * Nanos.MILLISECOND);
     }
