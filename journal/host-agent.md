@@ -29,6 +29,7 @@ The bundle, the JDK or the installation can be below a directory that only root 
 | A `chroot` with its directories mounted | Chosen. A deleted directory stays deleted in the mount, so the launcher creates and mounts it again. |
 
 **It keeps one capability.** ext4 gives its reserved blocks to root or to `CAP_SYS_RESOURCE`. Replicas fill all disks at the same rate, so without it all cell logs would stop together.
+The test machine lacks that capability, so only the fallback without it has run.
 
 The launcher writes the replicas' output into `logs/`, which the wormhole owns. The sandbox therefore shows what the wormhole needs; it is no defence against a compromised one.
 
@@ -40,8 +41,13 @@ The reflective writer stays, since the export needs it. The price is that the re
 ## Wrong guesses
 
 - **The wormhole would shrink.** About 1,050 lines of supervision left it. The frames, the link's rules and its socket added about as many, and the limits and the fence 300 more.
-  What shrank is the code that runs as root, and the input that the wormhole believes.
+  With the status outside, it has about 13,300 lines, against 13,228 before. What shrank is the code that runs as root, and the input that the wormhole believes.
 - **A `chroot` changes no test.** The history harness steps the wormholes' clocks through a preloaded library, which the sandbox hid. That fault would have passed without any effect.
+
+## Costs that were not measured
+
+The agent runs at normal priority, and the wormhole ran it in real time. On a saturated host it may notice a killed replica later than the 40 ms of its poll, and the closed socket then reports it.
+`gridcast start` forks for each replica, where the wormhole used `vfork`.
 
 ## What a separate machine still needs
 

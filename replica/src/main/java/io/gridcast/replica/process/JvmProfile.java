@@ -152,7 +152,6 @@ public final class JvmProfile {
     flags.addAll(List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=100"));
     // Log records outlive several young collections, so copying them more than once is wasted.
     flags.addAll(List.of("-Xmn32m", "-XX:MaxTenuringThreshold=1"));
-    flags.add(LAUNCH_MECHANISM_FLAG);
     return flags;
   }
 
