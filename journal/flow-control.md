@@ -35,6 +35,7 @@ This trusts nobody, and ends at 60% utilization. It covers hosts whose speeds di
 
 - **One estimate of the link without the distance** was rejected on paper. Timeouts and windows need an upper bound on the time of a byte, and the choice of recipients a lower bound. So the old estimate stays for the former.
 - **Keeping the replies of a whole window** made each checkpoint write up to 16 rows for a session, and a rebuild on a starved host overdue. A request now states how many are in flight, and the older replies are discarded.
+- **Timing only the core's rounds and the scheduler's totals** missed the sockets' time when a hypervisor steals the core. On simulated hosts at a tenth of their speed, the thread looked idle and the median was 288 ms; with the event loop's elapsed time it is 48.
 - **A feedback with every reply** would add 7 frames to each request of an unloaded cell. The time held is only needed for a measurement, which asks for it.
 - **Rate limits without an interval.** The pacer had also ended the debt of 64 processes that share one identity: without it they stayed 4 to 7 s late. The members now state that delay too, as the links' number times the price of a request.
 - **4 direct votes for a session with 12 requests in flight** sent the others to hostile proposers: 224 ms in `WideAreaAttackTest`. A session now gets 16 while half of the votes are free.
@@ -57,6 +58,11 @@ A script sent 6 requests a second and their replies on each of 120 connections, 
 
 Three probes skip TCP's wait for reordering, but a lost probe delays the next frame too, so one is sent. A result needs 3 replies. With 4 members and no probe, 2 are late for 0.06% of the requests; with 5 members, 3 are late for 0.001%.
 So the probes start at 4 members, and not at 5 as designed, since they double the packets.
+
+## Reconnection
+
+A listener starts 200 handshakes a second after a burst of 512, so 800 clients waited 1.4 s for tokens alone. The first handshake of each authorized key in 10 s now returns its token, and floods keep their limit.
+A reconnection still takes TCP's round trip, TLS's and the lease's. A request needs the lease's clock and origin, so only TCP Fast Open or 0-RTT data could save one, and the JDK has neither.
 
 ## A member that fetches every batch
 

@@ -37,6 +37,7 @@ public final class LoadMeter {
   private long sampleStartNanos;
   private long totalRunNanos;
   private long totalWaitNanos;
+  private long totalBusyNanos = Long.MAX_VALUE;
   private long busyNanos;
   private long applyNanos;
   private int roundCount;
@@ -115,13 +116,17 @@ public final class LoadMeter {
     long waitNanos = threadClock.getWaitNanos() - totalWaitNanos;
     totalRunNanos += runNanos;
     totalWaitNanos += waitNanos;
+    // The thread also reads and writes sockets around the core's rounds.
+    long threadBusyNanos = threadClock.getBusyNanos();
+    busyNanos = Math.max(busyNanos, threadBusyNanos - totalBusyNanos);
+    totalBusyNanos = threadBusyNanos;
     double decay = (double) PERIOD_NANOS / (double) (PERIOD_NANOS + elapsedNanos);
     recentRunNanos = decay * recentRunNanos + (double) runNanos;
     recentWaitNanos = decay * recentWaitNanos + (double) waitNanos;
     // Applying may wait for the disk, which says nothing about the cost of a request.
     recentBusyNanos = decay * recentBusyNanos + (double) (busyNanos - applyNanos);
     double recentNanos = Math.max(recentRunNanos + recentWaitNanos, recentBusyNanos);
-    // The scheduler also sees the work between rounds, and the rounds see a hypervisor's steal.
+    // Only the scheduler sees the wait after a wake-up, and only elapsed time a hypervisor's steal.
     long occupiedNanos = Math.min(elapsedNanos, Math.max(busyNanos, runNanos + waitNanos));
     Sample sample =
         new Sample(

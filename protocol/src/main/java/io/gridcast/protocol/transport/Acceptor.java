@@ -13,6 +13,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class Acceptor implements ChannelHandler {
   private static final int RESTRICTED_CONNECTIONS_PER_SECOND = 2;
   private static final long ACCEPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final long REFUND_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_REFUNDS_PER_PERIOD = 8192;
+
   private final Handshaker handshaker;
   private final ServerSocketChannel server;
   private final TlsContext tls;
@@ -45,6 +49,8 @@ final class Acceptor implements ChannelHandler {
   private final Set<IncomingConnection> connections = new LinkedHashSet<>();
 
   private Map<InetAddress, TokenBucket> restrictedSources = Map.of();
+  private final Set<VerificationKey> refundedKeys = new HashSet<>();
+  private long refundPeriodEndNanos = Long.MIN_VALUE;
   private long resumeAcceptingAtNanos = Long.MIN_VALUE;
 
   Acceptor(
@@ -169,6 +175,22 @@ final class Acceptor implements ChannelHandler {
         : deadlineNanos;
   }
 
+  /**
+   * The rate limits floods. So the first handshake of an authorized key in each period is free, and
+   * all clients can reconnect after an outage as fast as this thread works.
+   */
+  private void refundHandshake(VerificationKey remoteKey) {
+    long nowNanos = BootClock.getNanos();
+    if (nowNanos >= refundPeriodEndNanos) {
+      refundPeriodEndNanos = nowNanos + REFUND_PERIOD_NANOS;
+      refundedKeys.clear();
+    }
+    if (refundedKeys.size() < MAX_REFUNDS_PER_PERIOD && refundedKeys.add(remoteKey)) {
+      handshakeBudget.returnTokens(1);
+      handle.requestPoll();
+    }
+  }
+
   /** Closes the connections that have timed out, and returns the next deadline. */
   private long closeExpired(long nowNanos) {
     while (!connections.isEmpty()) {
@@ -215,7 +237,13 @@ final class Acceptor implements ChannelHandler {
               key,
               handshake.getChannel(),
               remoteKey -> router.apply(remoteKey).getLoop(),
-              (channel, remoteKey) -> router.apply(remoteKey).acceptLink(channel, remoteKey));
+              (channel, remoteKey) ->
+                  router
+                      .apply(remoteKey)
+                      .acceptLink(
+                          channel,
+                          remoteKey,
+                          () -> handshaker.getLoop().execute(() -> refundHandshake(remoteKey))));
           unregister();
         }
       } catch (IOException e) {

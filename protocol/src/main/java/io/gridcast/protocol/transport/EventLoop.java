@@ -164,6 +164,11 @@ public final class EventLoop implements Executor, AutoCloseable {
     dispatch(() -> pollMeter = new BusyMeter(MIN_BUSY_POLLS_PER_SECOND));
   }
 
+  /** Returns the elapsed time of all rounds so far. Call it in a round of the loop's thread. */
+  public long getBusyNanos() {
+    return clock.getBusyNanos() + BootClock.getNanos() - clock.getRoundStartNanos();
+  }
+
   public boolean isLoopThread() {
     return Thread.currentThread().equals(thread);
   }

@@ -47,6 +47,7 @@ final class TlsLink implements Link, ChannelHandler {
   private int silentIntervalCount;
   private long receivedBytes;
   private boolean isAccepted;
+  private @Nullable Runnable onAuthorized;
   private boolean isProbing;
 
   /** Whether the other end must still be told that the tail probes have ended. */
@@ -92,6 +93,10 @@ final class TlsLink implements Link, ChannelHandler {
     reader.setMaxFrameBytes(maxFrameBytes);
     overhead.markAuthorized();
     network.markAuthorized(this);
+    if (onAuthorized != null) {
+      onAuthorized.run();
+      onAuthorized = null;
+    }
   }
 
   @Override
@@ -158,7 +163,8 @@ final class TlsLink implements Link, ChannelHandler {
     }
   }
 
-  void markAccepted() {
+  void markAccepted(Runnable authorizationListener) {
+    onAuthorized = authorizationListener;
     isAccepted = true;
   }
 

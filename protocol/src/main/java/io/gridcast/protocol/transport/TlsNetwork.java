@@ -43,8 +43,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return network.scheduler.getLoop();
     }
 
-    void acceptLink(TlsChannel channel, VerificationKey remoteKey) {
-      network.acceptLink(channel, remoteKey, listener);
+    void acceptLink(TlsChannel channel, VerificationKey remoteKey, Runnable onAuthorized) {
+      network.acceptLink(channel, remoteKey, listener, onAuthorized);
     }
   }
 
@@ -247,7 +247,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
     helloDeadlines.remove(link);
   }
 
-  private void acceptLink(TlsChannel channel, VerificationKey remoteKey, LinkListener listener) {
+  private void acceptLink(
+      TlsChannel channel, VerificationKey remoteKey, LinkListener listener, Runnable onAuthorized) {
     if (closed) {
       Sockets.closeQuietly(channel.getSocket());
       return;
@@ -257,7 +258,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       helloDeadlines.keySet().iterator().next().fail();
     }
     TlsLink link = new TlsLink(this, scheduler, listener);
-    link.markAccepted();
+    link.markAccepted(onAuthorized);
     links.add(link);
     helloDeadlines.put(link, BootClock.getNanos() + limits.helloTimeout().toNanos());
     link.open(channel, remoteKey);

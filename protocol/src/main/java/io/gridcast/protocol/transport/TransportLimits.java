@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param maxUnauthenticated accepted connections that may be in a handshake; as many more may await
  *     authorization
  * @param handshakesPerSecond the rate at which accepted connections start a handshake, after a
- *     burst of {@code maxUnauthenticated}
+ *     burst of {@code maxUnauthenticated}, without the first of each authorized key
  */
 public record TransportLimits(
     Duration handshakeTimeout,
@@ -22,7 +22,7 @@ public record TransportLimits(
     Duration heartbeatInterval,
     int maxSilentIntervals,
     int maxUnauthenticated,
-    int handshakesPerSecond) {
+    double handshakesPerSecond) {
   public static final TransportLimits DEFAULT =
       new TransportLimits(
           Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofSeconds(1), 8, 512, 200);

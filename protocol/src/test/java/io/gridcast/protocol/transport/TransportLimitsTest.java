@@ -94,6 +94,18 @@ class TransportLimitsTest {
     assertThat(unauthorized.closedLinks).containsExactly(links.get(0));
   }
 
+  /** At the stated rate, these handshakes would outlast the test's timeouts. */
+  @Test
+  void firstHandshakesOfAuthorizedKeysDoNotCountAgainstTheRate() throws Exception {
+    InetSocketAddress address =
+        startServer(new TransportLimits(NEVER, NEVER, NEVER, 1, 2, 1e-6), serverEvents);
+    for (int index = 0; index < 10; index++) {
+      track(new TestEndpoint(NO_TIMEOUTS)).connect(address, clientEvents);
+
+      assertThat(takeNext(serverEvents.openedLinks)).isNotNull();
+    }
+  }
+
   @Test
   void closesSilentLinkAfterSendingHeartbeats() throws Exception {
     SSLSocket socket =

@@ -65,9 +65,11 @@ final class IntervalController {
     void updateInterval(LoadMeter.Sample sample, long backlogNanos) {
       long excessNanos =
           areRequestsCostly ? Math.max(inputDelayNanos, backlogNanos) - TARGET_DELAY_NANOS : 0;
+      // A pause between rounds explains a short delay. A longer one may be an I/O thread's.
+      long pauseNanos = excessNanos > TARGET_DELAY_NANOS ? 0 : sample.idleNanos();
       offsetNanos +=
           excessNanos > 0 || isQuorumSlow
-              ? sample.elapsedNanos() / 4 - sample.idleNanos() / 2
+              ? sample.elapsedNanos() / 4 - pauseNanos / 2
               : -sample.elapsedNanos() / 20 - sample.idleNanos();
       offsetNanos = Math.max(0, Math.min(limitNanos, offsetNanos));
       intervalNanos = Math.min(limitNanos, offsetNanos + Math.max(0, excessNanos));

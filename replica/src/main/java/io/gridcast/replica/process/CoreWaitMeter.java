@@ -7,22 +7,25 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /** Reads how long a thread has run, and how long it has been runnable without a core. */
 final class CoreWaitMeter implements ThreadClock {
   private static final Path FILE = Path.of("/proc/thread-self/schedstat");
 
   private final RandomAccessFile file;
+  private final LongSupplier busyTime;
   private final byte[] bytes = new byte[80];
 
-  private CoreWaitMeter(RandomAccessFile file) {
+  private CoreWaitMeter(RandomAccessFile file, LongSupplier busyTime) {
+    this.busyTime = busyTime;
     this.file = file;
   }
 
   /** The meter reads 0 on a kernel that keeps no scheduler statistics. */
-  static ThreadClock openForThisThread() throws IOException {
+  static ThreadClock openForThisThread(LongSupplier busyTime) throws IOException {
     return Files.isReadable(FILE)
-        ? new CoreWaitMeter(new RandomAccessFile(FILE.toFile(), "r"))
+        ? new CoreWaitMeter(new RandomAccessFile(FILE.toFile(), "r"), busyTime)
         : () -> 0;
   }
 
@@ -34,6 +37,11 @@ final class CoreWaitMeter implements ThreadClock {
   @Override
   public long getWaitNanos() {
     return readField(1);
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyTime.getAsLong();
   }
 
   private long readField(int index) {

@@ -116,7 +116,7 @@ public final class ReplicaProcess {
             new Ed25519Verifier(),
             new BackgroundExecutor(),
             BootClock::getNanos,
-            CoreWaitMeter.openForThisThread(),
+            CoreWaitMeter.openForThisThread(orderingLoop::getBusyNanos),
             random::nextLong,
             new HostFiles(
                 launch.config(),

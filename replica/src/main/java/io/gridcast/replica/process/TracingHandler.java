@@ -46,7 +46,7 @@ record TracingHandler(ReplicaHandler core, CommitTracer tracer) implements Repli
             settings.shard(),
             thresholdMicros * 1000,
             Boolean.getBoolean(CommitTracer.SAMPLE_PROPERTY),
-            CoreWaitMeter.openForThisThread()::getWaitNanos,
+            CoreWaitMeter.openForThisThread(() -> 0)::getWaitNanos,
             lines -> ports.backgroundExecutor().execute(() -> System.err.print(lines)));
     ReplicaPorts tracedPorts = ports.withWormhole(new TracingPort(ports.wormhole(), tracer));
     return new TracingHandler(assembly.createHandler(settings, tracedPorts, applications), tracer);

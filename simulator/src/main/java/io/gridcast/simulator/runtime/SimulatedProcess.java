@@ -40,6 +40,7 @@ public final class SimulatedProcess implements ThreadClock {
   private long runQueueDelayNanos;
   private long coreWaitNanos;
   private long runNanos;
+  private long busyNanos;
   private boolean isInRunQueue;
   private boolean hasPriority;
   private int pauseCount;
@@ -108,6 +109,11 @@ public final class SimulatedProcess implements ThreadClock {
     return runNanos;
   }
 
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
   /** Accounts for a blocking call. */
   public void blockFor(long durationNanos) {
     busyUntilNanos = getSimulatedNanos() + durationNanos;
@@ -135,6 +141,7 @@ public final class SimulatedProcess implements ThreadClock {
     if (machine.getCpu().isLimited()) {
       long durationNanos = machine.getCpu().chargeWork(cost, byteCount);
       roundCpuNanos += durationNanos;
+      busyNanos += durationNanos;
       runNanos += cost.computeNanos(byteCount);
       blockFor(durationNanos);
     }
