@@ -226,6 +226,17 @@ class GridcastCommandTest {
   }
 
   @Test
+  void planRefusesADiskThatIsTooSmallOrTooSlow() {
+    String command = "plan --state-mib 4096 --groups-per-host 60 ";
+    assertThat(runCommand(command + "--read-ms 5 --disk-gb 500").exitCode()).isZero();
+    assertThat(runCommand(command + "--disk-gb 300").output()).contains("need diskGb=397");
+    Installation.Outcome slow = runCommand(command + "--read-ms 20");
+    assertThat(slow.exitCode()).isEqualTo(1);
+    assertThat(slow.output()).contains("needs 40 reads at once", "a successor verifies for");
+    assertThat(runCommand(command + "--read-ms -1").exitCode()).isEqualTo(2);
+  }
+
+  @Test
   void replayOfSeveralGroupsNeedsTheirShard() throws IOException {
     Deployment.create(directory, Inventory.createLocal(4, 9000).withShardsPerCell(2), null);
     for (String options : List.of("--group 3", "--group 3 --shard 0")) {

@@ -9,6 +9,7 @@ import io.gridcast.provisioning.config.LoadPlan;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.config.ShardLayout;
+import io.gridcast.provisioning.config.StoragePlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Prints a {@link RecoveryPlan} and a {@link LoadPlan}. */
+/** Prints a {@link RecoveryPlan}, a {@link LoadPlan} and a {@link StoragePlan}. */
 @Command(
     name = "plan",
     description = {
@@ -53,6 +54,18 @@ public final class PlanCommand extends OperatorCommand {
       paramLabel = "MB/S",
       description = "A disk's rate of synced writes. Default: the link rate.")
   private @Nullable Long diskMbPerSecond;
+
+  @Option(
+      names = "--disk-gb",
+      paramLabel = "GB",
+      description = "A disk's size. Default: unchecked.")
+  private @Nullable Long diskGb;
+
+  @Option(
+      names = "--read-ms",
+      paramLabel = "MS",
+      description = "A disk's latency for one read. Default: ${DEFAULT-VALUE}.")
+  private double readMillis = 1;
 
   @Option(
       names = "--groups-per-host",
@@ -123,9 +136,22 @@ public final class PlanCommand extends OperatorCommand {
     RecoveryPlan plan = RecoveryPlan.compute(spec, shards, transferBytesPerSecond);
     LoadPlan load = new LoadPlan(shards, updatesPerSecond, updateBytes, spec.stateMib());
 
+    StoragePlan storage =
+        new StoragePlan(
+            shards,
+            spec.stateMib(),
+            updatesPerSecond,
+            readMillis,
+            diskMbPerSecond == null
+                ? transferBytesPerSecond
+                : RecoveryPlan.computeUsableRate(diskMbPerSecond * 1_000_000));
     printPlan(spec, transferBytesPerSecond, plan, load);
+    printStorage(storage);
     List<String> violations = new ArrayList<>(plan.violations());
     violations.addAll(load.listViolations(coreCount, memoryGib, plan.concurrentTransfers()));
+    violations.addAll(
+        storage.listViolations(
+            diskGb == null ? Long.MAX_VALUE : diskGb * 1_000_000_000, plan.deadlineSeconds()));
     violations.forEach(violation -> printLine("refused: " + violation));
     if (violations.isEmpty()) {
       printLine("feasible: rebuilds meet their deadline");
@@ -139,6 +165,10 @@ public final class PlanCommand extends OperatorCommand {
     checkRange("--state-mib", stateMib, 0, RecoverySpec.MAX_STATE_MIB);
     checkRange("--link-mbit", linkMbitPerSecond, 1, RecoverySpec.MAX_LINK_MBIT_PER_SECOND);
     checkRange("--disk-mb", diskMbPerSecond, 1, 1_000_000);
+    checkRange("--disk-gb", diskGb, 1, 1_000_000_000);
+    if (!(readMillis >= 0 && readMillis <= 1000)) {
+      throw new ConfigurationException("--read-ms=" + readMillis + ": expected 0 to 1000");
+    }
     checkRange("--update-rate", updatesPerSecond, 0, 1_000_000);
     checkRange("--update-bytes", updateBytes, 0, 16 << 20);
     checkRange("--groups-per-host", groupsPerHost, 1, Inventory.MAX_GROUPS_PER_CELL);
@@ -216,6 +246,16 @@ public final class PlanCommand extends OperatorCommand {
                     "%.0f s (%s) = 7 x interval + deadline + lease",
                     plan.exposureBoundSeconds(),
                     StatusTable.formatDuration(Math.round(plan.exposureBoundSeconds() * 1000)))));
+  }
+
+  private void printStorage(StoragePlan storage) {
+    printFormatted("disk space           %.0f GB", storage.getRequiredDiskBytes() / 1e9);
+    printFormatted(
+        "disk reads           up to %d a second, of %.1f ms each",
+        storage.getReadsPerSecond(), readMillis);
+    printFormatted(
+        "with files reused    %.0f s to rebuild a replica", storage.getVerificationSeconds());
+    printFormatted("host restart         %.0f s until it votes", storage.getRestartSeconds());
   }
 
   private void printDiskWrites(RecoveryPlan plan, LoadPlan load) {
