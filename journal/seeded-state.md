@@ -28,4 +28,7 @@ which do not fit. An answer from another group's unchanged record would pass the
 | A preloaded library | The sandbox clears the environment, and the benchmark would need a C compiler. |
 | **A loop device on a file of a FUSE server** | Chosen. The server is 150 lines of Java, and the kernel decides what misses the cache. |
 
-The device serves 128 requests at a time, and has the bandwidth of the machine's memory once its image is cached. Its copies cost the machine CPU time, which the report does not charge to the product.
+**What failed.** At first the 7 hosts of one machine shared one device, whose server synced its image at each flush. Their syncs then waited for each other's flushes, and for the queue that their reads filled: a median of 25 ms, and
+4% of the floor's probes were late. Now each host has a device of its own, with its writes over the common image, and each write is synced by itself.
+
+A device serves 128 requests at a time, and has the bandwidth of the machine's memory once its image is cached. Its copies cost the machine CPU time, which the report does not charge to the product.

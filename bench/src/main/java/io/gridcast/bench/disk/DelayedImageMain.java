@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -51,7 +50,7 @@ public final class DelayedImageMain implements Runnable {
   private static final int EIO = 5;
   private static final int ENOSYS = 38;
 
-  private final FileChannel image;
+  private final OverlayImage image;
   private final long readDelayNanos;
   private final long syncDelayNanos;
 
@@ -59,20 +58,19 @@ public final class DelayedImageMain implements Runnable {
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + PAGE_BYTES).order(ByteOrder.nativeOrder());
 
-  private DelayedImageMain(FileChannel image, long readDelayNanos, long syncDelayNanos) {
+  private DelayedImageMain(OverlayImage image, long readDelayNanos, long syncDelayNanos) {
     this.image = image;
     this.readDelayNanos = readDelayNanos;
     this.syncDelayNanos = syncDelayNanos;
   }
 
-  /** The arguments are the image, the read delay and the sync delay, in nanoseconds. */
+  /** The arguments are the base image, the overlay, and the read and sync delays in nanoseconds. */
   public static void main(String[] arguments) throws IOException {
-    FileChannel image =
-        FileChannel.open(Path.of(arguments[0]), StandardOpenOption.READ, StandardOpenOption.WRITE);
+    OverlayImage image = new OverlayImage(Path.of(arguments[0]), Path.of(arguments[1]));
     for (int index = 0; index < THREAD_COUNT; index++) {
       new Thread(
               new DelayedImageMain(
-                  image, Long.parseLong(arguments[1]), Long.parseLong(arguments[2])))
+                  image, Long.parseLong(arguments[2]), Long.parseLong(arguments[3])))
           .start();
     }
   }
@@ -110,7 +108,9 @@ public final class DelayedImageMain implements Runnable {
         case READ -> readImage(position, length);
         case WRITE -> writeImage(position, length);
         case FSYNC -> {
-          image.force(false);
+          if (syncDelayNanos == 0) {
+            return ENOSYS; // The kernel then stops asking, and a flush no longer blocks writes.
+          }
           sleepNanos(syncDelayNanos);
         }
         case RELEASE -> {}
@@ -135,24 +135,17 @@ public final class DelayedImageMain implements Runnable {
 
   private void putAttributes() throws IOException {
     buffer.putLong(Integer.MAX_VALUE).putLong(0); // The seconds for which they are valid.
-    buffer.putLong(1).putLong(image.size()).put(new byte[44]);
+    buffer.putLong(1).putLong(image.getSize()).put(new byte[44]);
     buffer.putInt(FILE_MODE).putInt(1).put(new byte[12]).putInt(PAGE_BYTES).putInt(0);
   }
 
   private void readImage(long position, int length) throws IOException {
-    buffer.limit(REPLY_HEADER_BYTES + length);
-    int count = 0;
-    while (buffer.hasRemaining() && count >= 0) {
-      count = image.read(buffer, position + buffer.position() - REPLY_HEADER_BYTES);
-    }
+    image.read(position, buffer.limit(REPLY_HEADER_BYTES + length));
     sleepNanos(readDelayNanos);
   }
 
   private void writeImage(long position, int length) throws IOException {
-    ByteBuffer data = buffer.slice(REQUEST_HEADER_BYTES + WRITE_HEADER_BYTES, length);
-    while (data.hasRemaining()) {
-      image.write(data, position + data.position());
-    }
+    image.write(position, buffer.slice(REQUEST_HEADER_BYTES + WRITE_HEADER_BYTES, length));
     buffer.putInt(length).putInt(0);
   }
 

@@ -80,28 +80,13 @@ public final class HostDisks implements AutoCloseable {
         throw new BenchException("seeded = true cannot be combined with an extension");
       }
       checkEnvironment("seeded = true", "mkfs.xfs");
-      // Files share blocks only within a file system.
-      Path volume = dataDirectory.resolve("volume");
-      boolean isNew = mountVolume("hosts", volume, hosts.size());
-      for (HostBundle host : hosts) {
-        Programs.runProgram(
-            "mount",
-            "--bind",
-            FileTrees.createPrivateDirectory(volume.resolve(host.host().name())),
-            prepareMountPoint(host.getStateDirectory()));
-        mountPoints.push(host.getStateDirectory());
-      }
-      if (isNew) {
-        long startNanos = System.nanoTime();
-        long seedEpochMicros =
-            TimeUnit.SECONDS.toMicros(startEpochSeconds) - TimeUnit.DAYS.toMicros(1);
-        new StateSeeder(workload, volume.resolve("templates")).seedHosts(hosts, seedEpochMicros);
-        log.accept("seeded the state in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
-      }
+      prepareSeededHosts(hosts, startEpochSeconds, log);
     } else if (workload.disk().isDelayed()) {
       checkEnvironment("a delay in [disk]", "mkfs.ext4");
       for (HostBundle host : hosts) {
-        mountVolume(host.host().name(), host.getStateDirectory(), 1);
+        Path image = dataDirectory.resolve(host.host().name() + ".image");
+        createImageIfAbsent(image);
+        mountState(host, image, image, workload.disk());
       }
     }
   }
@@ -113,19 +98,50 @@ public final class HostDisks implements AutoCloseable {
     }
   }
 
+  /**
+   * The hosts of one machine each get a device of their own over one image. On a common device,
+   * their syncs would wait for each other's flushes and reads.
+   */
+  private void prepareSeededHosts(
+      List<HostBundle> hosts, long startEpochSeconds, Consumer<String> log) throws IOException {
+    Path image = dataDirectory.resolve("seeded.image");
+    boolean isNew = createImageIfAbsent(image);
+    long startNanos = System.nanoTime();
+    StateSeeder seeder = new StateSeeder(workload, hosts.get(0));
+    if (isNew) {
+      mountState(hosts.get(0), image, image, new Workload.Disk(0, 0));
+      seeder.seedShards();
+      Programs.runProgram("umount", mountPoints.element()); // It waits until the image is complete.
+      mountPoints.pop();
+    }
+    for (HostBundle host : hosts) {
+      Path overlay =
+          hosts.size() == 1 ? image : dataDirectory.resolve(host.host().name() + ".overlay");
+      mountState(host, image, overlay, workload.disk());
+      if (isNew) {
+        seeder.writeCellLog(
+            host, TimeUnit.SECONDS.toMicros(startEpochSeconds) - TimeUnit.DAYS.toMicros(1));
+      }
+    }
+    log.accept("seeded the state in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+  }
+
   /** Returns whether it has created the file system. */
-  private boolean mountVolume(String name, Path directory, int hostCount) throws IOException {
-    Path image = dataDirectory.resolve(name + ".image");
+  private boolean createImageIfAbsent(Path image) throws IOException {
     boolean isNew = !Files.exists(image);
     if (isNew) {
       long stateBytes = workload.topology().groupCount() * workload.getMaxStateBytes();
-      LoopVolume.createImage(
-          image, BASE_VOLUME_BYTES + 2L * hostCount * stateBytes, workload.hasSeededState());
+      LoopVolume.createImage(image, BASE_VOLUME_BYTES + stateBytes, workload.hasSeededState());
     }
-    LoopVolume.mountImage(image, workload.disk(), prepareMountPoint(directory));
+    return isNew;
+  }
+
+  private void mountState(HostBundle host, Path image, Path overlay, Workload.Disk delays)
+      throws IOException {
+    Path directory = prepareMountPoint(host.getStateDirectory());
+    LoopVolume.mountImage(image, overlay, delays, directory);
     mountPoints.push(directory);
     FileTrees.createPrivateDirectory(directory);
-    return isNew;
   }
 
   /** A run that was killed has left its mounts. */

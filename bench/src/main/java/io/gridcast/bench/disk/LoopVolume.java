@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -42,13 +43,18 @@ final class LoopVolume {
     }
   }
 
-  static void mountImage(Path image, Workload.Disk delays, Path directory) throws IOException {
-    if (!delays.isDelayed()) {
+  /**
+   * Writes go to {@code overlay}, which is {@code image} itself unless several devices share that.
+   */
+  static void mountImage(Path image, Path overlay, Workload.Disk delays, Path directory)
+      throws IOException {
+    if (!delays.isDelayed() && overlay.equals(image)) {
       mountLoopDevice(image, directory);
       return;
     }
-    Path delayedImage = Files.write(Path.of(image + ".delayed"), new byte[0]);
-    startServer(image, delays, delayedImage);
+    Files.write(overlay, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    Path delayedImage = Files.write(Path.of(overlay + ".delayed"), new byte[0]);
+    startServer(image, overlay, delays, delayedImage);
     try {
       mountLoopDevice(delayedImage, directory);
     } finally {
@@ -63,15 +69,23 @@ final class LoopVolume {
 
   /** Direct I/O keeps a second page cache from answering for the device. */
   private static void mountLoopDevice(Path file, Path directory) throws IOException {
-    String device = runProgram("losetup", "--find", "--show", "--direct-io=on", file);
+    String device =
+        runProgram(
+            "losetup",
+            "--find",
+            "--show",
+            "--direct-io=on",
+            "--sector-size",
+            OverlayImage.SECTOR_BYTES,
+            file);
     try {
-      // ext4 would otherwise zero its inode tables during the run.
+      // ext4 would otherwise zero its inode tables during the run. XFS refuses a second equal UUID.
       boolean isExt4 =
           runProgram("blkid", "-p", "-o", "value", "-s", "TYPE", device).equals("ext4");
       runProgram(
           "mount",
           "-o",
-          isExt4 ? "noinit_itable" : "defaults",
+          isExt4 ? "noinit_itable" : "nouuid",
           device,
           FileTrees.createPrivateDirectory(directory));
     } finally {
@@ -79,7 +93,7 @@ final class LoopVolume {
     }
   }
 
-  private static void startServer(Path image, Workload.Disk delays, Path delayedImage)
+  private static void startServer(Path image, Path overlay, Workload.Disk delays, Path delayedImage)
       throws IOException {
     String mainClass = DelayedImageMain.class.getName();
     Process server =
@@ -91,18 +105,19 @@ final class LoopVolume {
                 delayedImage.toString(),
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
-                "-Xmx16m",
+                "-Xmx512m",
                 "-XX:MaxDirectMemorySize=128m",
                 "-cp",
                 Jars.locateClass(mainClass).toString(),
                 mainClass,
                 image.toString(),
+                overlay.toString(),
                 formatNanos(delays.readDelayMillis()),
                 formatNanos(delays.syncDelayMillis()))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     if (server.getInputStream().read() < 0) {
-      throw new BenchException("a delay in [disk] needs FUSE, but /dev/fuse cannot be mounted");
+      throw new BenchException("this workload's disks need FUSE, but /dev/fuse cannot be mounted");
     }
   }
 

@@ -48,39 +48,47 @@ final class StateSeeder {
   private record Template(Path directory, Digest root) {}
 
   private final Workload workload;
+  private final HostBundle firstHost;
   private final Path templateDirectory;
+  private final Map<Integer, Digest> shardRoots = new TreeMap<>();
   private final Map<Shape, Template> templates = new HashMap<>();
 
-  StateSeeder(Workload workload, Path templateDirectory) {
+  /** The files go to the state directory of {@code firstHost}. Its cell's hosts have equal ones. */
+  StateSeeder(Workload workload, HostBundle firstHost) {
     this.workload = workload;
-    this.templateDirectory = templateDirectory;
+    this.firstHost = firstHost;
+    templateDirectory = firstHost.getStateDirectory().resolve("templates");
   }
 
-  void seedHosts(List<HostBundle> hosts, long epochMicros) throws IOException {
-    for (HostBundle host : hosts) {
-      Digest digest = host.image();
-      Image image =
-          new Image(digest, ImageManifest.read(host.getImageStore().getImageDirectory(digest)));
-      List<InitialShard> shards = new ArrayList<>();
-      for (Placement.Shard shard : host.getShards()) {
-        shards.add(
-            new InitialShard(
-                shard.id(),
-                View.INITIAL,
-                new Checkpoint(CHECKPOINT_INDEX, seedShard(host, shard)),
-                image.manifest().getTargetApplication()));
-      }
-      DataDirectories.initializeDataDirectory(
-          host.getWormholeDataDirectory(),
-          host.getCellId(),
-          host.getSlot(),
-          new Genesis(
-              new HistoryId(epochMicros),
-              epochMicros,
-              InitialShard.encodeCell(epochMicros, shards, image, "")));
+  void seedShards() throws IOException {
+    for (Placement.Shard shard : firstHost.getShards()) {
+      shardRoots.put(shard.id(), seedShard(firstHost, shard));
     }
     FileTrees.deleteTree(templateDirectory);
-    Programs.runProgram("sync", "--file-system", templateDirectory.resolveSibling("."));
+  }
+
+  /** Follows {@link #seedShards}. {@code epochMicros} is in the past, and equal for all hosts. */
+  void writeCellLog(HostBundle host, long epochMicros) throws IOException {
+    Digest digest = host.image();
+    Image image =
+        new Image(digest, ImageManifest.read(host.getImageStore().getImageDirectory(digest)));
+    List<InitialShard> shards = new ArrayList<>();
+    shardRoots.forEach(
+        (id, root) ->
+            shards.add(
+                new InitialShard(
+                    id,
+                    View.INITIAL,
+                    new Checkpoint(CHECKPOINT_INDEX, root),
+                    image.manifest().getTargetApplication())));
+    DataDirectories.initializeDataDirectory(
+        host.getWormholeDataDirectory(),
+        host.getCellId(),
+        host.getSlot(),
+        new Genesis(
+            new HistoryId(epochMicros),
+            epochMicros,
+            InitialShard.encodeCell(epochMicros, shards, image, "")));
   }
 
   /** Passes the rows that the preload would leave to {@code rowWriter}, in ascending key order. */
