@@ -8,6 +8,7 @@ import io.gridcast.host.LaunchOptions;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.instrument.Jars;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -27,6 +30,12 @@ public final class HostDisks implements AutoCloseable {
   /** An image is sparse, so its size only has to exceed what the hosts may write. */
   private static final long BASE_VOLUME_BYTES = 256L << 30;
 
+  /** A run stops when only this fraction of the initially free space remains. */
+  private static final int RESERVE_DIVISOR = 4;
+
+  private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
+
+  private final Timer spaceWatcher = new Timer("bench-free-space", true);
   private final Workload workload;
   private final Path dataDirectory;
   private final Deque<Path> mountPoints = new ArrayDeque<>();
@@ -75,6 +84,9 @@ public final class HostDisks implements AutoCloseable {
    */
   public void prepareHosts(List<HostBundle> hosts, long startEpochSeconds, Consumer<String> log)
       throws IOException {
+    if (workload.hasSeededState() || workload.disk().isDelayed()) {
+      watchFreeSpace(log);
+    }
     if (workload.hasSeededState()) {
       if (workload.extensionJar() != null) {
         throw new BenchException("seeded = true cannot be combined with an extension");
@@ -93,6 +105,7 @@ public final class HostDisks implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    spaceWatcher.cancel();
     while (!mountPoints.isEmpty()) {
       LoopVolume.unmountPath(mountPoints.pop());
     }
@@ -134,6 +147,29 @@ public final class HostDisks implements AutoCloseable {
       LoopVolume.createImage(image, BASE_VOLUME_BYTES + stateBytes, workload.hasSeededState());
     }
     return isNew;
+  }
+
+  /**
+   * The images are larger than the disk that holds them, and a replica that cannot reuse its files
+   * writes a whole shard. Exiting runs the cleanup, which deletes them.
+   */
+  private void watchFreeSpace(Consumer<String> log) {
+    File directory = dataDirectory.toFile();
+    long reserveBytes = directory.getUsableSpace() / RESERVE_DIVISOR;
+    TimerTask check =
+        new TimerTask() {
+          @Override
+          public void run() {
+            long freeBytes = directory.getUsableSpace();
+            if (freeBytes < reserveBytes) {
+              log.accept(
+                  "directory=%s has freeBytes=%d, below reserveBytes=%d"
+                      .formatted(directory, freeBytes, reserveBytes));
+              Runtime.getRuntime().exit(2);
+            }
+          }
+        };
+    spaceWatcher.schedule(check, 0, SPACE_CHECK_INTERVAL_MILLIS);
   }
 
   private void mountState(HostBundle host, Path image, Path overlay, Workload.Disk delays)
