@@ -72,6 +72,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The switch to the LSM store was postponed once](lsm-switch-postponed.md)
 - [Running replicas on the LSM store](lsm-switch.md)
 - [Tuning the store in a cell](store-tuning.md)
+- [One shard at 4 GiB a group](true-size.md)
 - [Reads that miss the caches](cold-reads.md)
 - [A restart that does not hash the state first](fast-restart.md)
 - [One flush for all replicas of a host](shared-flush.md)
