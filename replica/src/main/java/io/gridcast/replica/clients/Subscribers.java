@@ -33,6 +33,9 @@ final class Subscribers {
   /** Holds a window of small events, and leaves room for the client's replies. */
   private static final int MAX_TURN_QUEUED_BYTES = 3 * MAX_QUEUED_BYTES;
 
+  /** What the followers of a stream may have queued together, besides one page each. */
+  private static final int MAX_STREAM_QUEUED_BYTES = 1 << 20;
+
   /** An outbox overtakes the link's other streams, so their backlog must not stop it. */
   private static final int MAX_OUTBOX_QUEUED_BYTES = 4 * MAX_QUEUED_BYTES;
 
@@ -145,7 +148,7 @@ final class Subscribers {
           queuedBytes
                       > (subscription.stream.id() == StreamId.OUTBOX
                           ? MAX_OUTBOX_QUEUED_BYTES
-                          : MAX_QUEUED_BYTES)
+                          : Math.min(MAX_QUEUED_BYTES, getTurnLimitBytes(subscription)))
                   || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0
                   || subscription.isLoading()
               ? SubscriptionAccess.PENDING
@@ -192,6 +195,15 @@ final class Subscribers {
     }
   }
 
+  /** Slow followers together must stay within {@link ClientBacklog}'s limit, which closes links. */
+  private int getTurnLimitBytes(Subscription subscription) {
+    return subscription.sharesPages()
+        ? Math.min(
+            MAX_TURN_QUEUED_BYTES,
+            MAX_STREAM_QUEUED_BYTES / getFollowers(subscription.stream).size())
+        : MAX_TURN_QUEUED_BYTES;
+  }
+
   private void markReady(Subscription subscription) {
     if (!subscription.isReady) {
       subscription.isReady = true;
@@ -213,7 +225,7 @@ final class Subscribers {
     while (sendPage(subscription, extent, nowNanos)) {
       if (subscription.nextSequence - startSequence >= 2 * newEventCount
           || subscription.isLoading()
-          || subscription.link.link.getQueuedBytes() > MAX_TURN_QUEUED_BYTES
+          || subscription.link.link.getQueuedBytes() > getTurnLimitBytes(subscription)
           || subscription.link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
         return true;
       }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionsTest {
@@ -150,6 +151,20 @@ class SubscriptionsTest {
 
     assertThat(first.frames.stream().mapToInt(ReplicaFrame.Page::countFrames).sum())
         .isBetween(3 * Limits.SUBSCRIPTION_WINDOW / 4, Limits.SUBSCRIPTION_WINDOW);
+  }
+
+  @Test
+  void queuesLittleMoreThanAPageForEachOfManySlowFollowers() {
+    List<CountingLink> links =
+        Stream.generate(() -> subscribePages(PageMode.WHOLE)).limit(150).toList();
+
+    commitUpdates(1000, 150);
+    for (int round = 0; round < 20; round++) {
+      subscriptions.sendEvents(0);
+    }
+
+    assertThat(links)
+        .allSatisfy(follower -> assertThat(follower.queuedBytes).isBetween(1, 24 * 1024));
   }
 
   @Test
