@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Event loops that have threads of their own only while a host loop is busy. Otherwise the host's
@@ -16,6 +17,11 @@ public final class ElasticLoops implements AutoCloseable {
   private static final long SHARED_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final double MAX_SHARED_UTILIZATION = 0.8;
 
+  /**
+   * A thread that mostly waits for a core gains nothing from further threads and their wake-ups.
+   */
+  private static final double MAX_SHARED_CPU_SHARE = 0.5;
+
   /** A change of threads registers every link again, so this bounds that cost. */
   private static final long SEPARATE_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -23,6 +29,7 @@ public final class ElasticLoops implements AutoCloseable {
   private static final double MIN_SEPARATE_UTILIZATION = 0.6;
 
   private final EventLoop host;
+  private final LongSupplier hostCpuClock;
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<RoundClock> clocks = new ArrayList<>();
   private final ThreadPoolExecutor threads;
@@ -30,9 +37,13 @@ public final class ElasticLoops implements AutoCloseable {
   private int hostedCount;
   private long sampleStartNanos = BootClock.getNanos();
   private long sampleStartBusyNanos;
+  private long sampleStartCpuNanos;
 
-  public ElasticLoops(EventLoop host, int loopCount, String threadName) {
+  /** {@code hostCpuClock} returns the CPU time of the host's thread, in nanoseconds. */
+  public ElasticLoops(EventLoop host, int loopCount, String threadName, LongSupplier hostCpuClock) {
     this.host = host;
+    this.hostCpuClock = hostCpuClock;
+    sampleStartCpuNanos = hostCpuClock.getAsLong();
     threads =
         new ThreadPoolExecutor(
             loopCount,
@@ -71,9 +82,15 @@ public final class ElasticLoops implements AutoCloseable {
       busyNanos += clock.getBusyNanos();
     }
     double utilization = (double) (busyNanos - sampleStartBusyNanos) / elapsedNanos;
+    long cpuNanos = hostCpuClock.getAsLong();
+    double cpuShare = (double) (cpuNanos - sampleStartCpuNanos) / elapsedNanos;
+    sampleStartCpuNanos = cpuNanos;
     sampleStartNanos = nowNanos;
     sampleStartBusyNanos = busyNanos;
-    setSeparate(utilization > (isSeparate ? MIN_SEPARATE_UTILIZATION : MAX_SHARED_UTILIZATION));
+    setSeparate(
+        isSeparate
+            ? utilization > MIN_SEPARATE_UTILIZATION
+            : utilization > MAX_SHARED_UTILIZATION && cpuShare > MAX_SHARED_CPU_SHARE);
   }
 
   /** A request for separate threads is ignored until all loops have returned to the host. */

@@ -3,6 +3,7 @@ package io.gridcast.protocol.transport;
 import static io.gridcast.protocol.transport.RecordingListener.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.link.Link;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,7 +25,7 @@ class ElasticLoopsTest {
   private final TestEndpoint server = new TestEndpoint(TransportLimits.DEFAULT);
   private final TestEndpoint client = new TestEndpoint(TransportLimits.DEFAULT);
   private final ElasticLoops loops =
-      server.callOnLoop(() -> new ElasticLoops(server.loop, 2, THREAD_NAME));
+      server.callOnLoop(() -> new ElasticLoops(server.loop, 2, THREAD_NAME, BootClock::getNanos));
   private final Set<String> servingThreadNames = ConcurrentHashMap.newKeySet();
   private final RecordingListener clientEvents = new RecordingListener(true);
   private final RecordingListener echoListener =

@@ -7,6 +7,7 @@ import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.io.IoBridge;
 import io.gridcast.replica.io.IoCore;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,12 @@ final class IoThreads {
   /** {@code network} keeps the links that the ordering thread dials. */
   IoThreads(CoreHandle orderingHandle, TlsNetwork network, IoBridge bridge) {
     this.network = network;
-    loops = new ElasticLoops(orderingHandle.getLoop(), IoBridge.CORE_COUNT, "link-io");
+    loops =
+        new ElasticLoops(
+            orderingHandle.getLoop(),
+            IoBridge.CORE_COUNT,
+            "link-io",
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     for (EventLoop loop : loops.getLoops()) {
       CoreHandle handle = loop.createHandle();
       TlsNetwork part = network.createPart(handle, IoBridge.CORE_COUNT);
