@@ -28,6 +28,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The path of a shard's round](shared-rounds.md)
 - [The replica's short path](short-path.md)
 - [I/O threads that run only while the ordering thread is busy](io-threads.md)
+- [Pages of events, and commands in an avalanche](event-pages.md)
 
 ### Shards
 

@@ -12,7 +12,7 @@ and a permanent I/O thread adds two wake-ups to each round of each replica.
 | `IoBridge`, `LinkProxy` | give the replica's core each link under the unchanged contract of `Link`, so the hostile wrappers still see every frame |
 | `ElasticLoops` | runs the two event loops on the ordering thread, or on their own threads |
 
-- **Threads.** The loops get their threads when the ordering thread was over 80% busy for 30 ms. They return when the three together were under 60% busy for 500 ms.
+- **Threads.** The loops get their threads when the ordering thread was over 80% busy for 30 ms, and had a core for half of that time. They return when the three together were under 60% busy for 500 ms.
   A change registers each socket with another selector. Java cannot nest selectors, and a socket that stays in an idle selector never closes.
 - **Bounds.** A link has at most 32 frames, or one largest frame's bytes and one more frame, on their way to the ordering thread. Output counts as the link's queued bytes from the call of `send`, so the existing limits bound it.
 - **Hellos.** The multiplexer checks a channel's next frames against the hello's result, and counts forged hellos. So a connection is not read while one of its hellos waits for the ordering thread.
@@ -22,6 +22,26 @@ and a permanent I/O thread adds two wake-ups to each round of each replica.
   It then calls `setpriority` for that thread alone, and maps `MIN_PRIORITY` to 4 (`os::set_native_priority` in `os_linux.cpp`). Lowering needs no privilege.
 
 In random simulations, half of the incarnations run the cores on threads with seeded stalls of up to 2 ms. The change of threads is not simulated; `ElasticLoopsTest` covers it.
+
+## Measurements
+
+One shard of 12 groups on 19 of 32 cores that ran nothing else, with its clients on the other 13, on loopback and tmpfs. Both columns are `c610b615`, which has [pages](event-pages.md) and the old backoff;
+the first never starts the threads. **One run each.** An avalanche is 32,000 alarms in a second for 30 followers, three times in a run.
+
+| load | on the ordering thread | with I/O threads |
+| --- | --- | --- |
+| avalanches: slowest alarm, ms | 1,110; 956; 794 | 535; 130; 152 |
+| slowest command, ms | 267; 151; 141 | 206; 92; 68 |
+| ordering + I/O threads in the busiest second | 92% | 74 to 81% + at most 62% each |
+| 800 clients, 8,000 messages/s: p99, ms | 34 | 23 |
+| CPU of those threads, cores | 0.72 | 0.41 + 0.38 |
+| 14,000/s: p99 / maximum, ms | 99 / 158 | 120 / 215 |
+| 20,000/s | 132 / 207 | **488 / 735**, 10.7% late |
+| 32,000/s | 147 / 228 | 95 / 156 |
+
+So the threads take 43% of the work from the ordering thread, and add 10% to the total at 8,000 a second. The late step was not traced. Above 8,000 a second telemetry goes into proposals, and the ordering thread stayed near 80% at every rate.
+
+**Not built.** Requests are still decoded and hashed on the ordering thread, since the hostile wrappers and `GroupClients` take bytes. Hashing was under 1% of a replica's time.
 
 ## What failed
 

@@ -125,6 +125,12 @@ final class GroupReplica implements GroupStatus {
   }
 
   @Override
+  public long getRunnableBacklogNanos(long nowNanos) {
+    long ageNanos = nowNanos - Math.min(nowNanos, queue.getBacklogStartNanos());
+    return ageNanos > 0 && shard.scheduler().isRunnable(getGroup()) ? ageNanos : 0;
+  }
+
+  @Override
   public void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {
     clients.reportDroppedRequest(signed);
     // After a move, the other shard has answered it.

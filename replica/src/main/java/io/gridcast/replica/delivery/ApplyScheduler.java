@@ -74,6 +74,12 @@ public final class ApplyScheduler {
     return context.getPorts().clock().getAsLong() - stepStartNanos > QUANTUM_NANOS;
   }
 
+  /** Returns whether {@code group} has entries, and waits for nothing but its turn. */
+  public boolean isRunnable(int group) {
+    Scheduled scheduled = groups.get(group);
+    return scheduled != null && scheduled.isActive && !scheduled.isWaiting;
+  }
+
   /** Returns the queue of {@code group} for adding work to it, or null if the shard lacks it. */
   @Nullable GroupQueue activateGroup(int group) {
     Scheduled scheduled = groups.get(group);

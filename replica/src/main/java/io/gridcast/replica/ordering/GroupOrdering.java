@@ -28,6 +28,7 @@ public final class GroupOrdering {
   private final ProposalSchedule schedule;
   private final DirectVoter directVoter;
   private final RecordVoter recordVoter;
+  private final BacklogGate gate;
 
   private final HostRevocations hostRevocations = new HostRevocations();
 
@@ -48,6 +49,7 @@ public final class GroupOrdering {
     context = shard.context;
     schedule = shard.schedule;
     directVoter = shard.directVoter;
+    gate = new BacklogGate(status);
     pool = new RequestPool(shard.requestIndex);
     budgets = new ClientBudgets(status.getGroup(), shard.contention, shard.bulkLimiter);
     selector = new BatchSelector(context.getSlot(), pool, budgets, status);
@@ -135,6 +137,7 @@ public final class GroupOrdering {
   /** Removes an ordered request. Returns how long it was pending, or -1 if it was not. */
   public long handleOrdered(SignedRequest signed, long nowNanos) {
     answeredRequests.add(signed);
+    gate.addCredit(signed.request().operations().size());
     budgets.recordAnswered(signed, nowNanos);
     PendingRequest pending = pool.findConflicting(signed);
     if (pending == null || !pending.isCharged || !pending.signed.digest().equals(signed.digest())) {
@@ -207,6 +210,9 @@ public final class GroupOrdering {
 
   /** Serves the requests whose timers have expired. */
   void runTimers(long nowNanos) {
+    for (PendingRequest released; (released = gate.releaseNext(nowNanos)) != null; ) {
+      advanceRequests(released.queue.requests, nowNanos);
+    }
     for (PendingRequest pending;
         (pending = pool.findFirstTimer()) != null
             && context.isDue(pending.timerNanos, nowNanos); ) {
@@ -220,6 +226,9 @@ public final class GroupOrdering {
 
   /** Follows the proposer's step of a poll, which may have deferred requests. */
   void finishPoll(long nowNanos) {
+    if (gate.hasHeldRequests()) {
+      context.pollBy(nowNanos + BacklogGate.RETRY_NANOS);
+    }
     PendingRequest first = pool.findFirstTimer();
     context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
   }
@@ -285,6 +294,10 @@ public final class GroupOrdering {
   }
 
   private void admitRequest(PendingRequest pending, long nowNanos) {
+    if (!gate.tryPass(pending, nowNanos)) {
+      pool.setState(pending, State.DELAYED, Long.MAX_VALUE);
+      return;
+    }
     long readyNanos =
         getBackpressure().admitsPending(pending)
             ? budgets.getAdmissionNanos(pending, nowNanos)
@@ -376,6 +389,7 @@ public final class GroupOrdering {
   }
 
   private void removeRequest(PendingRequest pending) {
+    gate.removeRequest(pending);
     directVoter.closeVote(pending);
     selector.removeRequest(pending);
     pool.removeRequest(pending);

@@ -15,6 +15,11 @@ public interface GroupStatus {
   /** Returns when the group's oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
   long getBacklogStartNanos();
 
+  /** Returns the age of the oldest unapplied entry if that waits only for the thread, or else 0. */
+  default long getRunnableBacklogNanos(long nowNanos) {
+    return 0;
+  }
+
   /** Takes a request that is dropped for its age, without a reply. Its client may repeat it. */
   default void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {}
 }

@@ -59,6 +59,9 @@ final class PendingRequest {
   /** Whether its client has paid for it. It may be DELAYED again afterwards. */
   boolean isCharged;
 
+  /** See {@link BacklogGate}. */
+  boolean hasPassedGate;
+
   PendingRequest(
       SignedRequest signed,
       ClientQueue queue,
