@@ -139,7 +139,7 @@ class ProductionCellIT {
     Path library = scratch.resolve("lib/gridcast/current/lib").toRealPath();
     assertThat(arguments.get(arguments.indexOf("-cp") + 1)).isEqualTo(library + "/*");
     String tools = "glob:**/gridcast-{bench,hostile,simulator}*.jar";
-    assertThat(library.resolve("tools")).isDirectoryContaining(tools);
+    assertThat(library.resolve("tools")).doesNotExist();
     assertThat(library).isDirectoryNotContaining(tools);
   }
 

@@ -39,6 +39,13 @@ class ArchiveIT {
   }
 
   @Test
+  void keepsTheToolsOffTheClassPathOfOtherCommands() {
+    String tools = "glob:**/gridcast-{bench,hostile,simulator}*.jar";
+    assertThat(directory.resolve("lib/tools")).isDirectoryContaining(tools);
+    assertThat(directory.resolve("lib")).isDirectoryNotContaining(tools);
+  }
+
+  @Test
   void hostArchiveHasNoAttackCodeOrSimulator(@TempDir Path host) throws Exception {
     extractArchive("gridcast.hostArchive", host);
     assertThat(host.toFile().list()).containsOnly("gridcast", "lib", "packaging", "LICENSE");
