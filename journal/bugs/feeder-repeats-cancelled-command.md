@@ -7,14 +7,12 @@
 **Cause.** Any failure was repeated while the position was awaited. Without a gateway, a stopped command has no result at all, and the timer took it for an expired one.
 
 **Fix.** The timers and `onCommandResult` end the repetition if a recent upstream command of this fault has a refusal that is not the extension's own, which also covers a tag.
-The view lists a command only until its expiry, so a second timer looks 0.5 s before that.
+It reads them with the new `GridView.listStoppedCommands`, which also lists expired ones.
 
 **Rejected on paper.** A check of the result alone misses a gateway that returns after the expiry.
 
-**Cost.** One more timer for each upstream command.
-
-**Still open.** An extension cannot see a cancellation or a tag that follows its last look, since no hook reports it and the view drops the command at its expiry.
-The example then repeats the command, unless the tag still holds. That is the last 0.5 s of the lifetime, or the last 5 s if the group is late with that timer. Closing it needs a change to the extension interface.
+**What failed.** The first fix used `listRecentCommands`, which drops a command at its expiry, and a second timer 0.5 s before that. It missed a later cancellation.
+Keeping stopped commands in that list would have made existing interlocks wait for them.
 
 **Test.** In `FeederExtensionTest`, these failed before: `cancelledUpstreamCommandIsNotRepeatedAfterItsClaim`, `cancelledUpstreamCommandIsNotRepeatedWithoutAClaim` and `upstreamCommandThatIsCancelledAfterTheLastTimeoutIsNotRepeated`.
-`ExtensionViewTest.cancellationIsVisibleAfterTheExpiry` is expected to fail. It is in `grid`, since the example builds without the test support. The script of this name is in `experiments/finds/clients`.
+`upstreamCommandThatIsCancelledJustBeforeItsExpiryIsNotRepeated` failed after the first fix. `ExtensionViewTest.cancellationIsVisibleAfterTheExpiry`, the former expected failure, now calls the new method. The script of this name is in `experiments/finds/clients`.

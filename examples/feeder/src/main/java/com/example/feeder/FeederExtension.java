@@ -33,10 +33,9 @@ import java.util.Locale;
  * <p>If the breaker is not open after 5 s, the extension opens the upstream breaker. It refuses
  * that command, also at its claim, while a gateway may still confirm that the breaker is open, and
  * repeats it after such a refusal or an expiry. After about 60 s without a topical position, it
- * sends one command regardless. A tag or a cancellation ends the repetition, but one in the last
- * 0.5 s of the command's lifetime may go unnoticed. A breaker that was reported open, and is closed
- * again while the fault signal is off, has not failed: the feeder only stays locked out. The
- * interlock needs the gateway's {@code --feedback} for each switch.
+ * sends one command regardless. A tag or a cancellation ends the repetition. A breaker that was
+ * reported open, and is closed again while the fault signal is off, has not failed: the feeder only
+ * stays locked out. The interlock needs the gateway's {@code --feedback} for each switch.
  */
 public final class FeederExtension implements GridExtension {
   static final Switch UPSTREAM_BREAKER = new Switch("upstream breaker", 501, 2001);
@@ -51,11 +50,7 @@ public final class FeederExtension implements GridExtension {
    */
   private static final int MAX_TIMEOUT_COUNT = 12;
 
-  /** A cancellation calls no hook, and the view lists its command only until the expiry. */
-  private static final long REFUSAL_CHECK_MICROS = (Command.DEFAULT_LIFETIME_MILLIS - 500) * 1000L;
-
   private static final String BREAKER_TIMER = "breaker";
-  private static final String REFUSAL_TIMER = "refusal";
   private static final String UPSTREAM_REFUSAL = "the breaker is not known to have failed";
 
   /** The points that report and that command a switch. */
@@ -176,9 +171,6 @@ public final class FeederExtension implements GridExtension {
       grid.cancelTimer(substation, BREAKER_TIMER);
       return;
     }
-    if (name.equals(REFUSAL_TIMER)) {
-      return;
-    }
     if (isReclosed(substation, grid)
         && readState(substation, FAULT_SIGNAL, grid) == SwitchState.OFF) {
       writePhase(substation, Phase.FAULT_UNCONFIRMED, grid); // The next fault starts again.
@@ -193,9 +185,7 @@ public final class FeederExtension implements GridExtension {
     writeNumber("timeouts/" + substation, timeoutCount, grid);
     if (hasBreakerFailed(substation, grid)) {
       writePhase(substation, Phase.BREAKER_FAILED, grid);
-      if (openSwitch(substation, UPSTREAM_BREAKER, grid)) {
-        grid.setTimer(substation, REFUSAL_TIMER, grid.getTimeMicros() + REFUSAL_CHECK_MICROS);
-      } else {
+      if (!openSwitch(substation, UPSTREAM_BREAKER, grid)) {
         grid.cancelTimer(substation, BREAKER_TIMER); // Clearing a tag must move no equipment.
       }
     } else if (timeoutCount == 1
@@ -256,12 +246,12 @@ public final class FeederExtension implements GridExtension {
   /** Returns whether a tag or a cancellation has stopped an upstream command of this fault. */
   private static boolean isUpstreamCommandStopped(int substation, GridView grid) {
     long faultMicros = readNumber("fault/" + substation, grid);
-    return grid.listRecentCommands(substation).stream()
+    return grid.listStoppedCommands(substation, faultMicros).stream()
         .filter(recent -> recent.issued().isFromExtension())
         .filter(recent -> recent.issued().command().point().equals(UPSTREAM_BREAKER.control))
         .filter(recent -> recent.issued().computeIssuedMicros() > faultMicros)
         .map(CommandState::refusal)
-        .anyMatch(refusal -> !refusal.isEmpty() && !refusal.endsWith(UPSTREAM_REFUSAL));
+        .anyMatch(refusal -> !refusal.endsWith(UPSTREAM_REFUSAL));
   }
 
   /**

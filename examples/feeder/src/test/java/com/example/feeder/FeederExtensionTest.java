@@ -284,12 +284,17 @@ class FeederExtensionTest {
 
   @Test
   void cancelledUpstreamCommandIsNotRepeatedWithoutAClaim() {
-    assertCancellationIsFinal(1);
+    assertCancellationIsFinal(1000);
   }
 
   @Test
   void upstreamCommandThatIsCancelledAfterTheLastTimeoutIsNotRepeated() {
-    assertCancellationIsFinal(9);
+    assertCancellationIsFinal(9000);
+  }
+
+  @Test
+  void upstreamCommandThatIsCancelledJustBeforeItsExpiryIsNotRepeated() {
+    assertCancellationIsFinal(9900);
   }
 
   @Test
@@ -377,9 +382,10 @@ class FeederExtensionTest {
     return takeCommands().get(0);
   }
 
-  private void assertCancellationIsFinal(int delaySeconds) {
+  private void assertCancellationIsFinal(int delayMillis) {
     GridEvent.CommandIssued upstream = issueUpstreamCommand();
-    advanceSeconds(delaySeconds);
+    advanceSeconds(delayMillis / 1000);
+    group.advanceTime(Duration.ofMillis(delayMillis % 1000));
     group.submitUpdate(CONSOLE, new CommandCancellation(upstream, "alice"));
     for (int step = 0; step < 200; step++) {
       group.advanceTime(Duration.ofMillis(100));

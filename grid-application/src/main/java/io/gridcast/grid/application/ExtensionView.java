@@ -15,7 +15,6 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** An extension's reads in one call. */
@@ -52,35 +51,55 @@ class ExtensionView implements GridView {
   @Override
   public List<CommandState> listRecentCommands(int substation) {
     List<CommandState> commands = new ArrayList<>();
-    long endNumber = SubstationAccount.readCommandCount(state, substation) + 1;
     // The commands before one that expired this long ago are not recent.
-    long cutoffMicros = getTimeMicros() - 2 * MAX_LIFETIME_MICROS;
-    for (boolean hasEarlier = true; hasEarlier; endNumber -= COMMANDS_PER_SCAN) {
-      List<Map.Entry<byte[], byte[]>> rows =
-          state.scan(
-              Table.COMMANDS.createKey(substation, Math.max(0, endNumber - COMMANDS_PER_SCAN)),
-              Table.COMMANDS.createKey(substation, endNumber),
-              COMMANDS_PER_SCAN);
-      hasEarlier = rows.size() == COMMANDS_PER_SCAN;
-      List<CommandState> page = new ArrayList<>();
-      for (Map.Entry<byte[], byte[]> row : rows) {
-        CommandState command = GridFormat.decode(row.getValue(), CommandState::readFrom);
-        hasEarlier &= command.issued().expiryMicros() > cutoffMicros;
-        boolean isClaimed = command.mayBeClaimed(message.epochMicros());
-        long marginMicros = isClaimed && command.result() == null ? MAX_LIFETIME_MICROS : 0;
-        if (getTimeMicros() < command.issued().expiryMicros() + marginMicros) {
-          page.add(
-              new CommandState(command.issued(), isClaimed, command.result(), command.refusal()));
-        }
+    for (CommandState command :
+        scanCommands(substation, getTimeMicros() - 2 * MAX_LIFETIME_MICROS)) {
+      boolean isClaimed = command.mayBeClaimed(message.epochMicros());
+      long marginMicros = isClaimed && command.result() == null ? MAX_LIFETIME_MICROS : 0;
+      if (getTimeMicros() < command.issued().expiryMicros() + marginMicros) {
+        commands.add(
+            new CommandState(command.issued(), isClaimed, command.result(), command.refusal()));
       }
-      commands.addAll(0, page);
     }
     return commands;
   }
 
   @Override
+  public List<CommandState> listStoppedCommands(int substation, long afterMicros) {
+    return scanCommands(substation, Math.max(0, afterMicros) - MAX_LIFETIME_MICROS).stream()
+        .filter(command -> !command.refusal().isEmpty())
+        .filter(command -> command.issued().expiryMicros() > afterMicros)
+        .toList();
+  }
+
+  @Override
   public Optional<byte[]> readValue(String key) {
     return Optional.ofNullable(state.get(createValueKey(key)));
+  }
+
+  /**
+   * Returns, oldest first, at least the commands after the last that expired by {@code
+   * cutoffMicros}.
+   */
+  private List<CommandState> scanCommands(int substation, long cutoffMicros) {
+    List<CommandState> commands = new ArrayList<>();
+    long endNumber = SubstationAccount.readCommandCount(state, substation) + 1;
+    for (boolean hasEarlier = true; hasEarlier; endNumber -= COMMANDS_PER_SCAN) {
+      List<CommandState> page =
+          state
+              .scan(
+                  Table.COMMANDS.createKey(substation, Math.max(0, endNumber - COMMANDS_PER_SCAN)),
+                  Table.COMMANDS.createKey(substation, endNumber),
+                  COMMANDS_PER_SCAN)
+              .stream()
+              .map(row -> GridFormat.decode(row.getValue(), CommandState::readFrom))
+              .toList();
+      hasEarlier =
+          page.size() == COMMANDS_PER_SCAN
+              && page.stream().allMatch(command -> command.issued().expiryMicros() > cutoffMicros);
+      commands.addAll(0, page);
+    }
+    return commands;
   }
 
   static byte[] createValueKey(String key) {

@@ -29,6 +29,17 @@ public interface GridView {
    */
   List<CommandState> listRecentCommands(int substation);
 
+  /**
+   * Returns, oldest first, the retained commands that have a {@link CommandState#refusal} and
+   * expire after {@code afterMicros}. No hook reports a tag or a cancellation, so ask before
+   * repeating a command.
+   */
+  default List<CommandState> listStoppedCommands(int substation, long afterMicros) {
+    return listRecentCommands(substation).stream()
+        .filter(state -> !state.refusal().isEmpty() && state.issued().expiryMicros() > afterMicros)
+        .toList();
+  }
+
   /** Returns the extension's own value of {@code key} in this group. */
   Optional<byte[]> readValue(String key);
 }

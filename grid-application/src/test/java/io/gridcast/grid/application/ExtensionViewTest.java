@@ -8,7 +8,6 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class ExtensionViewTest {
@@ -18,7 +17,6 @@ class ExtensionViewTest {
 
   /** An extension that repeats an expired command must know whether it was cancelled before. */
   @Test
-  @ExpectedFailure("feeder-repeats-cancelled-command")
   void cancellationIsVisibleAfterTheExpiry() {
     Command command =
         new Command(1, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
@@ -29,7 +27,9 @@ class ExtensionViewTest {
 
     Message message = new Message(CONSOLE, 1, group.advanceTime(200_000), new byte[0]);
 
-    assertThat(new ExtensionView(message, group).listRecentCommands(1))
+    assertThat(new ExtensionView(message, group).listStoppedCommands(1, 0))
         .anyMatch(state -> !state.refusal().isEmpty());
+    assertThat(new ExtensionView(message, group).listStoppedCommands(1, issued.expiryMicros()))
+        .isEmpty();
   }
 }
