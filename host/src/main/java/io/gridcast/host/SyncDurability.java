@@ -5,11 +5,9 @@ import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.BlockDevices;
 import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +21,6 @@ import java.util.Set;
  */
 public final class SyncDurability {
   private static final int SYNC_COUNT = 32;
-  private static final int BLOCK_BYTES = 4096;
 
   /** The index in a block device's stat file, since Linux 5.5. */
   private static final int FLUSH_COUNT_FIELD = 15;
@@ -151,13 +148,13 @@ public final class SyncDurability {
     return readAttribute(disk, "queue/fua").equals("1");
   }
 
-  /** Overwrites a block, as the logs do. Other writers' flushes would have to hit every sync. */
+  /**
+   * Syncs a clean inode, as an overwrite leaves it, so that it works on a full disk too. Other
+   * writers' flushes would have to hit every sync.
+   */
   private static boolean doesEachSyncFlush(Path directory, List<Path> disks) throws IOException {
-    Path file = Files.createTempFile(directory, "sync-probe", "");
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
+    try (FileChannel channel = FileChannel.open(directory)) {
       for (int count = 0; count < SYNC_COUNT; count++) {
-        channel.write(ByteBuffer.allocate(BLOCK_BYTES), 0);
         long flushCount = countFlushes(disks);
         channel.force(false);
         if (countFlushes(disks) == flushCount) {

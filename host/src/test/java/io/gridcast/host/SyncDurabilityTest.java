@@ -6,6 +6,7 @@ import io.gridcast.provisioning.files.BlockDevices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,18 @@ class SyncDurabilityTest {
     writeFile(root.resolve("sys/fs/ext4/sda1/journal_task"), journalTask);
 
     assertFailure(expectedFailure);
+  }
+
+  @Test
+  void probeWritesNothingSoThatAHostWithAFullDiskStarts() throws IOException {
+    linkDevice(createDisk("sda", WRITE_BACK));
+    writeFile(root.resolve("proc/fs/ext4/sda/options"), "barrier");
+    writeFile(root.resolve("sys/fs/ext4/sda/journal_task"), "<none>");
+    Files.setLastModifiedTime(root, FileTime.fromMillis(0));
+
+    assertFailure("were not seen to flush");
+
+    assertThat(Files.getLastModifiedTime(root).toMillis()).isZero();
   }
 
   @Test
