@@ -42,6 +42,12 @@ A fleet's cursor of 300 groups still fits 8 KiB. Command numbers jump at each ep
 - A paused subscription kept matched copies through a fork that the client had no reason to report, and could deliver them on the new branch. It now discards its copies whenever all links are new.
 - A cursor at a gap took its entry from the last certificate, which in a move's source runs ahead of the frozen group. It now takes the last reply's or event's, which covers the gap.
 
+## Checks
+
+`run-branches` passed with seeds 1 to 6, at three commits, on a busy machine: 92,566 calls, and no violation. Five had `--slow-clocks`, which reboots all hosts 600 s behind after each rollback, and two had 2 hostile members.
+Each record failed the negative control. Only the two runs with a forced start refused a cursor whose event survived, as a new history must. `audit/run commands` passed, which includes a replay.
+The simulator passed 150 seeds with `--restore` and 100 with `--verified`, with every client watching [progress](pushed-progress.md).
+
 ## What still rests on clocks
 
 - A number's base is its epoch in whole seconds, since a number must increase and fit a double. If one copy of all disks is restored twice under slow clocks, both epochs follow the same last record, and [numbers can repeat](bugs/second-restore-repeats-numbers.md).

@@ -19,6 +19,8 @@ a stalled group among 300 was reported after up to 32 s, another group's backlog
 **Cost**, by calculation. An idle shard with a follower commits 2 empty records a second, however many follow it. A follower of 300 groups gets 2,100 frames of 10 bytes a second, and sends nothing.
 Before, it sent 10 ordered reads a second, and got about 70 kB/s of lease grants.
 
+With 100 groups and 4 suspended replicas of one shard, the script `unreachable-comes-late` had its last report after 3.0 s, and none for the other shard. That was one run on a busy machine.
+
 ## Rejected
 
 | option | why not |
