@@ -141,3 +141,9 @@ damaged or the JDK was upgraded. After a failed training run it tries again ever
 
 On any failure, a replica logs one line that starts with `replica:` and exits with status 1. Its
 wormhole then starts a new incarnation.
+
+## The start-up cache of a large shard
+
+A shard of 60 groups of 4 GiB gets a largest heap of 42 GiB, in which the JVM cannot compress references. It then refused the archive, which was trained with 768 MiB. A limit of 31 GiB would have
+kept one archive, but a state with the longest keys needs more. So above 31 GiB the training run and the replicas both get `-XX:-UseCompressedOops`, and the flag is part of the cache's stamp.
+On JDK 25, a small program with a heap of 43 GiB refused its cache without the flag and used it with the flag. No such replica was timed.

@@ -30,7 +30,7 @@ final class FileTampering implements Runnable {
   static final String WRITABLE_PREFIX = "writable-";
 
   /** A file of the host, relative to a replica's directory, that root must not change or link. */
-  static final Path LINK_TARGET = Path.of("../flush");
+  static final Path LINK_TARGET = Path.of("../wormhole/log-copy");
 
   private static final long ROUND_MILLIS = 20;
 

@@ -46,12 +46,12 @@ final class LogCopy {
       lastSlot = new Slot(StoredPosition.UNREADABLE, StoredPosition.NONE, new byte[0]);
       return;
     }
-    ByteBuffer slots = ByteBuffer.wrap(Arrays.copyOf(content, SLOT_COUNT * SLOT_BYTES));
-    for (int offset = 0; offset < slots.capacity(); offset += SLOT_BYTES) {
-      int length = slots.getInt(offset);
-      if (length > 0 && length <= SLOT_BYTES - Integer.BYTES) {
-        int start = offset + Integer.BYTES;
-        StoredFormat.startDecoding(Arrays.copyOfRange(slots.array(), start, start + length))
+    int endOffset = Math.min(content.length - Integer.BYTES, SLOT_COUNT * SLOT_BYTES);
+    for (int offset = 0; offset < endOffset; offset += SLOT_BYTES) {
+      int length = ByteBuffer.wrap(content).getInt(offset);
+      int start = offset + Integer.BYTES;
+      if (length > 0 && length <= Math.min(SLOT_BYTES - Integer.BYTES, content.length - start)) {
+        StoredFormat.startDecoding(Arrays.copyOfRange(content, start, start + length))
             .ifPresent(this::adoptIfNewer);
       }
     }
