@@ -100,12 +100,12 @@ class BenchIT {
   }
 
   @Test
-  void checksSeededStateOnDelayedDisksAndLeavesNoMount() throws Exception {
-    assumeTrue(FileTrees.isRoot(), "loop devices need root");
+  void createsAGridsConditionsAndLeavesNoMount() throws Exception {
+    assumeTrue(FileTrees.isRoot(), "loop devices and network namespaces need root");
     Files.writeString(
         workloadFile,
         """
-        duration_s = 2
+        duration_s = 6
         warmup_s = 0
         groups = 2
         shards = 1
@@ -116,6 +116,13 @@ class BenchIT {
         rebuild_interval_s = 0
         state = [{mib = 1, record_bytes = 2000, seeded = true}]
         disk = {read_delay_ms = 3, sync_delay_ms = 1}
+        followers = 1
+        network = {sites = [2, 2, 2, 1], site_round_trip_ms = 4, client_round_trip_ms = 8, client_loss_percent = 0.5}
+        avalanche = [{at_s = 0, for_s = 1, alarms = 10}]
+        fault = [
+          {kind = "partition_site", at_s = 1, for_s = 4, site = 3},
+          {kind = "partition_clients", at_s = 1, for_s = 4, fraction = 0.4},
+        ]
         expect = {max_late = -1, max_late_commands = -1}
         """);
     Installation.Outcome outcome = startBench().waitForExit();
@@ -126,6 +133,14 @@ class BenchIT {
         .hasSize(7)
         .allMatch(disk -> disk.get("read_ms").asDouble() >= 3)
         .allMatch(disk -> disk.get("sync_ms").asDouble() >= 1);
+    assertThat(report.at("/conditions/site_round_trip_ms/p50").asDouble()).isGreaterThan(4);
+    assertThat(report.at("/conditions/client_round_trip_ms/p50").asDouble()).isGreaterThan(8);
+    // Its 6 hops are a round trip to the client and 2 between sites.
+    assertThat(report.at("/floor/hops_6/p50").asDouble()).isGreaterThan(16);
+    assertThat(report.at("/avalanche_latency_ms/count").asLong()).isGreaterThanOrEqualTo(30);
+    assertThat(report.get("untimed").asLong()).isPositive();
+    assertThat(report.get("faults").findValuesAsText("took_effect"))
+        .containsExactly("true", "true");
     assertThat(dataDirectory).isEmptyDirectory();
     assertThat(Path.of("/proc/self/mounts")).content().doesNotContain(dataDirectory.toString());
   }
