@@ -1,7 +1,7 @@
 package io.gridcast.bench.floor;
 
 import io.gridcast.bench.RunClock;
-import io.gridcast.bench.Tasks;
+import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.bench.result.FloorSummary;
 import io.gridcast.bench.result.LatencyHistogram;
 import io.gridcast.bench.workload.Seeds;
@@ -85,13 +85,13 @@ public final class FloorClient {
         cells.get(0).get(0).getAddress().isLoopbackAddress()
             ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
             : new InetSocketAddress(0);
+    ThreadPriorities.raiseCurrentThread();
     FloorClient client;
     CompletableFuture<Void> receiver;
     try (DatagramSocket socket = new DatagramSocket(source)) {
       client = new FloorClient(workload, clock, socket);
       receiver =
-          Tasks.startThread(
-              "bench-floor",
+          FloorFrame.startThread(
               () -> FloorFrame.receiveFrames(socket, (frame, sender) -> client.handleFrame(frame)));
       client.sendRequests(
           cells,

@@ -1,5 +1,7 @@
 package io.gridcast.bench.floor;
 
+import io.gridcast.bench.Tasks;
+import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,5 +105,15 @@ public record FloorFrame(Type type, long id, int requestIndex, int hopCount, int
         handler.accept(frame, (InetSocketAddress) packet.getSocketAddress());
       }
     }
+  }
+
+  /** With normal priority, a product that occupied every core would raise its own floor. */
+  static CompletableFuture<Void> startThread(Tasks.Task task) {
+    return Tasks.startThread(
+        "bench-floor",
+        () -> {
+          ThreadPriorities.raiseCurrentThread();
+          task.run();
+        });
   }
 }

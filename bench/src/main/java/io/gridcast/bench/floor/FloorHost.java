@@ -81,9 +81,8 @@ public final class FloorHost implements AutoCloseable {
   public HostRecord.Floor runUntil(long endMicros) throws InterruptedException {
     List<CompletableFuture<Void>> tasks =
         List.of(
-            Tasks.startThread(
-                "bench-floor", () -> FloorFrame.receiveFrames(socket, this::handleFrame)),
-            Tasks.startThread("bench-floor", this::runSyncs));
+            FloorFrame.startThread(() -> FloorFrame.receiveFrames(socket, this::handleFrame)),
+            FloorFrame.startThread(this::runSyncs));
     try {
       clock.sleepUntil(0);
       for (int count = 0; clock.getMicros() < endMicros; count++) {
