@@ -4,6 +4,7 @@ import io.gridcast.bench.disk.HostDisks;
 import io.gridcast.bench.host.HostDriver;
 import io.gridcast.bench.host.HostLogs;
 import io.gridcast.bench.load.LoadGenerator;
+import io.gridcast.bench.network.FilterTable;
 import io.gridcast.bench.report.Report;
 import io.gridcast.bench.report.ReportBuilder;
 import io.gridcast.bench.result.Json;
@@ -87,6 +88,7 @@ public final class DistributedBench {
   public void runHost(int index, long startEpochSeconds, RunDirectories directories)
       throws IOException, InterruptedException {
     checkIndex("host", index, deployment.getInventory().hosts().size());
+    FilterTable.checkEnvironment(workload);
     RunClock clock = createClock(startEpochSeconds);
     if (clock.getMicros()
         > RunClock.toMicros(workload.durationSeconds() + Workload.DRAIN_SECONDS)) {
@@ -131,6 +133,7 @@ public final class DistributedBench {
       int index, long startEpochSeconds, RunDirectories directories, Path historyFile)
       throws IOException, InterruptedException {
     checkIndex("generator", index, plan.generators().size());
+    FilterTable.checkEnvironment(workload);
     RunClock clock = createClock(startEpochSeconds);
     checkNotStarted(clock, "the generator was started");
     List<Integer> groups =

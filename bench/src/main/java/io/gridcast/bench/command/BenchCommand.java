@@ -57,7 +57,7 @@ public final class BenchCommand implements Callable<Integer>, ToolCommand {
     }
     Workload workload = WorkloadReader.read(workloadFile, overrides.getOverrides());
     if (PrivateNamespace.isRequired(workload) && !PrivateNamespace.isEntered()) {
-      return PrivateNamespace.repeatCommand();
+      return PrivateNamespace.repeatCommand(workload);
     }
     return printReport(
         spec,

@@ -1,9 +1,9 @@
 package io.gridcast.bench.disk;
 
 import io.gridcast.bench.BenchException;
+import io.gridcast.bench.Programs;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Workload;
-import io.gridcast.host.ChildProcesses;
 import io.gridcast.host.LaunchOptions;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.files.FileTrees;
@@ -91,10 +91,10 @@ public final class HostDisks implements AutoCloseable {
       if (workload.extensionJar() != null) {
         throw new BenchException("seeded = true cannot be combined with an extension");
       }
-      checkEnvironment("seeded = true", "mkfs.xfs");
+      Programs.checkEnvironment("seeded = true", "mkfs.xfs");
       prepareSeededHosts(hosts, startEpochSeconds, log);
     } else if (workload.disk().isDelayed()) {
-      checkEnvironment("a delay in [disk]", "mkfs.ext4");
+      Programs.checkEnvironment("a delay in [disk]", "mkfs.ext4");
       for (HostBundle host : hosts) {
         Path image = dataDirectory.resolve(host.host().name() + ".image");
         createImageIfAbsent(image);
@@ -187,11 +187,5 @@ public final class HostDisks implements AutoCloseable {
       Programs.runProgram("umount", "--no-canonicalize", directory);
     }
     return FileTrees.createPrivateDirectory(directory);
-  }
-
-  private static void checkEnvironment(String key, String program) throws IOException {
-    if (!FileTrees.isRoot() || !ChildProcesses.isInstalled(program)) {
-      throw new BenchException(key + " needs root, and " + program + " on PATH");
-    }
   }
 }

@@ -1,6 +1,6 @@
 package io.gridcast.bench.disk;
 
-import static io.gridcast.bench.disk.Programs.runProgram;
+import static io.gridcast.bench.Programs.runProgram;
 
 import io.gridcast.bench.BenchException;
 import io.gridcast.bench.workload.Workload;

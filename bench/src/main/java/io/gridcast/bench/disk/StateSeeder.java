@@ -2,6 +2,7 @@ package io.gridcast.bench.disk;
 
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
+import io.gridcast.bench.Programs;
 import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.RecordInfo;

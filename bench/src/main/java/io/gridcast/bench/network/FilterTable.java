@@ -1,10 +1,14 @@
 package io.gridcast.bench.network;
 
 import io.gridcast.bench.BenchException;
+import io.gridcast.bench.Programs;
 import io.gridcast.bench.RunClock;
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,10 +31,10 @@ public final class FilterTable implements AutoCloseable {
   private final Process owner;
 
   /** Starts the owning process, so that {@link #addDefinitions} later acts at once. */
-  public FilterTable() throws IOException, InterruptedException {
-    Commands.runCommand("", "nft", "list", "tables");
+  public FilterTable() throws IOException {
+
     owner =
-        Commands.createProcess("nft", "--interactive")
+        new ProcessBuilder("nft", "--interactive")
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
@@ -45,7 +49,7 @@ public final class FilterTable implements AutoCloseable {
                 .getBytes(StandardCharsets.UTF_8));
     owner.getOutputStream().flush();
     for (int attempt = 0;
-        !Commands.runCommand("", "nft", "list", "tables").contains(name + "\n");
+        Programs.runProgram("nft", "list", "tables").lines().noneMatch(line -> line.endsWith(name));
         attempt++) {
       if (attempt == 100) {
         throw new BenchException("nft did not create table=" + name);
@@ -60,12 +64,21 @@ public final class FilterTable implements AutoCloseable {
     clock.sleepUntil(endMicros - Math.min(COUNT_LEAD_MICROS, (endMicros - clock.getMicros()) / 4));
     long packetCount =
         PACKET_COUNT
-            .matcher(Commands.runCommand("", "nft", "list", "table", "ip", name))
+            .matcher(Programs.runProgram("nft", "list", "table", "ip", name))
             .results()
             .mapToLong(match -> Long.parseLong(match.group(1)))
             .sum();
     clock.sleepUntil(endMicros);
     return packetCount;
+  }
+
+  /** Refuses a run at its start if a later fault will need a table that it cannot have. */
+  public static void checkEnvironment(Workload workload) throws IOException {
+    for (FaultKind kind : List.of(FaultKind.PARTITION_SITE, FaultKind.PARTITION_CLIENTS)) {
+      if (workload.hasFault(kind::equals)) {
+        Programs.checkEnvironment("kind = \"" + kind.getKey() + "\"", "nft");
+      }
+    }
   }
 
   /** Formats {@code values} as an nftables set. */

@@ -1,6 +1,7 @@
 package io.gridcast.bench.network;
 
 import io.gridcast.bench.BenchException;
+import io.gridcast.bench.Programs;
 import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.bench.workload.Network;
 import io.gridcast.bench.workload.Workload;
@@ -56,7 +57,7 @@ public final class LocalNetwork implements AutoCloseable {
     for (int index = 0; index < local.links.size(); index++) {
       writeSetting(getDeviceName(index) + "/rp_filter=0");
     }
-    Commands.runCommand(String.join("\n", local.ipCommands) + "\n", "ip", "-batch", "-");
+    Programs.runWithInput(String.join("\n", local.ipCommands) + "\n", "ip", "-batch", "-");
     return local;
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.bench.network;
 
+import io.gridcast.bench.Programs;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Workload;
 import java.io.IOException;
@@ -28,8 +29,10 @@ public final class PrivateNamespace {
   }
 
   /** Repeats this JVM's command line in a new namespace, and returns its exit code. */
-  public static int repeatCommand() throws IOException, InterruptedException {
-    Commands.runCommand("", "unshare", "--net", "true");
+  public static int repeatCommand(Workload workload) throws IOException, InterruptedException {
+    FilterTable.checkEnvironment(workload);
+    Programs.checkEnvironment("[network]", "ip");
+    Programs.runProgram("unshare", "--net", "true");
     List<String> command =
         new ArrayList<>(
             List.of(
