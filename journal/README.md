@@ -192,6 +192,7 @@ The [bug entries](#bugs) follow the design entries.
 ### Reviews after release 0.4.0
 
 - [Where the fleet's time goes](time-breakdown.md)
+- [The product in a real grid's conditions](grid-baseline.md)
 - [The checks that are made at a vote](checks-at-a-vote.md)
 - [Leads on the clients that needed no change](client-leads.md)
 - [Leads on extensions and verified calls](extension-leads.md)

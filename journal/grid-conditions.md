@@ -32,9 +32,9 @@ The check that each fault took effect found both mistakes. Each affected substat
 
 ## The floor
 
-The probe is the C program of the first measurements, in Java and inside each role. In 4 sites its medians were 52.9 ms for 6 hops and 41.6 for 4, where the delays alone take 50 and 40; the C program had 53 and 43 on other machines.
+The probe is the C program of the first measurements, in Java and inside each role. In 4 sites its medians were 52.9 ms for 6 hops and 41.6 for 4, where the delays alone take 50 and 40; beside the C program, in the same seconds on 7 saturated hosts, it had 81.2 and 60.8 ms against 80.3 and 60.4.
 It sends 40 requests a second, a quarter of the earlier rate, because on one machine its syncs share the product's disk. Host 0 always coordinates, and faults spare it: with a lost site its p99 would excuse anything.
-On one machine it has the clients' real-time priority, so a busy machine raises the ratio.
+Its threads have real-time priority, as the C program had in that comparison, so that a product that occupies every core raises its floor less.
 
 ## Commands
 
@@ -44,7 +44,7 @@ and the checksums in the group stream and the outbox, which cover the deadline, 
 ## The minute after the traffic
 
 The drain waited for a complete view in every group. A trace showed two slots down for the whole minute: attackers that had been excluded repeatedly, waiting for their shard's budget of reactive rebuilds.
-In an attacked shard, a slot that is down with no joiner 5 s after the traffic no longer holds the drain. The run therefore does not show that such a slot returns.
+In an attacked shard, a slot that is down with no joiner 5 s after the traffic no longer holds the drain. The run therefore does not show that such a slot returns. It still waits for rebuilds that are running or ordered, which with 4 GiB a group can take the minute.
 
 ## Traces between sites
 
