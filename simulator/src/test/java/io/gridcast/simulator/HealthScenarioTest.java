@@ -97,8 +97,6 @@ class HealthScenarioTest {
   @Test
   void reportsUndecidedStallOfIdleGroupUntilAMessageDecidesIt() {
     scenario.workload.setRate(0);
-    // A replica that joined after its peers has a longer timeout for its first 30 s.
-    scenario.cell.runFor(31 * Nanos.SECOND);
     scenario.cell.runFor(30 * Nanos.SECOND); // A slot that joined late has a longer timeout.
     compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
     SimulatedReplica paused = scenario.getReplica(2);
@@ -108,6 +106,7 @@ class HealthScenarioTest {
     assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isFalse();
     assertThat(scenario.getReplica(2)).as("a silent member's replacement").isNotSameAs(paused);
     pauseReplicas(2, 3);
+    scenario.faults.stallJoiners(0, 3); // Its replacement would end the stall within seconds.
     assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isTrue();
 
     scenario.workload.setRate(5);
