@@ -31,6 +31,10 @@
 **Found while building it.** A holder that died left its command claimed and without a result once the event had expired, so every later tag named it. A successor's start now gives it the result `unknown`,
 and a repeated start tells the holder of a grant that it has missed. Renewals are at random intervals, since 4,000 substations that start together would otherwise renew in one burst.
 
+**Found on separate machines.** In an overloaded cell, 1 of 180,000 commands got `already_claimed` at its first claim, and was not carried out. A claim follows a late grant's end without waiting,
+so it met the unreturned grant if that end was refused or expired. The client now repeats such a claim once the end has committed. `claimsAgainIfItsClaimHasFollowedARefusedEnd` failed before.
+That run's history was not kept, so this cause is inferred: it is the only one that reading found.
+
 ## Gain
 
 One run each on a crowded machine: `grid-shard.toml` at 200 messages/s for 25 s, without its faults, avalanche and rebuilds. Its sites are 10 ms apart, and its clients 30 ms away.

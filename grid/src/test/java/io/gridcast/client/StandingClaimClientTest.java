@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +76,15 @@ class StandingClaimClientTest extends LoopbackFixture {
   }
 
   @Test
+  void claimsAgainIfItsClaimHasFollowedARefusedEnd() throws InterruptedException {
+    runInGroup(() -> group.application = this::refuseFirstEnd);
+    followOutbox(true);
+    emitGrant(claimId, StandingClaim.MAX_GRANT_AGE_MICROS);
+
+    assertThat(claims.take().join()).isEqualTo(Status.GRANTED);
+  }
+
+  @Test
   void returnsGrantThatTheProgramDoesNotClaim() throws InterruptedException {
     followOutbox(false);
     emitGrant(claimId, 0);
@@ -134,6 +144,19 @@ class StandingClaimClientTest extends LoopbackFixture {
           group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, payload);
           return grantMicros;
         });
+  }
+
+  private Outcome refuseFirstEnd(Operation operation) {
+    Outcome outcome = applyOperation(operation);
+    long endCount = updates.stream().filter(StandingClaim.class::isInstance).count();
+    if (operation.kind() != Operation.Kind.UPDATE) {
+      return outcome;
+    } else if (GridUpdate.decode(operation.payload()) instanceof StandingClaim) {
+      return endCount == 1 ? new Outcome(false, "not applied: busy".getBytes(UTF_8)) : outcome;
+    }
+    CommandClaim.Receipt grant =
+        new CommandClaim.Receipt(Status.GRANTED, group.getCellMicros(), ISSUED.expiryMicros());
+    return endCount < 2 ? outcome : new Outcome(true, grant.encode());
   }
 
   private Outcome applyOperation(Operation operation) {

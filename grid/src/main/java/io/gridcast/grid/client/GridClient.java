@@ -340,11 +340,11 @@ public final class GridClient {
       return sendUpdate(update, payload, boundOptions);
     }
     Committed<?> grant = standing.useGrant(claim.commandNumber(), identity);
-    return grant != null
-        ? CompletableFuture.completedFuture((Committed<R>) grant)
-        : standing
-            .awaitTurn(group)
-            .thenCompose(unused -> sendUpdate(update, payload, boundOptions));
+    CompletableFuture<?> answer =
+        grant != null
+            ? CompletableFuture.completedFuture(grant)
+            : standing.sendClaim(group, () -> sendUpdate(claim, payload, boundOptions));
+    return (CompletableFuture<Committed<R>>) answer;
   }
 
   /** Reads the remaining pages in the history of the first. */

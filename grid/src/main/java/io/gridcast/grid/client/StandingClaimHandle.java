@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a program's standing claim, and returns the grants that it does not use in time. */
@@ -116,13 +117,24 @@ public final class StandingClaimHandle {
   }
 
   /**
-   * Returns a future after which a claim that {@code client} sends cannot overtake the last end.
+   * Sends a claim of {@code client} behind the last end. The same client keeps their order, so the
+   * claim need not wait, but is repeated if that end has failed and left the command claimed.
    */
-  CompletableFuture<Void> awaitTurn(GroupClient client) {
+  CompletableFuture<Committed<CommandClaim.Receipt>> sendClaim(
+      GroupClient client, Supplier<CompletableFuture<Committed<CommandClaim.Receipt>>> sender) {
     CompletableFuture<Void> end = awaitEnd();
-    return client.equals(grid.getGroupClient()) && !end.isDone()
-        ? CompletableFuture.completedFuture(null)
-        : end;
+    if (end.isDone() || !client.equals(grid.getGroupClient())) {
+      return end.thenCompose(unused -> sender.get());
+    }
+    return sender
+        .get()
+        .thenCompose(
+            answer ->
+                answer.value().status() != CommandClaim.Status.ALREADY_CLAIMED
+                    ? CompletableFuture.completedFuture(answer)
+                    : end.thenApply(unused -> answer)
+                        .exceptionallyCompose(
+                            failure -> awaitEnd().thenCompose(unused -> sender.get())));
   }
 
   /** Returns a future that completes once the group has the last end, or fails like its attempt. */
