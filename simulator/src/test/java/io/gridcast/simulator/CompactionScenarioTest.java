@@ -51,6 +51,10 @@ class CompactionScenarioTest {
   void outputsThatNoDiskHoldsAreComputedAfterAPowerFailure() {
     Scenario scenario = new Scenario();
     Fault stall = dropCompactionVotes(scenario);
+    // The random traffic alone leaves 4 to 7 steps to merge.
+    for (int key = 0; key < TestMessage.KEY_COUNT; key++) {
+      submitUpdate(scenario.workload.getClients().get(0), key, 64, SendOptions.DEFAULT);
+    }
     scenario.runTraffic(100, 5 * Nanos.SECOND);
     scenario.cell.runFor(Nanos.SECOND);
     List.of(0, 1).forEach(scenario::compromiseReplica);
