@@ -24,6 +24,8 @@ Its image then grew to 74 GB and filled the machine's disk. The inference is tha
 
 The start took 3.6 times the prediction. That assumed a disk's full rate, but with reads of 2 ms, 4 tasks hashed about 410 MB/s for each replica.
 
+With a device for each host, one small run on a busy machine had syncs of 1.7 ms, and a p50 of 16 ms with reads of 5 ms. It had 4 groups of 64 MiB, 2 hostile members, an old disk, and a kill of one and then of all hosts. No answer was wrong.
+
 ## The estimates of `plan`
 
 | with reads of 5.4 ms | `plan` | measured |
