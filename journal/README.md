@@ -211,6 +211,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A client got correct proposers excluded](bugs/client-gets-correct-proposers-accused.md)
 - [A CPU weight above 10,000 stopped the updates of all shares](bugs/cpu-weight-out-of-range.md)
 - [Under load, messages take over 200 ms within the fault bounds](bugs/deadline-missed-under-load.md)
+- [A saturated cell excluded and restarted correct members](bugs/saturated-cell-excludes-correct-members.md)
 - [A substation's acknowledgements waited behind its telemetry](bugs/e8-telemetry-fills-outbox.md)
 - [One append could examine most pages of a shared stream](bugs/eviction-pass-in-one-append.md)
 - [Proposals that could not apply were neither checked nor charged](bugs/forged-obsolete-proposals-are-free.md)
