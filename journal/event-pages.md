@@ -41,4 +41,9 @@ One group in the simulator, at three times the rate that it can apply (`Avalanch
 
 **Missed: commands took up to 1.7 s** at `c610b615`, in one run with all clients in one JVM of 3 GB on 13 cores. Its collector used 14 to 17 s of CPU in each 5 s, more than the clients' threads, and the alarms did not all arrive.
 Two causes were found by reading. First the tally: digests ran a window ahead in each of 1,800 subscriptions, at about 500 bytes an event. It is now a ring with about 110 bytes an event, and decodes a copy only once it is agreed.
-Second, the bulk window moves the backlog from the sockets to the replica, where 128 KiB for each subscription exceeded the 128 MiB at which `ClientBacklog` closes links; the clients did make handshakes. The followers of a stream now share 1 MiB.
+Second, the bulk window moves the backlog from the sockets to the replica, where 128 KiB for each subscription exceeded the 128 MiB at which `ClientBacklog` closes links; the clients did make handshakes. The followers of a stream now share 1 MiB. Neither fix has been measured with 150 followers.
+
+## Across a wide area
+
+**Missed.** In `grid-shard.toml` at `302baed0`, on 16 cores, the avalanche took 8 to 18 s, and all messages were late for 12 s, mostly before a voter read them. That build had pages and the bulk window, but neither the ring nor the gate.
+It is not traced. The avalanche sends about 1.3 GB in 900,000 packets (calculated) through the benchmark's emulated link, which is one relay in user space, and the followers share a JVM with the senders. Look at those two first.

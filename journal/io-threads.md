@@ -41,6 +41,17 @@ the first never starts the threads. **One run each.** An avalanche is 32,000 ala
 
 So the threads take 43% of the work from the ordering thread, and add 10% to the total at 8,000 a second. The late step was not traced. Above 8,000 a second telemetry goes into proposals, and the ordering thread stayed near 80% at every rate.
 
+At ordinary loads, with 12 groups and 72 substations **on a crowded machine** (load average 33 to 204), alternating. The figures are for a message, summed over the ordering and I/O threads of 7 replicas.
+
+| variant | 964/s: CPU, µs | sleeps | 82/s: CPU, µs | sleeps | p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| `165f9e50`, one thread | 966; 853 | 2.2; 3.0 | 6,146; 5,013 | 23; 31 | 3.9; 1.8 |
+| `18a98ac7`, threads while busy | 1,055; 1,000; 1,093 | 4.8; 3.7; 3.9 | 6,350; 6,081; 6,235 | 26; 28; 29 | 3.6; 2.6; 2.6 |
+| the same with permanent threads | 1,214; 1,381; 1,326 | 13.4; 13.4; 14.2 | 6,549; 7,949; 7,488 | 67; 72; 72 | 4.1; 2.9; 2.2 |
+
+Permanent threads cost a quarter more CPU at 964 a second, and 2.5 to 3.5 times the sleeps. **The chosen design was not free either:** about 15% more than one thread there, and 3 to 24% at 82 a second, in runs whose noise is as large.
+Its threads used 4 to 12% of that time at 964 a second, since waits for a core made the ordering thread look busy. The condition on its CPU share was added for that, and is not measured. Repeat this on a quiet machine.
+
 **Not built.** Requests are still decoded and hashed on the ordering thread, since the hostile wrappers and `GroupClients` take bytes. Hashing was under 1% of a replica's time.
 
 ## What failed
