@@ -15,7 +15,9 @@ the verification and the sealing treat it as a file of its own. But a record's k
 | A device that patches the keys of each group's copy | Each group needs its own digests: 400 GB of hashing before the start. |
 | **Map the index to the substation's ordinal in its group** | Chosen. The benchmark's main class puts the mapping between the application and its transaction. The product has no hook. |
 
-What this does not show: a seeded group has one sorted run and no merge due, so merges of 4 GiB never run. Replicas sync for themselves on XFS. A host that refills an empty disk writes unshared blocks,
+Seeding one host with 100 groups of 4 GiB took 24 s, in one run on 8 shared cores.
+
+What this does not show: a seeded group has one sorted run and no merge due, so merges of 4 GiB never run. A host that refills an empty disk writes unshared blocks,
 which do not fit. An answer from another group's unchanged record would pass the check, since the two are equal.
 
 ## Delays
