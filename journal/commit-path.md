@@ -97,3 +97,9 @@ The kernel has 53% of the samples, and task switches and wake-ups alone 31%. No 
 
 - Followers read their replicas' votes up to once a millisecond, although a busy round begins every 6. An append could name the next round's time, and each host would then send one frame of votes.
 - Where both files share a device, one thread could write both and flush once.
+
+## A joiner that fetched more slowly than the shard committed
+
+`JoinerFetchScenarioTest` began to fail. The release had passed since its clients' pacer held the load to about 6,300 of the 8,000 messages/s, and the joiner fetched only 6,000 to 7,700 batches a second in both versions.
+**Wrong guess: the window.** Sizing it for 20,000 a second changed nothing. The sources rotated by slot, so the one behind the joiner and two silent members got 4 of 7 fetches, and a peer serves 3,200 a second.
+With a backlog above 256, the rotation now continues after the slot that was asked.

@@ -366,6 +366,12 @@ public final class BatchFetcher {
       }
     }
     search.firstAskedSlots = isFirstAttempt ? search.askedSlots : search.firstAskedSlots;
+    // The slot behind skipped ones would get their turns too, and its budget would limit a replay.
+    if (isFirstAttempt
+        && searches.size() > MIN_OUTSTANDING
+        && Integer.bitCount(search.firstAskedSlots) == 1) {
+      firstSourceSlot = Integer.numberOfTrailingZeros(search.firstAskedSlots);
+    }
     if (!isLatencyCritical) {
       firstSourceSlot = (firstSourceSlot + 1) % Thresholds.SLOT_COUNT;
     }
