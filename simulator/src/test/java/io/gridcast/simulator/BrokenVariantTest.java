@@ -301,11 +301,14 @@ class BrokenVariantTest {
         .hasMessageContaining("the patch must apply");
   }
 
-  /** Runs inside a variant. These seeds pass on the unpatched product. */
+  /**
+   * Runs inside a variant. These seeds pass on the unpatched product. A variant may also stall,
+   * which is no proof that the checks of safety catch it.
+   */
   void runSeedsUntilOneFails() {
     for (long seed = 1; seed <= MAX_SEED; seed++) {
       SimulationResult result = Simulation.runSeed(seed);
-      if (result.failure() != null) {
+      if (result.failure() != null && !result.formatSummary().contains("FAILED CONVERGENCE")) {
         System.out.println(result.formatSummary());
         throw new AssertionError(result.formatSummary());
       }
