@@ -41,7 +41,16 @@ One group in the simulator, at three times the rate that it can apply (`Avalanch
 
 **Missed: commands took up to 1.7 s** at `c610b615`, in one run with all clients in one JVM of 3 GB on 13 cores. Its collector used 14 to 17 s of CPU in each 5 s, more than the clients' threads, and the alarms did not all arrive.
 Two causes were found by reading. First the tally: digests ran a window ahead in each of 1,800 subscriptions, at about 500 bytes an event. It is now a ring with about 110 bytes an event, and decodes a copy only once it is agreed.
-Second, the bulk window moves the backlog from the sockets to the replica, where 128 KiB for each subscription exceeded the 128 MiB at which `ClientBacklog` closes links; the clients did make handshakes. The followers of a stream now share 1 MiB. Neither fix has been measured with 150 followers.
+Second, the bulk window moves the backlog from the sockets to the replica, where 128 KiB for each subscription exceeded the 128 MiB at which `ClientBacklog` closes links; the clients did make handshakes. The followers of a stream now share 1 MiB.
+
+With both fixes, the gate and the members' intervals (`ba698074`), only **8 crowded cores** were at hand, 3 of them for the clients. These are three avalanches of one run each, and every alarm arrived.
+
+| followers, alarms | slowest command, ms | slowest follower's command | slowest alarm |
+| --- | --- | --- | --- |
+| 30, 32,000 | 1,413; 2,060; 826 | 1,607; 2,105; 901 | 3,259; 2,651; 1,567 |
+| 150, 8,000 | 404; 200; 172 | 719; 628; 379 | 3,767; 3,246; 2,814 |
+
+So when the cores are too few for cell and clients, commands are still late. Where they wait then is not traced.
 
 ## Across a wide area
 
