@@ -30,6 +30,7 @@ Members state their own delay, and clients coalesce by that alone.
 Two members that report 0 and withhold their votes make clients follow the second fastest correct member, while a commit needs the fourth. A model of 20,000 messages/s on unequal hosts then had a p99 of 605 ms, against 173.
 Clients cannot follow a higher report, since the same two could send that. So a member that is over 60% busy also counts as delayed while its commits take over 50 ms beyond the distance.
 This trusts nobody, and ends at 60% utilization. It covers hosts whose speeds differ by up to that ratio.
+With `FlowControlScenarioTest`'s load for 8 s on more unequal hosts (one seed), the slowest command took 300 ms without this rule and 161 with it; the updates' p99 was 136 and 155 ms. In the test's own 3 s the rule changes nothing.
 
 ## What failed
 
@@ -70,3 +71,22 @@ With the whole fleet's load in one cell, correct replicas exited with `no peer s
 fetched 1,600 batches a second against 5,000 commits. After 10 s its peers had released the next one, and it made no further progress. The cause was the window of 256 fetches; the retention only set the time.
 The window now follows the latency, up to 4,096, and peers keep 20 s of batches. A member restarts only after 3 peers have answered that they lack the batch.
 Fetching by index range was not built: a digest costs 32 bytes, the frames share one write, and a range would repeat batches that the member has.
+
+## Results
+
+In the simulator, 60 clients send 2,400 messages/s to hosts at a tenth of their speed. They make 1,180 requests/s, with a p50 of 48 ms and a p99 of 141. No command takes over 103 ms, and nothing is late afterwards.
+
+**On real processes every target was missed.** Four cells ran at once on an otherwise idle machine of 32 cores, each with fewer cores than the 12 of the first measurements. Three alternating runs; `165f9e50` did not finish its first in three cases.
+`32417e59` also has new I/O threads and a new commit path, so no change's own effect is known.
+
+| case, cores with the clients | `165f9e50` | `32417e59` |
+| --- | --- | --- |
+| 80 ms, 1% loss, 2 silent members and a rebuild, 6 cores: late | 11.9%; 11.2%; 2.3% | 47%; 27%; 30% |
+| 800 clients, 11 cores, 8,000/s: late; late commands | 19%, 18%; 8%, 7% | 37%, 36%, 35%; 7%, 7%, 6% |
+| 20,000/s: late; p99 in ms | 61%, 37%; 1,634, 817 | 57%, 48%, 62%; 760, 642, 859 |
+| 64,000/s: completed a second; seconds of lateness afterwards | 71,339, 60,622; 5.3, 6.3 | 27,135, 40,770, 51,788; 10.8, 7.0, 2.7 |
+| 7 hosts on one core for 15 s: completed a second; seconds of lateness afterwards | 262, 270; 8.5, 7.9 | 43, 61, 46; over 12.9 |
+| 32,000 alarms, 30 followers, 10 cores: the slowest command in ms | 2,482; 2,722 | 2,198; 1,084; 1,597 |
+
+The collapse on one core is not explained. With this flow control and the I/O threads, but the earlier commit path, one run on a crowded machine completed 622 a second, and recovered within 2 s.
+Losses in bursts, reconnection and the whole fleet's load in one cell were not measured.

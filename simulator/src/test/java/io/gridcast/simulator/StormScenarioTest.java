@@ -112,7 +112,6 @@ class StormScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("weakened-fault-tests")
   void shortBurstOfSixtyTimesTheRateIsAsFastAsOneOfTwentyFive() {
     for (long seed = 3; seed <= 34; seed++) {
       assertBurstLatencies(CellSettings.DEFAULT, 60, seed, 20, 25);
