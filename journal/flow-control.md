@@ -88,5 +88,6 @@ In the simulator, 60 clients send 2,400 messages/s to hosts at a tenth of their 
 | 7 hosts on one core for 15 s: completed a second; seconds of lateness afterwards | 262, 270; 8.5, 7.9 | 43, 61, 46; over 12.9 |
 | 32,000 alarms, 30 followers, 10 cores: the slowest command in ms | 2,482; 2,722 | 2,198; 1,084; 1,597 |
 
-The collapse on one core is not explained. With this flow control and the I/O threads, but the earlier commit path, one run on a crowded machine completed 622 a second, and recovered within 2 s.
+The collapse on one core is not explained. Those hosts had 3 cores before it. With 5, one run of `43a9ebc3` on a crowded machine completed 760 a second, and nothing was late from 0.5 s afterwards.
+On saturated separate machines, one run of `302baed0` excluded 6 correct members for flooding, and shards stalled. The suspect is the larger window of fetches, whose retries go to all peers and exceed a member's credit.
 Losses in bursts, reconnection and the whole fleet's load in one cell were not measured.
