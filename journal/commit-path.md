@@ -35,6 +35,18 @@ position, so a boot can complete the log, and the two files are synced at once. 
 - The watermark, a position known to be committed, had a file and a thread of its own. It now travels in each slot, and is written alone only after 200 ms without a write.
 - A restore that lacks exactly the last write is now repaired instead of reported. One that lacks more is reported as before.
 
+### Measured on a fast disk: no gain
+
+`one-group.toml` for 12 s, in three alternated runs, with all 7 hosts on one quiet machine of 32 cores and one disk. The later commit also lacks the shared flush.
+
+| commit | p50, ms | p99, ms | CPU, ms a message |
+| --- | --- | --- | --- |
+| `d8a17e76`, before | 3.9; 3.6; 4.2 | 7.2; 6.3; 6.9 | 13.4; 12.3; 14.1 |
+| `545adc8e` | 3.8; 4.2; 4.3 | 6.5; 6.4; 6.2 | 14.1; 15.4; 15.3 |
+
+**The median did not fall, and the CPU rose by 15%.** The aim of a p99 of 2.5 ms is far off. The guess is that on this disk two wake-ups with cold caches cost as much as the sync that they save; it was not traced.
+The saved sync shows only in simulated time (`LogCopyTest`). Slow disks, separate machines and `cell.toml` were not measured. The later commit still had the copy's thread at normal priority.
+
 ## The shared flush is deleted
 
 It [gained 7% of CPU](shared-flush.md) with 60 replicas on a host, and a host now has 5. This is `cell.toml` at `898b47cf`, without its burst and ordered rebuild, for 22 s after a warm-up of 30 s, so
