@@ -242,6 +242,16 @@ class HostileHostScenarioTest {
     scenario.rebuildSlot(2);
   }
 
+  /** A replica that restarts in an oversized directory is killed again before its rebuild. */
+  @Test
+  void heldRequestEndsWithItsDirectory() {
+    byte[] frame = new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, 0)).encodeFrame();
+    runAttack(2, host -> getWormhole(host).injectFrame(frame));
+    runAttack(200, host -> {});
+
+    assertThat(HOSTILE_HOSTS).allMatch(host -> getShard().slots().get(host).rebuildCount() == 1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void vetoNamesItsHostAndIsOverriddenByIgnoringFailures(boolean isSilent) {

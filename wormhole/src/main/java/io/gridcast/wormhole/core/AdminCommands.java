@@ -56,6 +56,12 @@ public final class AdminCommands {
     return shard.slots[slot].rebuildCount;
   }
 
+  /** Returns false once a rebuild has replaced this host's directory of {@code endpoint}. */
+  public boolean usesDirectory(int shardId, int endpoint) {
+    return getShard(shardId).slots[context.host()].listInstances().stream()
+        .anyMatch(instance -> instance.endpoint == endpoint);
+  }
+
   /** A rebuild that is under way discards the directory, unless it is that of its own joiner. */
   public void replaceDirectory(int shardId, int endpoint) {
     requireCoordinator(refusedAtNanos);

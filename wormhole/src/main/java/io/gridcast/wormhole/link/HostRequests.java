@@ -49,7 +49,10 @@ final class HostRequests {
       bytesPerSecond = reportedBytesPerSecond;
       commands.setTransferRate(bytesPerSecond);
     }
-    replacements.removeIf(endpoint -> tryReplaceDirectory(commands, endpoint, nowNanos));
+    replacements.removeIf(
+        endpoint ->
+            !commands.usesDirectory(endpoint.shard(), endpoint.index())
+                || tryReplaceDirectory(commands, endpoint, nowNanos));
   }
 
   private boolean tryReplaceDirectory(
