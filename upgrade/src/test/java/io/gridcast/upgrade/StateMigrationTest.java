@@ -25,6 +25,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.replica.execution.stream.Streams;
+import io.gridcast.storage.NonBlockingReader;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.lang.reflect.Proxy;
@@ -193,6 +194,7 @@ class StateMigrationTest {
               .limit((int) arguments[2])
               .map(Map.Entry::copyOf)
               .toList();
+      case "createNonBlockingReader" -> NonBlockingReader.IMMEDIATE;
       case "getMemtableBytes" -> Long.MAX_VALUE;
       default -> throw new UnsupportedOperationException(method);
     };

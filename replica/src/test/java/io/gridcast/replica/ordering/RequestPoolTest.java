@@ -14,7 +14,7 @@ class RequestPoolTest {
 
   @Test
   void boundsTheNumberOfPendingRequestsByTheClientsLinks() {
-    for (int index = 0; index < 16; index++) {
+    for (int index = 0; index < 32; index++) {
       assertThat(pool.hasRoom(CONSOLE, 1)).isTrue();
       pool.addRequest(createRequest(CONSOLE, 1, index), false, 0);
     }
