@@ -688,6 +688,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [The feeder example opened the upstream breaker at a takeover](bugs/feeder-opens-upstream-breaker-at-takeover.md)
 - [The feeder example repeated a cancelled command](bugs/feeder-repeats-cancelled-command.md)
 - [The feeder example answers for another group's substation](bugs/feeder-status-from-other-group.md)
+- [A lagging member's fetches got it excluded for flooding](bugs/fetch-retries-exclude-member.md)
 - [A member that was accused of flooding stayed accused while it fetched batches](bugs/fetches-prolong-accusation.md)
 - [A substation filter followed the wrong group in silence](bugs/filter-follows-wrong-group.md)
 - [`key rotate --authority --finish` ended the access of a bundle that had just been issued](bugs/finish-locks-out-current-bundle.md)

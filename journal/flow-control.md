@@ -70,6 +70,7 @@ A reconnection still takes TCP's round trip, TLS's and the lease's. A request ne
 With the whole fleet's load in one cell, correct replicas exited with `no peer supplies the batch`. In the simulator, a member without its clients' requests, and with round trips of about 100 ms to its peers,
 fetched 1,600 batches a second against 5,000 commits. After 10 s its peers had released the next one, and it made no further progress. The cause was the window of 256 fetches; the retention only set the time.
 The window now follows the latency, up to 4,096, and peers keep 20 s of batches. A member restarts only after 3 peers have answered that they lack the batch.
+The retries of so wide a window [got members excluded](bugs/fetch-retries-exclude-member.md), so each peer now has a window of its own.
 Fetching by index range was not built: a digest costs 32 bytes, the frames share one write, and a range would repeat batches that the member has.
 
 ## Results

@@ -80,6 +80,7 @@ public final class BatchFetcher {
     int attemptCount;
     int askedSlots;
     int firstAskedSlots;
+    int allAskedSlots;
 
     /** The slots that have answered that they do not store the batch. */
     int lackingSlots;
@@ -96,6 +97,7 @@ public final class BatchFetcher {
   private final Peers peers;
 
   private final BatchLog batchLog;
+  private final BatchRetention retention = new BatchRetention();
 
   private final Map<Digest, Search> searches = new LinkedHashMap<>();
 
@@ -160,6 +162,7 @@ public final class BatchFetcher {
   public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
     countAnswer(slot, fetched.batch().length, nowNanos);
     Search search = searches.get(fetched.digest());
+    peers.onBatchSupplied(slot, search != null);
     if (search == null) {
       return;
     }
@@ -193,7 +196,8 @@ public final class BatchFetcher {
       return;
     }
     byte[] batch = context.isViewLeased(nowNanos) ? batchLog.read(digest) : null;
-    peers.chargeFetch(slot, batch == null ? 0 : batch.length, nowNanos);
+    boolean isFirstCopy = batch != null && retention.markSupplied(digest, slot);
+    peers.chargeFetch(slot, batch == null ? 0 : batch.length, isFirstCopy, nowNanos);
     if (batch != null) {
       peers.send(slot, new PeerFrame.Fetched(digest, batch).encode());
     } else if (fetch.isRetry() && context.isViewLeased(nowNanos)) {
@@ -225,7 +229,10 @@ public final class BatchFetcher {
           context.pollBy(nextPassNanos);
           break;
         }
-        attemptFetch(entry.getKey(), search, nowNanos);
+        if (!attemptFetch(entry.getKey(), search, index == 0, nowNanos)) {
+          context.pollBy(nowNanos + BACKLOG_WAIT_NANOS);
+          break;
+        }
         context.pollBy(nowNanos + search.timeoutNanos + loadWaitNanos);
       }
     }
@@ -235,6 +242,10 @@ public final class BatchFetcher {
       isScanning = batchLog.scanPredecessor(searches::containsKey, this::storeIfMissing);
       context.pollBy(nowNanos);
     }
+  }
+
+  BatchRetention getRetention() {
+    return retention;
   }
 
   void startSearch(Digest digest, long nowNanos) {
@@ -331,7 +342,17 @@ public final class BatchFetcher {
                         && peers.isResponsive(other, nowNanos));
   }
 
-  private void attemptFetch(Digest digest, Search search, long nowNanos) {
+  /** A long backlog's retries at all peers would multiply its traffic, and fill every window. */
+  private int getRetrySourceCount(Search search, boolean isOldest) {
+    if (isOldest || searches.size() <= MIN_OUTSTANDING) {
+      return Thresholds.SLOT_COUNT;
+    }
+    // The first retry reaches a correct peer.
+    return Math.max(1, Thresholds.MATCHING_COPIES - Integer.bitCount(search.allAskedSlots));
+  }
+
+  /** Returns false if the attempt has to wait, since the windows of all its sources are full. */
+  private boolean attemptFetch(Digest digest, Search search, boolean isOldest, long nowNanos) {
     if (search.attemptCount == 0) {
       search.startNanos = nowNanos;
     } else if (nowNanos - search.startNanos > LAST_RESORT_NANOS
@@ -347,11 +368,13 @@ public final class BatchFetcher {
     boolean isLatencyCritical = context.isMember() && !hasBacklog;
     int sourceCount =
         !isFirstAttempt
-            ? Thresholds.SLOT_COUNT
+            ? getRetrySourceCount(search, isOldest)
             : isLatencyCritical ? Thresholds.MATCHING_COPIES : 1;
     // Links lose nothing, so the second attempt asks only those that the first did not.
     search.askedSlots = search.attemptCount == 1 ? search.askedSlots : 0;
     byte[] frame = new PeerFrame.Fetch(digest, search.attemptCount > 1).encode();
+    int initialSourceCount = sourceCount;
+    boolean hasFullWindow = false;
     for (int offset = 0; offset < Thresholds.SLOT_COUNT && sourceCount > 0; offset++) {
       int slot = (firstSourceSlot + offset) % Thresholds.SLOT_COUNT;
 
@@ -359,11 +382,19 @@ public final class BatchFetcher {
           && (search.askedSlots & 1 << slot) == 0
           && (!isFirstAttempt
               || (peers.isResponsive(slot, nowNanos) && !isAvoided(slot, nowNanos)))) {
-        peers.send(slot, frame);
+        if (peers.isFetchWindowFull(slot, isOldest, nowNanos)) {
+          hasFullWindow = true;
+          continue;
+        }
+        peers.sendFetch(slot, frame, (search.allAskedSlots & 1 << slot) != 0, nowNanos);
+        search.allAskedSlots |= 1 << slot;
         search.askedSlots |= 1 << slot;
         unansweredCounts[slot] = Math.min(unansweredCounts[slot] + 1, MAX_UNANSWERED_COUNT);
         sourceCount--;
       }
+    }
+    if (hasFullWindow && sourceCount == initialSourceCount) {
+      return false;
     }
     search.firstAskedSlots = isFirstAttempt ? search.askedSlots : search.firstAskedSlots;
     // The slot behind skipped ones would get their turns too, and its budget would limit a replay.
@@ -381,5 +412,6 @@ public final class BatchFetcher {
     search.attemptCount++;
     search.attemptNanos = nowNanos;
     search.timeoutNanos = Math.min(MAX_RETRY_NANOS, timeoutNanos << doublingCount);
+    return true;
   }
 }

@@ -29,6 +29,9 @@ final class BatchRetention {
   /** For each digest that is kept, its last position in the log. */
   private final Map<Digest, Long> lastIndexes = new HashMap<>();
 
+  /** For each kept digest that has been fetched, a bit for each peer id that got its batch. */
+  private final Map<Digest, Integer> suppliedPeerMasks = new HashMap<>();
+
   private final ArrayDeque<Applied> applied = new ArrayDeque<>();
   private long appliedBytes;
 
@@ -43,7 +46,17 @@ final class BatchRetention {
 
   /** Forgets a batch that the restored checkpoint includes. */
   void onSkipped(LogEntry.BatchCommitted entry) {
-    lastIndexes.remove(entry.digest(), entry.index());
+    removeEntry(entry);
+  }
+
+  /** Returns whether {@code digest} is kept, and {@code peerId} has not got its batch before. */
+  boolean markSupplied(Digest digest, int peerId) {
+    int mask = suppliedPeerMasks.getOrDefault(digest, 0);
+    boolean isFirstCopy = isKept(digest) && (mask & 1 << peerId) == 0;
+    if (isFirstCopy) {
+      suppliedPeerMasks.put(digest, mask | 1 << peerId);
+    }
+    return isFirstCopy;
   }
 
   /** Releases batches that no restart needs. Returns false if over {@code maxCount} were due. */
@@ -62,7 +75,7 @@ final class BatchRetention {
       if (releasedCount++ == maxCount) {
         return false;
       }
-      lastIndexes.remove(oldest.entry.digest(), oldest.entry.index());
+      removeEntry(oldest.entry);
       appliedBytes -= oldest.byteCount;
     }
     return true;
@@ -75,5 +88,11 @@ final class BatchRetention {
 
   boolean isKept(Digest digest) {
     return lastIndexes.containsKey(digest);
+  }
+
+  private void removeEntry(LogEntry.BatchCommitted entry) {
+    if (lastIndexes.remove(entry.digest(), entry.index())) {
+      suppliedPeerMasks.remove(entry.digest());
+    }
   }
 }

@@ -46,7 +46,7 @@ final class EntryDispatcher {
   private final ShardLogState shardState;
   private final BatchLoader loader;
   private final AppliedReporter appliedReporter;
-  private final BatchRetention retention = new BatchRetention();
+  private final BatchRetention retention;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private final ShardListener listener;
 
@@ -71,6 +71,7 @@ final class EntryDispatcher {
 
     this.context = context;
     this.fetcher = fetcher;
+    retention = fetcher.getRetention();
     this.ordering = ordering;
     this.scheduler = scheduler;
     this.checkpoints = checkpoints;

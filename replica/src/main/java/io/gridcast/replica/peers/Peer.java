@@ -17,13 +17,14 @@ final class Peer {
   private static final int FETCH_BYTES_PER_SECOND = 32 << 20;
   private static final int FETCH_BURST_BYTES = 2 << 20;
 
-  /** Covers the backlog of a member that was cut off, which it spreads over its peers. */
+  /** Covers the repeated and the refused fetches of a member that was cut off. */
   static final int MAX_FETCH_CREDIT = 4096;
 
   final int slot;
   final Member member;
   final TokenBucket wasteBudget;
   final TokenBucket fetchBudget;
+  final FetchWindow fetchWindow;
 
   /** A successor may fetch batches, and nothing else. */
   boolean isSuccessor;
@@ -73,6 +74,7 @@ final class Peer {
     this.member = member;
     this.wasteBudget = new TokenBucket(WASTE_MICROS_PER_SECOND, WASTE_BURST_MICROS, nowNanos);
     this.fetchBudget = new TokenBucket(FETCH_BYTES_PER_SECOND, FETCH_BURST_BYTES, nowNanos);
+    this.fetchWindow = new FetchWindow(nowNanos);
   }
 
   /** Returns the slot, plus the slot count for a successor. */

@@ -187,6 +187,29 @@ public final class Peers implements LinkListener {
     }
   }
 
+  /** Returns whether a fetch for {@code slot} has to wait for the answers to earlier ones. */
+  public boolean isFetchWindowFull(int slot, boolean isOldest, long nowNanos) {
+    Peer peer = findPeer(slot);
+    return peer != null && peer.fetchWindow.isFull(isOldest, nowNanos);
+  }
+
+  /** {@code isRepeat} says whether {@code slot} has been asked for the same batch before. */
+  public void sendFetch(int slot, byte[] frame, boolean isRepeat, long nowNanos) {
+    Peer peer = findPeer(slot);
+    if (peer != null && peer.isOpen) {
+      peer.fetchWindow.onFetchSent(isRepeat, nowNanos);
+      send(peer, frame);
+    }
+  }
+
+  /** {@code wasMissing} says whether this is the first copy of the batch from any source. */
+  public void onBatchSupplied(int slot, boolean wasMissing) {
+    Peer peer = findPeer(slot);
+    if (peer != null) {
+      peer.fetchWindow.onBatchSupplied(wasMissing);
+    }
+  }
+
   public void multicast(byte[] frame, long nowNanos) {
     if (context.isViewLeased(nowNanos)) {
       for (Peer peer : peers) {
@@ -281,7 +304,10 @@ public final class Peers implements LinkListener {
         && peer.fetchBudget.getWaitNanos(0, nowNanos) == 0;
   }
 
-  public void chargeFetch(int slot, int byteCount, long nowNanos) {
+  /**
+   * {@code isFirstCopy} says whether it supplies a committed batch to {@code slot} the first time.
+   */
+  public void chargeFetch(int slot, int byteCount, boolean isFirstCopy, long nowNanos) {
     Peer peer = findPeer(slot);
     if (peer == null || peer.link == null) {
       return;
@@ -294,7 +320,7 @@ public final class Peers implements LinkListener {
         peer.awaitsFetchBudget = true;
         peer.updateReading();
       }
-    } else {
+    } else if (!isFirstCopy) {
       takeFetchCredit(peer, nowNanos);
     }
   }
@@ -312,7 +338,7 @@ public final class Peers implements LinkListener {
   public void chargeRefusedFetch(int slot, long nowNanos) {
     Peer peer = findPeer(slot);
     if (peer != null && !peer.isMemberOf(context.getView())) {
-      chargeFetch(slot, 0, nowNanos);
+      chargeFetch(slot, 0, false, nowNanos);
     } else if (peer != null) {
       takeFetchCredit(peer, nowNanos);
     }
@@ -322,6 +348,7 @@ public final class Peers implements LinkListener {
   public void addFetchCredit() {
     for (Peer peer : peers) {
       peer.fetchCredit = Math.min(Peer.MAX_FETCH_CREDIT, peer.fetchCredit + 2);
+      peer.fetchWindow.onBatchCommitted();
     }
   }
 
