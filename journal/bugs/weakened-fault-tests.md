@@ -11,12 +11,16 @@
 | F2 | a storm's p99 of 30 ms | Restored for 2 mixes. With `EQUIVOCATE` and `LIE` it is 63 to 111 ms: **expected failure**. The client's rules are not the cause: without its pacer and its primary, seed 2 has the same 86 ms. All of its slow messages fall in the first second of the attack. |
 | F2 | bursts at 25 and 60 times the rate, with repeated switches, a p99 of 20 ms and a maximum of 25 | Restored at 25, and with switches again in `switchesToProposalsKeepTheStrictLimits`, after a higher direct rate had removed them. At 60, 6 of 12 seeds missed a limit, by up to 17 ms. Since direct votes go up to 8,000 a second that rate causes no switch: seeds 3 to 10 pass, and seed 11 has a maximum of 25.2 ms. Seeds 3 to 34 pass since `8bdaec47`. With a switch at 4,000, seeds 3 and 4 must stay below 50 and 100 ms. |
 | F2 | no hedge, fetch or accusation on slow disks | Restored. It holds in 51 of 52 runs with other seeds. |
+| F2 | commands take under two thirds of the updates' median in a burst on slow disks | The client's pacer had delayed the updates. With the simulator's tiny segments the medians were 35 and 67 ms, and are now 64 and 61: **expected failure**. |
 | F3 | the median under a slow proposer, without direct votes | Restored. It was 5.3 ms against a limit of 2.7, and members now skip peers whose pings lag. The margin is small: an intermediate commit had 3.0. A hostile proposer that answers pings promptly still costs one hedge delay. |
 | F3 | `STOLEN_KEYS` and `EXHAUST_HOST` are excluded | They always were: both act outside the replica's core. `RebuildScenarioTest` and `ContainmentTest` cover old keys and a host's resources. |
 | F4 | the audit demanded only the newest 24 MiB of a full stream | A replay that lacks events for want of space must now also hold 56 MiB, at the earlier rule's 512 bytes an event plus the payload. `CheckerTest` shows it, and a real audit passes it. |
 | F5 | the flood's second vote | Restored. Without it, 10 times the calls had cost 1.57 times the bytes against a limit of 1.25. Votes that never commit now have a [budget of their own](../vote-budgets.md). |
 | F6 | no full collection for 21 minutes | Replicas now use G1, which collects concurrently. The governor that caused those collections is deleted, with its tests. |
 | F7 | 450 requests in a storm | Fixed. There were 591, because the deadline's limit applied to the time between requests. Applied to the first message's wait, it gave 469. A message that was submitted during a request now also keeps its pace after that request's reply, which meets the limit. The longest wait is unchanged. |
+| F7 | `BatchingTest`'s storm, with commits of 50 ms | Since members set the intervals, it has commits of 20 ms under the same limit, so a message may wait 82 ms in place of 52. Not restored. |
+| F7 | a sender fills its window while the memtable is at its bound | The test keeps 4 requests in flight, as before. With the new window of 16, the memtable reaches 20.01 MiB against the test's 20. |
+| F8 | the benchmark's exact expiry of a command | A command's deadline now comes from its client's clock, and the checker accepts any earlier one. Not restored. |
 | F8 | the benchmark's garbage attackers and expensive clients | The clients' JVM now starts before their fault. One run of `expensive-client.toml` then carried 33 MB/s, against 28 to 32 before and 34 to 41 in the generator. That a garbage attacker stays down is the product's defence, and the workloads are unchanged. |
 | F18 | a check of each burst | Removed with the pacer, [whose delay of the updates caused the ratio](../flow-control.md#what-failed). Before, the ratio of the medians is 0.56 to 0.68 in 20 bursts against a limit of 0.67, so a change of timing can fail it. |
 | F19 | paced fetches of stored replies | Restored beside the paced test. Both pass. |

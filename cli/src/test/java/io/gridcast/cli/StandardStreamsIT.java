@@ -58,8 +58,9 @@ class StandardStreamsIT {
 
   @Test
   void fullFileKeepsOnlyWholeLinesAndFailsTheCommand() throws Exception {
+    int blockCount = planOutput.length() / 1024 + 1; // The second output does not fit.
     Installation.Outcome outcome =
-        runScript("ulimit -f 1; gridcast plan >out; gridcast plan >>out");
+        runScript("ulimit -f " + blockCount + "; gridcast plan >out; gridcast plan >>out");
 
     assertThat(outcome.exitCode()).isEqualTo(2);
     assertThat(outcome.errors()).contains("standard output", "File too large");

@@ -13,6 +13,7 @@ import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
 import java.io.IOException;
@@ -50,8 +51,12 @@ class AssignedSubstationTest extends FleetFixture {
         () ->
             group.application =
                 operation -> {
-                  GridQuery<?> query = GridQuery.decode(operation.payload());
-                  if (query instanceof GridQuery.ReadCommand) {
+                  // A command follows a read of the time only while the client has no lease.
+                  GridQuery<?> query =
+                      operation.kind() == Operation.Kind.UPDATE
+                          ? null
+                          : GridQuery.decode(operation.payload());
+                  if (query == null || query instanceof GridQuery.ReadCommand) {
                     return new Outcome(false, "it is not provisioned here".getBytes(UTF_8));
                   }
                   return query instanceof GridQuery.ScanSnapshot

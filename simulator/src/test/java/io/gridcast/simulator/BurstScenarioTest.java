@@ -14,6 +14,7 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,15 @@ class BurstScenarioTest {
   }
 
   @Test
+  @ExpectedFailure("weakened-fault-tests")
+  void commandsGoFirstInABurstUnderSlowCensors() {
+    for (AttackedGroup.BurstLatencies burst : measureBurstsUnderSlowCensors()) {
+      assertThat(getMedian(burst.commandNanos()))
+          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3);
+    }
+  }
+
+  @Test
   void directVotesHoldNoMessageBackInABurstUnderSlowCensors() {
     shard.scenario.environment.setBatchSegmentBytes(SegmentedBatchLog.DEFAULT_SEGMENT_BYTES);
     Faults.ALL_HOSTS.forEach(shard.scenario::rebuildSlot);
@@ -45,7 +55,7 @@ class BurstScenarioTest {
     }
   }
 
-  /** Asserts that no update is late. */
+  /** Asserts that no message is late. */
   private List<AttackedGroup.BurstLatencies> measureBurstsUnderSlowCensors() {
     List<AttackedGroup.BurstLatencies> bursts = new ArrayList<>();
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
@@ -62,6 +72,7 @@ class BurstScenarioTest {
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
+      assertThat(burst.getMaxCommandNanos()).isLessThan(Scenario.DEADLINE_NANOS);
       bursts.add(burst);
     }
     return bursts;

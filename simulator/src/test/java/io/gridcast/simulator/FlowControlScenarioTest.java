@@ -57,6 +57,7 @@ class FlowControlScenarioTest {
         overload.getMaxCommandNanos() / Nanos.MILLISECOND,
         recovery.getUpdatePercentile(100) / Nanos.MILLISECOND);
     assertThat(overload.getUpdatePercentile(90)).isLessThan(Scenario.DEADLINE_NANOS);
+    assertThat(overload.getMaxCommandNanos()).isLessThan(Scenario.DEADLINE_NANOS);
     assertThat(recovery.getUpdatePercentile(100)).isLessThan(Scenario.DEADLINE_NANOS);
   }
 }

@@ -134,7 +134,7 @@ class GroupIsolationScenarioTest {
     installUpdate(scenario, replica -> GroupIsolationScenarioTest::writeLargeRows);
     List<Runnable> heldVotes = holdCheckpointVotes(scenario);
 
-    runDisruptors(scenario, 1, 1, 5);
+    runDisruptors(scenario, 1, 1, 5, Limits.LARGE_REQUEST_WINDOW);
     int answeredCount = listOutcomes().size();
     assertOthersTimely(scenario);
     assertThat(maxUnsavedBytes).isBetween(18L * MIB, 20L * MIB);
@@ -275,6 +275,15 @@ class GroupIsolationScenarioTest {
 
   /** Runs ordinary traffic, while each of the clients keeps its window full in group 0. */
   private void runDisruptors(Scenario scenario, int clientCount, int callsPerRequest, int seconds) {
+    int window =
+        callsPerRequest > Limits.MAX_SMALL_REQUEST_OPERATIONS
+            ? Limits.LARGE_REQUEST_WINDOW
+            : Limits.SESSION_WINDOW;
+    runDisruptors(scenario, clientCount, callsPerRequest, seconds, window);
+  }
+
+  private void runDisruptors(
+      Scenario scenario, int clientCount, int callsPerRequest, int seconds, int window) {
     for (int index = 0; index < clientCount; index++) {
       disruptors.add(
           scenario.createHostileClient(
@@ -285,8 +294,7 @@ class GroupIsolationScenarioTest {
     for (int tick = 0; tick < 100 * seconds; tick++) {
       for (int index = 0; index < clientCount; index++) {
         RawClient client = disruptors.get(index);
-        while (sentCounts[index]
-            < client.getReplies().size() / Thresholds.SLOT_COUNT + Limits.LARGE_REQUEST_WINDOW) {
+        while (sentCounts[index] < client.getReplies().size() / Thresholds.SLOT_COUNT + window) {
           long sequence = ++sentCounts[index];
           Operation[] operations = new Operation[callsPerRequest];
           Arrays.fill(

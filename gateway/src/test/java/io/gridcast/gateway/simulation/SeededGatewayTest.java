@@ -33,6 +33,15 @@ class SeededGatewayTest {
     assertThat(totals.get("standing writes")).isPositive();
   }
 
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.HOURS)
+  void holdsEveryOracleIfItClaimsEachCommand() throws IOException {
+    runSeeds(
+        SEED_COUNT,
+        configuration -> configuration.withGatewayOption(GatewayOption.CLAIM_EACH_COMMAND),
+        0);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Timeout(value = 2, unit = TimeUnit.HOURS)
