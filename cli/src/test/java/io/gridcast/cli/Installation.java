@@ -32,7 +32,11 @@ record Installation(Path directory) {
     }
 
     Run waitUntilReady() throws Exception {
-      waitUntil("ready", () -> !process.isAlive() || Files.readString(outputFile).endsWith("\n"));
+      try {
+        waitUntil("ready", () -> !process.isAlive() || Files.readString(outputFile).endsWith("\n"));
+      } catch (AssertionError timeout) {
+        throw new AssertionError("not ready: " + Files.readString(errorFile), timeout);
+      }
       assertThat(Files.readString(outputFile)).as(Files.readString(errorFile)).isEqualTo("ready\n");
       return this;
     }
