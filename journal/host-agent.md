@@ -55,3 +55,8 @@ The agent runs at normal priority, and the wormhole ran it in real time. On a sa
 - The status over the link. The launcher's limits, CPU shares and capacity probes read it from the admin socket.
 - **The placement.** A launcher learns it from its replicas, and uses it to refuse a rotated key that the cell has not published. Beside a wormhole there are no replicas, so the signed placement must cross the link too.
 - `image pin` without a trial run, a bundle without `wormhole.key`, and the eviction of root on a schedule.
+
+## A held request outlived its directory
+
+`ContainmentTest` failed once: a replica was rebuilt before anything had killed it. The previous case's replica had restarted in its oversized directory, and was killed again.
+That second request waited for the shard's budget of one in 10 s, and then ordered a needless rebuild. A held request now ends once no instance uses its directory.

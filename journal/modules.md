@@ -13,6 +13,14 @@ Three dependencies did not fit the planned modules:
 **Wrong guess.** Moving a class looked free of effects on data. But an application can serialize `UnseededRandom` into its rows, so that class keeps
 [its old package](bugs/serialized-random-of-0.2.0-is-refused.md). Stored jars name the moved codecs too, and the upgrade rewrites them.
 
+## The grid's client, and the internal packages
+
+A fix of the console's code changed the replicated application's version, since one jar had both. The application now has `gridcast-grid-application`. The client kept the artifact `gridcast-grid`,
+which depends on it. The other way round, every Maven program with a `GridClient` would have needed a new dependency.
+
+`client` has one public package, and `internal` ones for requests, streams, leases and links. `replica.execution` is divided by the sections of the state. Members that those packages share had to become public,
+so the client's Javadoc and `PublicApiIT`'s baseline omit `internal`.
+
 ## Comparing the Java interfaces
 
 No release is in a Maven repository, so japicmp's plugin has nothing to resolve. Building the release's commit needs the git history, which an unpacked source tree lacks.
