@@ -134,6 +134,20 @@ class PagedSubscriptionTest {
     assertThat(flooder.link).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 80})
+  void requestsPagesOnADistantFastLink(int roundTripMillis) {
+    CoreFixture distant = CoreFixture.createConnected();
+    List<ScriptedReplica> replicas =
+        IntStream.range(0, Thresholds.SLOT_COUNT).mapToObj(distant::getReplica).toList();
+    replicas.forEach(replica -> replica.sendDelayNanos = roundTripMillis * MILLI);
+
+    distant.core.subscribe(StreamId.ROLE, StreamStart.NOW, recorder, recorder::recordFailure);
+    distant.runFor(500 * MILLI);
+
+    assertThat(replicas).extracting(ScriptedReplica::getPageMode).doesNotContain(PageMode.NONE);
+  }
+
   private ReplicaFrame confirmForgery(ReplicaFrame frame) {
     if (frame instanceof ReplicaFrame.DeliveryDigest digest) {
       ReplicaFrame genuine =

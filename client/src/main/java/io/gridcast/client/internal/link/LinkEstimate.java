@@ -257,14 +257,15 @@ public final class LinkEstimate {
 
   /**
    * Returns what the link carries in half a second, judging by large requests too, or by a
-   * handshake.
+   * handshake. The distance alone must not reduce it, since a small window disables pages.
    */
   public long getSafeWindowBytes() {
     if (!hasSample()) {
       long byteCount = WINDOW_NANOS * FULL_PACKET_BYTES / Math.max(1, handshakeNanos);
       return Math.min(INITIAL_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, byteCount));
     }
-    return computeWindowBytes(nanosPerByte);
+    return computeWindowBytes(
+        isThin() ? nanosPerByte : Math.min(nanosPerByte, measuredNanosPerByte));
   }
 
   /** Returns how many members get a request of {@code frameBytes} at first. */
