@@ -29,6 +29,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The replica's short path](short-path.md)
 - [I/O threads that run only while the ordering thread is busy](io-threads.md)
 - [Pages of events, and commands in an avalanche](event-pages.md)
+- [Why the avalanche of `grid-shard.toml` takes seconds](wide-area-avalanche.md)
 
 ### Shards
 

@@ -55,4 +55,4 @@ So when the cores are too few for cell and clients, commands are still late. Whe
 ## Across a wide area
 
 **Missed.** In `grid-shard.toml` at `302baed0`, on 16 cores, the avalanche took 8 to 18 s, and all messages were late for 12 s, mostly before a voter read them. That build had pages and the bulk window, but neither the ring nor the gate.
-It is not traced. The avalanche sends about 1.3 GB in 900,000 packets (calculated) through the benchmark's emulated link, which is one relay in user space, and the followers share a JVM with the senders. Look at those two first.
+[Ablations](wide-area-avalanche.md) show that the benchmark leaves the replicas under 3 of those cores, and that distance had disabled pages.
