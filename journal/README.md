@@ -194,6 +194,7 @@ The [bug entries](#bugs) follow the design entries.
 
 - [Where the fleet's time goes](time-breakdown.md)
 - [The product in a real grid's conditions](grid-baseline.md)
+- [What the new commit path, I/O threads and flow control measure on one machine](figures-of-the-new-paths.md)
 - [The checks that are made at a vote](checks-at-a-vote.md)
 - [Leads on the clients that needed no change](client-leads.md)
 - [Leads on extensions and verified calls](extension-leads.md)
