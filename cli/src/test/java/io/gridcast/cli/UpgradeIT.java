@@ -63,7 +63,8 @@ class UpgradeIT {
     FileTrees.deleteTree(scratch.resolve("grid/hosts/host-2/state/replicas/group-0"));
     assertThat(upgradeHost(0, 5).errors()).contains("intactLogCount=5");
     // Each release is killed in another phase.
-    CommandKiller.killAtRename(gridcast, 2 + 3 * fixture.ordinal(), listUpgradeArguments(3, 7));
+    CommandKiller.killAtRename(
+        gridcast, 2 + 3 * fixture.ordinal(), listUpgradeArguments(3, "grid/hosts", 7));
     Set<String> states = new HashSet<>();
     for (Outcome outcome : upgradeAllHosts()) {
       assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
@@ -206,11 +207,17 @@ class UpgradeIT {
   }
 
   /** The hosts of a fixture share their images, so the first builds the new one alone. */
+  /** Concurrent upgrades read copies, as in the manual, since each moves its own host's files. */
   private List<Outcome> upgradeAllHosts() throws Exception {
     List<Outcome> outcomes = new ArrayList<>(List.of(upgradeHost(0, 7)));
+    for (int host = 0; host < 7; host++) {
+      FileTrees.copyTree(
+          scratch.resolve("grid/hosts/host-" + host + "/state"),
+          Files.createDirectories(scratch.resolve("copies/host-" + host)).resolve("state"));
+    }
     List<Run> runs = new ArrayList<>();
     for (int host = 1; host < 7; host++) {
-      runs.add(startUpgrade(host, 7));
+      runs.add(gridcast.startCommand(listUpgradeArguments(host, "copies", 7)));
     }
     for (Run run : runs) {
       outcomes.add(run.waitForExit());
@@ -219,18 +226,14 @@ class UpgradeIT {
   }
 
   private Outcome upgradeHost(int host, int copyCount) throws Exception {
-    return startUpgrade(host, copyCount).waitForExit();
+    return gridcast.runCommand(listUpgradeArguments(host, "grid/hosts", copyCount));
   }
 
-  private Run startUpgrade(int host, int copyCount) throws Exception {
-    return gridcast.startCommand(listUpgradeArguments(host, copyCount));
-  }
-
-  private static Object[] listUpgradeArguments(int host, int copyCount) {
+  private static Object[] listUpgradeArguments(int host, String copyDirectory, int copyCount) {
     List<Object> arguments =
         new ArrayList<>(List.of("upgrade", "--dir", "grid/hosts/host-" + host));
     IntStream.range(0, copyCount)
-        .forEach(other -> arguments.add("grid/hosts/host-" + other + "/state"));
+        .forEach(other -> arguments.add(copyDirectory + "/host-" + other + "/state"));
     return arguments.toArray();
   }
 
