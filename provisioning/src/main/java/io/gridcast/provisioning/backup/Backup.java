@@ -2,6 +2,7 @@ package io.gridcast.provisioning.backup;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.transfer.GroupSnapshot;
 import io.gridcast.protocol.transfer.TransferOrder;
@@ -55,6 +56,7 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
           Map<Integer, TransferPort.Reply> replies =
               session.callGroups(group -> new TransferOrder(TransferOrder.Step.END, 0, null));
           checkContinuity(earlier, administrator.groupCount(), replies, path);
+          checkKeptSnapshots(earlier, administrator, groups, replies, path);
           for (AdministratorSession.ShardGroups shard : AdministratorSession.listShards(replies)) {
             ShardBackup backup = fetchShard(administrator, session, shard, path);
             checkHistories(backup.listSnapshots(), replies);
@@ -110,6 +112,38 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
           .equals(Objects.requireNonNull(replies.get(snapshot.group())).historyId())) {
         throw new IOException(
             "group=" + snapshot.group() + " began another history during the backup");
+      }
+    }
+  }
+
+  /**
+   * A restore knows an added group's cell only by its history. So the snapshots that a partial
+   * backup keeps must not give one cell two unrelated histories, as a forced start would.
+   */
+  static void checkKeptSnapshots(
+      BackupIndex earlier,
+      ClientBundle administrator,
+      Set<Integer> groups,
+      Map<Integer, TransferPort.Reply> replies,
+      Path path)
+      throws IOException {
+    for (GroupSnapshot kept : earlier.snapshots()) {
+      if (groups.contains(kept.group()) || kept.group() >= administrator.groups().size()) {
+        continue;
+      }
+      for (Map.Entry<Integer, TransferPort.Reply> entry : replies.entrySet()) {
+        List<GroupAccess> pair =
+            List.of(administrator.getGroup(kept.group()), administrator.getGroup(entry.getKey()));
+        TransferPort.Reply reply = entry.getValue();
+        if (Math.max(kept.group(), entry.getKey()) >= administrator.groupCount()
+            && !reply.historyId().equals(kept.historyId())
+            && LostCells.countCells(pair) == 1
+            && reply.origin().earlierHistories().stream()
+                .noneMatch(history -> history.historyId().equals(kept.historyId()))) {
+          throw new IOException(
+              "backup=%s holds group=%s from history=%s, which its cell has left; use another path"
+                  .formatted(path, kept.group(), kept.historyId()));
+        }
       }
     }
   }

@@ -74,16 +74,21 @@ class BackupContinuityTest {
             List.of(EARLIER_FORK),
             VerificationKey.NONE,
             SUMMARY);
-    TransferPort.Reply reply =
-        new TransferPort.Reply(
-            new TransferResult(SUMMARY, false, Ownership.INITIAL, null),
-            4000,
-            historyId,
-            GroupOrigin.INITIAL,
-            forks,
-            View.INITIAL,
-            new Placement(1, List.of(), List.of(), CellKeys.INITIAL, new byte[0]));
     Backup.checkContinuity(
-        new BackupIndex(1, List.of(snapshot)), 1, Map.of(0, reply), Path.of("backup"));
+        new BackupIndex(1, List.of(snapshot)),
+        1,
+        Map.of(0, createReply(historyId, GroupOrigin.INITIAL, forks)),
+        Path.of("backup"));
+  }
+
+  static TransferPort.Reply createReply(HistoryId historyId, GroupOrigin origin, List<Fork> forks) {
+    return new TransferPort.Reply(
+        new TransferResult(SUMMARY, false, Ownership.INITIAL, null),
+        4000,
+        historyId,
+        origin,
+        forks,
+        View.INITIAL,
+        new Placement(1, List.of(), List.of(), CellKeys.INITIAL, new byte[0]));
   }
 }

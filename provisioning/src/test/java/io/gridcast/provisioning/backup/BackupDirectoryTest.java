@@ -30,7 +30,6 @@ import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.table.TableWriter;
 import io.gridcast.storage.table.ValueReference;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -42,6 +41,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,11 +253,36 @@ class BackupDirectoryTest {
     assertRetiresNoCell(writeBackupOfThreeCells(restored, 1, 1, 3, 2));
   }
 
-  /** Groups 2 and 3 are in one cell, whose forced start lay between their partial backups. */
+  /** Groups 2 and 3 are in one cell, whose forced start lies between their partial backups. */
   @Test
-  @ExpectedFailure("forced-start-counts-cell-twice")
-  void historyBeforeAForcedStartCountsAsNoCell() throws IOException {
-    assertRetiresNoCell(writeBackupOfThreeCells(GroupOrigin.INITIAL, 1, 1, 3, 2));
+  void partialBackupKeepsNoSnapshotFromBeforeItsCellsForcedStart() throws IOException {
+    writeBackupOfThreeCells(GroupOrigin.INITIAL, 1, 1, 3);
+
+    assertThatThrownBy(() -> checkPartialBackup(3, 2, GroupOrigin.INITIAL))
+        .hasMessageContaining("holds group=2 from history=");
+  }
+
+  @Test
+  void partialBackupKeepsSnapshotsThatCountAsTheirOwnCell() throws IOException {
+    writeBackupOfThreeCells(GroupOrigin.INITIAL, 1, 1, 3);
+
+    assertThatCode(
+            () -> {
+              checkPartialBackup(3, 3, GroupOrigin.INITIAL);
+              checkPartialBackup(3, 2, GroupOrigin.INITIAL.withEarlierHistory(new HistoryId(3)));
+              checkPartialBackup(1, 2, GroupOrigin.INITIAL);
+            })
+        .doesNotThrowAnyException();
+  }
+
+  private void checkPartialBackup(int group, int historyId, GroupOrigin origin) throws IOException {
+    Backup.checkKeptSnapshots(
+        new BackupDirectory(path).readIndex(),
+        issueBundleWithAddedCell(),
+        Set.of(group),
+        Map.of(
+            group, BackupContinuityTest.createReply(new HistoryId(historyId), origin, List.of())),
+        path);
   }
 
   /** With this bundle, an attempt to retire a cell throws before it uses the network. */
