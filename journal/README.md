@@ -194,6 +194,7 @@ The [bug entries](#bugs) follow the design entries.
 
 - [Where the fleet's time goes](time-breakdown.md)
 - [The product in a real grid's conditions](grid-baseline.md)
+- [One true-size cell on separate machines](cell-on-separate-machines.md)
 - [What the new commit path, I/O threads and flow control measure on one machine](figures-of-the-new-paths.md)
 - [The checks that are made at a vote](checks-at-a-vote.md)
 - [Leads on the clients that needed no change](client-leads.md)
@@ -664,6 +665,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A scan read the large values that a memtable hid](bugs/scan-reads-hidden-values.md)
 - [After a truncation or a rollback, `cancel N` can stop another command](bugs/truncation-reuses-command-numbers.md)
 - [Two restores of one copy under slow clocks repeat numbers](bugs/second-restore-repeats-numbers.md)
+- [`UpgradeIT` failed once, since concurrent upgrades read each other's directories](bugs/concurrent-upgrades-share-directories.md)
 - [After a restore, `readHistory` omitted the earlier alarms](bugs/restore-hides-alarms-from-history.md)
 - [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)
 - [With an extension, `topical_for_ms` overstated by the call's wait](bugs/topical-time-includes-queue-wait.md)
@@ -849,7 +851,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../R
 - [A disk counted as full for 30 s after it had inodes again](bugs/free-inodes-are-noticed-late.md)
 - [Exits on a disk with a few free inodes counted as crashes](bugs/last-inodes-make-suspects.md)
 - [An unreadable replica directory counted as absent](bugs/unreadable-directory-counts-as-absent.md)
-- [After a forced start, a restore can count one cell twice](bugs/forced-start-counts-cell-twice.md)
+- [After a forced start, a restore could count one cell twice](bugs/forced-start-counts-cell-twice.md)
 - [A truncation printed too late a time of loss for a moved group](bugs/truncation-understates-loss-of-moved-group.md)
 - [A truncation to before a move deletes the whole group](bugs/truncation-deletes-moved-group.md)
 - [Two hostile consoles can make a busy shard delay its telemetry (fixed)](bugs/two-consoles-start-backoff.md)

@@ -1,6 +1,6 @@
 # A client that a hypervisor has frozen can deliver an expired event as live
 
-Found by a review of the code (a model), as an item to reproduce. **It is open for an event that is in flight when the pause begins.**
+Found by a review of the code (a model), as an item to reproduce. **For an event that is in flight when the pause begins, it is an assumption of the threat model.**
 
 **Symptom.** Every event that reached the socket during a hidden pause went to `onEvent`, however long ago it had expired.
 

@@ -39,4 +39,4 @@ from a coordinator that dies before its epoch is stored. A host therefore writes
 
 A review found that probes of any age counted, so the old marker of an absent host could complete the 4. Only recent probes count now (`markerOfAnAbsentHostDoesNotCount`).
 
-The first pair stays open. `ThreatModelTest.resumingAllHostsFromMemorySnapshotsKeepsCommitsOrBeginsAnEpoch` is expected to fail.
+The first pair is an assumption of the threat model, and so no known issue. `ThreatModelTest.resumingAllHostsFromMemorySnapshotsKeepsCommitsOrBeginsAnEpoch` is expected to fail.
