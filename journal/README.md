@@ -76,7 +76,8 @@ The [bug entries](#bugs) follow the design entries.
 - [Tuning the store in a cell](store-tuning.md)
 - [One shard at 4 GiB a group](true-size.md)
 - [Reads that miss the caches](cold-reads.md)
-- [A restart that does not hash the state first](fast-restart.md)
+- [Starts that do not hash the state first](fast-restart.md)
+- [The host hashes each sealed file once](hashed-files.md)
 - [One flush for all replicas of a host](shared-flush.md)
 - [A host refuses to start unless its syncs are durable](durable-syncs.md)
 - [Torn blocks, failed syncs, deleted files and full disks](disk-faults.md)

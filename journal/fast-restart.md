@@ -1,4 +1,4 @@
-# A restart that does not hash the state first
+# Starts that do not hash the state first
 
 **Problem.** Every incarnation hashed all its files before it joined: 31 s for one shard of 49 GiB on a disk of 1.7 GB/s, and by calculation 176 s for a host. A power failure was an outage of that length.
 
@@ -15,7 +15,7 @@ A piece that it serves before that is hashed, so a correct source never appears 
 `model/deferred_verification.pml` shows that the file survives if a faulty slot counts until its verification ends, and that it is lost if the slot counts only until its admission. The manual states the former.
 An unverified member may vote for checkpoints: it has written or verified every file that is new since its restore, and the older ones got their 4 copies when they first committed. It must vote, or all members would stop at their window of checkpoints after a power failure.
 
-A successor still verifies first. It would otherwise let a hostile predecessor crash a correct member after the swap, at a time of its choice. So a planned rebuild still reads the whole shard, which misses the aim of 10 s; that needs the first option.
+A successor still verifies first. It would otherwise let a hostile predecessor crash a correct member after the swap, at a time of its choice. [Hashing by the host](hashed-files.md) later limited that to the new files.
 
 The file `verified` selects the fast start. A replica deletes it when it meets damage, so the next incarnation repairs before it joins. Deleting it at each start instead would need no such hook, but a second power failure within minutes would then cost the full time.
 
@@ -30,4 +30,4 @@ The file `verified` selects the fast start. A replica deletes it when it meets d
 
 The sealing was timed once, on a busy machine, with `strace` adding the delay.
 
-**Wrong guess.** The scan starts again with each incarnation and never reached 60% of the files, so it seemed to need a stored cursor. But every incarnation hashes all files, before or after it joins. The scan matters only for one that lives for a day.
+**Wrong guess.** The scan starts again with each incarnation and never reached 60% of the files, so it seemed to need a stored cursor. But every incarnation hashes all files, before or after it joins. That ended with [hashing by the host](hashed-files.md).

@@ -51,7 +51,7 @@ file after its successor has hashed it. So before the successor starts, its host
 2. It makes root the owner and the file read-only, so that the predecessor cannot open it for writing again. A file that is not linked after all [goes back](bugs/sealing-moves-writer-out-of-quota.md).
 3. It syncs the file, and makes a hard link in the successor's directory.
 
-The successor hashes those files, and inherits nothing but their verified bytes. It copies or fetches each file that was not sealed.
+The successor hashes those files, [unless its host has](hashed-files.md), and inherits nothing but their verified bytes. It copies or fetches each file that was not sealed.
 That is each member of a pack, and every file under a `replica_wrapper`, without the sandbox, or on a file system without leases or hard links.
 The rebuild deadline and [`plan`](../docs/reference/cli.md#plan) therefore assume no reuse.
 

@@ -174,7 +174,9 @@ public final class Isolation implements AutoCloseable {
   }
 
   static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
-    for (String name : List.of("sandbox.sh", "restrict.pl", "seal.pl", "remount.sh")) {
+    for (String name :
+        List.of(
+            "sandbox.sh", "restrict.pl", "seal.pl", "sealed-file.pl", "hash.pl", "remount.sh")) {
       installScript(directory, name);
     }
     Path script = directory.resolve("sandbox.sh");

@@ -4,7 +4,7 @@
 # successor's DIRECTORY, and runs COMMAND. A sealed file belongs to this user and is read-only, and a
 # read lease proves that no descriptor or mapping can write it. No pinned page of it is left either. It
 # keeps its group, by which the host still counts it as a replica's. No quota limits root, so a file
-# that may get a writer goes back to the predecessor before its lease ends. The successor hashes the
+# that may get a writer goes back to the predecessor before its lease ends. The successor verifies the
 # sealed files and copies or fetches the others. The two limits keep junk from pushing it over the
 # host's limits. PREVIOUS_DIRECTORY may be empty. No process of DIRECTORY may be running.
 #
@@ -12,50 +12,23 @@
 # the leases are held while COMMAND runs. While a lease blocks a late writer, the file is replaced by a
 # copy. COMMAND answers any replacement by writing the file again from its descriptor, which it then
 # closes. If it does not do so in time, it is killed.
+#
+# The file "hashed" in DIRECTORY names the sealed files that hash.pl has verified, which COMMAND need not
+# read. It counts only if GRIDCAST_HASHED_FILES names it, since an earlier COMMAND could have forged it.
 use strict;
-use Fcntl qw(O_RDONLY O_WRONLY O_CREAT O_EXCL O_NOFOLLOW O_NONBLOCK F_RDLCK);
-use IO::Handle;
-use POSIX qw(WNOHANG _SC_CLK_TCK _SC_PAGESIZE sysconf uname);
+use Fcntl qw(O_WRONLY O_CREAT O_EXCL);
+use POSIX qw(WNOHANG _SC_CLK_TCK);
+use lib $0 =~ s/[^\/]*\z/./r;
+BEGIN { require 'sealed-file.pl' }
 
 my ($previous_directory, $directory, $max_file_count, $max_bytes, @command) = @ARGV;
-my ($f_setlease, $f_getlease) = (1024, 1025);
-my $sealed_mode = 0444;
-
-# The numbers of mmap, munmap, mincore and fadvise64. restrict.pl refuses other machines.
-my ($mmap, $munmap, $mincore, $fadvise) = (uname)[4] eq 'aarch64' ? (222, 215, 232, 223) : (9, 11, 27, 221);
-my ($prot_read, $map_shared, $fadvise_dont_need) = (1, 1, 4);
-
-# The numbers of fsetxattr, fgetxattr and fremovexattr. Only root can use this attribute, which says that
-# the file was synced after its sealing. Without it, every rebuild would sync every file again.
-my ($set_attribute, $get_attribute, $remove_attribute) = (uname)[4] eq 'aarch64' ? (7, 10, 16) : (190, 193, 199);
-my $synced_attribute = 'trusted.gridcast.synced';
 
 # Concurrent syncs share the device's flushes.
 my $sync_process_count = 16;
 
-# The first attempt may find dirty pages, and a running predecessor reads some pages again.
-my $max_eviction_count = 5;
-
-# Not state-pack-*: the successor keeps its own packs' indexes in memory, so none may be hostile.
-my $name_pattern = qr/\Astate-(?:[0-9]{1,9}|shard)-[0-9a-f]{64}\z/;
-
-# The largest block file: 64 MiB of content, and its digests.
-my $max_file_bytes = 65 << 20;
-
 # A hostile directory can be endless, and its files can have gigabytes of unwritten pages. The
 # 3,300 files of 12 groups get 9 s.
 my $timeout_seconds = 3 + int($max_file_count / 2048);
-
-# Opens a regular file. It resolves the name once, and waits for neither a FIFO nor a lease.
-sub open_file {
-  sysopen(my $file, $_[0], O_RDONLY | O_NOFOLLOW | O_NONBLOCK) or return;
-  return -f $file ? $file : undef;
-}
-
-sub is_sealed {
-  my ($mode, $user_id) = (stat $_[0])[2, 4];
-  return $user_id == $> && ($mode & 07777) == $sealed_mode;
-}
 
 sub get_disk_bytes {
   my ($size, $sector_count) = (stat $_[0])[7, 12];
@@ -65,26 +38,6 @@ sub get_disk_bytes {
 # Unlike time(), it follows no step of the wall clock, just as the kernel's timeout of a lease.
 sub get_monotonic_seconds {
   return (POSIX::times())[0] / sysconf(_SC_CLK_TCK);
-}
-
-# Direct I/O into a shared mapping pins pages, and can write them after munmap() and close(), despite
-# a lease. Linux evicts no such page, and the caller's lease prevents new ones. So a file is safe once
-# each of its pages has been absent from the page cache.
-sub evict_pages {
-  my ($file) = @_;
-  my $size = (stat $file)[7] or return 1;
-  my $address = syscall($mmap, 0, 0 + $size, $prot_read, $map_shared, fileno $file, 0);
-  return 0 if $address == -1;
-  my $remaining_pages = "\1" x (1 + int(($size - 1) / sysconf(_SC_PAGESIZE)));
-  for (my $count = 0; $count < $max_eviction_count && $remaining_pages =~ /\x01/; $count++) {
-    last if $count == 1 && !$file->sync;
-    syscall($fadvise, fileno $file, 0, 0, $fadvise_dont_need);
-    my $resident_pages = "\1" x length $remaining_pages;
-    last if syscall($mincore, $address, 0 + $size, $resident_pages) != 0;
-    $remaining_pages &= $resident_pages;
-  }
-  syscall($munmap, $address, 0 + $size);
-  return $remaining_pages !~ /\x01/;
 }
 
 # The directory is erased after the predecessor's end. Later, another successor may link the same files.
@@ -130,7 +83,7 @@ sub retain_leases {
 # O_TRUNC with O_RDONLY breaks no lease. Only a process outside the sandboxes can use it.
 sub is_lease_intact {
   my $file = $_[0]{file};
-  return fcntl($file, $f_getlease, 0) == F_RDLCK && is_sealed($file) && (stat $file)[7] == $_[0]{size};
+  return has_lease($file) && is_sealed($file) && (stat $file)[7] == $_[0]{size};
 }
 
 sub is_linked {
@@ -143,7 +96,7 @@ sub replace_with_copy {
   my ($user_id, $group_id) = (stat $directory)[4, 5];
   my ($content, $copy);
   unlink "$path.new";
-  defined(read($file, $content, $max_file_bytes))
+  defined(read($file, $content, MAX_FILE_BYTES))
     && sysopen($copy, "$path.new", O_WRONLY | O_CREAT | O_EXCL, 0644)
     && syswrite($copy, $content) == length $content
     && chown($user_id, $group_id, $copy) && $copy->sync && rename("$path.new", $path)
@@ -155,9 +108,9 @@ sub replace_with_copy {
 sub renew_leases {
   opendir(my $entries, $directory) or die "cannot list directory=$directory: $!\n";
   while (defined(my $name = readdir $entries)) {
-    my $file = $name =~ $name_pattern && open_file("$directory/$name");
+    my $file = is_state_name($name) && open_file("$directory/$name");
     next unless $file && is_sealed($file);
-    my $is_leased = fcntl($file, $f_setlease, F_RDLCK);
+    my $is_leased = take_lease($file);
     next unless $is_leased || $!{EAGAIN};
     if ($is_leased && (!is_of_predecessor($file) || evict_pages($file))) {
       add_lease($file, $name);
@@ -173,23 +126,19 @@ sub lease_previous_files {
   return if $previous_user_id < 0;
   while (get_monotonic_seconds() <= $deadline && @leases < $max_file_count
     && defined(my $name = readdir $previous_entries)) {
-    next if $name !~ $name_pattern || lstat "$directory/$name";
+    next if !is_state_name($name) || lstat "$directory/$name";
     my $file = open_file("$previous_directory/$name") or next;
     # The end of a second name's lease would return the file to the predecessor.
-    next if $leased_inodes{(stat $file)[1]} || !fcntl($file, $f_setlease, F_RDLCK);
+    next if $leased_inodes{(stat $file)[1]} || !take_lease($file);
     my $bytes = get_disk_bytes($file);
-    next if $bytes > $max_file_bytes || $leased_bytes + $bytes > $max_bytes;
+    next if $bytes > MAX_FILE_BYTES || $leased_bytes + $bytes > $max_bytes;
     unless (is_sealed($file)) {
-      syscall($remove_attribute, fileno $file, $synced_attribute);
-      next unless (stat $file)[4] == $previous_user_id && evict_pages($file) && chown($>, -1, $file);
-      chmod($sealed_mode, $file); # In this order, since an owner can change the mode again.
+      next unless remove_marks($file) && (stat $file)[4] == $previous_user_id;
+      next unless evict_pages($file) && chown($>, -1, $file);
+      chmod(SEALED_MODE, $file); # In this order, since an owner can change the mode again.
     }
     add_lease($file, $name); # link_previous_files tests whether a writer has broken it.
   }
-}
-
-sub is_synced {
-  return syscall($get_attribute, fileno $_[0]{file}, $synced_attribute, 0, 0) == 0;
 }
 
 # Returns the leases whose files it has synced by the deadline.
@@ -203,7 +152,7 @@ sub sync_files {
       for (my $index = $first_index; $index < @unsynced; $index += $sync_process_count) {
         last if get_monotonic_seconds() > $deadline;
         next unless $unsynced[$index]{file}->sync;
-        syscall($set_attribute, fileno $unsynced[$index]{file}, $synced_attribute, 0, 0, 0);
+        mark_synced($unsynced[$index]{file});
         syswrite($writer, "$index\n");
       }
       POSIX::_exit(0);
@@ -220,7 +169,7 @@ sub sync_files {
 sub link_previous_files {
   my ($deadline) = @_;
   my (@synced, @unsynced);
-  push @{is_synced($_) ? \@synced : \@unsynced}, $_ for grep { !is_linked($_) } @leases;
+  push @{is_synced($_->{file}) ? \@synced : \@unsynced}, $_ for grep { !is_linked($_) } @leases;
   for my $lease (@synced, sync_files($deadline, @unsynced)) {
     my $path = "$directory/$lease->{name}";
     next unless link("$previous_directory/$lease->{name}", "$path.new");
@@ -228,6 +177,34 @@ sub link_previous_files {
     rename("$path.new", $path) if (lstat "$path.new")[1] == $lease->{inode} && is_lease_intact($lease);
     unlink "$path.new";
   }
+}
+
+# The disk can damage a hashed file. A replica that meets damage deletes its file "verified", and exits,
+# and a successor may then lose its directory. So only the first successor of an undamaged predecessor
+# relies on the marks.
+sub may_use_marks {
+  my $xattr_create = 1;
+  return scalar lstat("$directory/verified") if $previous_user_id < 0;
+  return lstat("$previous_directory/verified")
+    && write_attribute($previous_entries, 'trusted.gridcast.inherited', '', $xattr_create);
+}
+
+sub list_hashed_files {
+  my $list_name = 'hashed';
+  delete $ENV{GRIDCAST_HASHED_FILES};
+  unlink "$directory/$list_name";
+  my @names = map { "$_->{name}\n" } grep { is_hashed($_->{file}) && is_lease_intact($_) } @leases;
+  return unless @names && may_use_marks();
+  sysopen(my $list, "$directory/$list_name", O_WRONLY | O_CREAT | O_EXCL, 0444) or return;
+  $ENV{GRIDCAST_HASHED_FILES} = $list_name if syswrite($list, join('', @names));
+}
+
+# Returns 0 if no file needs it. Without it, each replica hashes all files itself.
+sub start_hasher {
+  return 0 unless grep { needs_hash($_->{file}) } @leases;
+  my $hasher = fork // return 0;
+  return $hasher if $hasher;
+  exec $^X, $0 =~ s/[^\/]*\z/hash.pl/r, $previous_directory, $directory or POSIX::_exit(1);
 }
 
 # Half of the time for which Linux blocks a writer, and at most 10 s.
@@ -263,10 +240,14 @@ my $deadline = get_monotonic_seconds() + $timeout_seconds;
 lease_previous_files($deadline);
 link_previous_files($deadline);
 retain_leases(\&is_linked);
+list_hashed_files();
 
 my $child = @leases ? fork // die "cannot fork: $!\n" : 0;
 exec { $command[0] } @command or die "cannot run command=$command[0]: $!\n" if $child == 0;
+my $hasher = start_hasher();
+END { kill 'KILL', $hasher if $hasher }
 while (waitpid($child, WNOHANG) == 0) {
+  $hasher = 0 if $hasher && waitpid($hasher, WNOHANG) != 0;
   my $poll_time = get_monotonic_seconds();
   unless (eval { retain_leases(sub { is_lease_needed($_[0], $poll_time) }); 1 }) {
     kill 'KILL', $child;

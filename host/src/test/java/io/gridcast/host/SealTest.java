@@ -3,16 +3,23 @@ package io.gridcast.host;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridcast.base.Digest;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.testing.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,18 +33,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SealTest {
   private static final int MAX_FILE_COUNT = 4;
   private static final int MAX_BYTES = 1 << 20;
+  private static final int HASHED_CONTENT_BYTES = 600 << 10;
+  private static final FileTime OLD_TIME = FileTime.fromMillis(1_000_000_000_000L);
 
   @TempDir Path directory;
   private Path previous;
   private Path successor;
   private int maxFileCount = MAX_FILE_COUNT;
+  private int maxBytes = MAX_BYTES;
 
   @BeforeEach
   void createDirectories() throws IOException {
     previous = giveToReplica(Files.createDirectory(directory.resolve("previous")));
     successor = Files.createDirectory(directory.resolve("successor"));
-    try (var script = Sandbox.class.getResourceAsStream("seal.pl")) {
-      Files.copy(script, directory.resolve("seal.pl"));
+    for (String name : List.of("seal.pl", "sealed-file.pl", "hash.pl")) {
+      Isolation.installScript(directory, name);
     }
   }
 
@@ -301,6 +311,126 @@ class SealTest {
     }
   }
 
+  @Test
+  void listsOnlyFilesThatItHasFoundToMatchTheirDigestLists() throws Exception {
+    writeBlockFile(1, -1);
+    writeBlockFile(2, 0);
+    writeBlockFile(3, HASHED_CONTENT_BYTES - 1);
+    writeBlockFile(4, HASHED_CONTENT_BYTES);
+    Files.createFile(previous.resolve("verified"));
+    Files.writeString(successor.resolve("hashed"), getName(2));
+    assertThat(listHashedNames()).isEmpty();
+
+    hashFilesAndRebuild();
+
+    assertThat(listHashedNames()).containsExactly(getName(1));
+  }
+
+  @Test
+  void hashesInTheBackgroundOnceThePredecessorIsErased() throws Exception {
+    assumeTrue(FileTrees.isRoot(), "only root can mark a file");
+    writeBlockFile(1, -1);
+    sealFiles();
+    FileTrees.deleteTree(previous);
+    Files.createFile(successor.resolve("verified"));
+    Process launcher = startLauncher("read line");
+    try {
+      while (!isHashed(successor.resolve(getName(1)))) {
+        Thread.sleep(50);
+      }
+    } finally {
+      launcher.getOutputStream().close();
+    }
+    launcher.waitFor();
+    assertThat(listHashedNames()).containsExactly(getName(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeVoidsTheMarkEvenIfThePredecessorRestoresTheTime(boolean isReturned) throws Exception {
+    writeBlockFile(1, -1);
+    Path file = hashFilesAndRebuild().resolve(getName(1));
+    try (FileChannel writer = openDespiteSeal(file)) {
+      writer.write(ByteBuffer.wrap(new byte[] {1}), 0);
+    }
+    if (isReturned) {
+      Files.setLastModifiedTime(giveToReplica(file), OLD_TIME);
+    }
+
+    assertThat(listHashedNames()).isEmpty();
+    assertThat(listLinks()).containsExactly(getName(1));
+  }
+
+  @Test
+  void reliesOnMarksOnlyAtTheFirstLaunchAfterAnUndamagedPredecessor() throws Exception {
+    writeBlockFile(1, -1);
+    Files.delete(hashFilesAndRebuild().resolve("verified"));
+    assertThat(listHashedNames()).isEmpty();
+    Files.createFile(previous.resolve("verified"));
+    assertThat(listHashedNames()).containsExactly(getName(1));
+    assertThat(listHashedNames()).isEmpty();
+  }
+
+  @Test
+  void ignoresAMarkOfAnotherInstallation() throws Exception {
+    writeBlockFile(1, -1);
+    hashFilesAndRebuild();
+    Path library = directory.resolve("sealed-file.pl");
+    Path idFile = Files.writeString(directory.resolve("machine-id"), "0".repeat(32));
+    Files.writeString(
+        library, Files.readString(library).replace("/etc/machine-id", idFile.toString()));
+
+    assertThat(listHashedNames()).isEmpty();
+  }
+
+  /** Returns the directory with the hashed files, which is then the predecessor's. */
+  private Path hashFilesAndRebuild() throws Exception {
+    assumeTrue(FileTrees.isRoot(), "only root can mark a file");
+    sealFiles();
+    String script = directory.resolve("hash.pl").toString();
+    assertThat(new ProcessBuilder("perl", script, "", successor.toString()).start().waitFor())
+        .isZero();
+    Files.createFile(successor.resolve("verified"));
+    previous = giveToReplica(successor);
+    successor = Files.createDirectory(directory.resolve("next"));
+    return previous;
+  }
+
+  private boolean isHashed(Path file) throws Exception {
+    String program = "require $ARGV[0]; exit !is_hashed(open_file($ARGV[1]))";
+    String library = directory.resolve("sealed-file.pl").toString();
+    return new ProcessBuilder("perl", "-e", program, library, file.toString()).start().waitFor()
+        == 0;
+  }
+
+  private List<String> listHashedNames() throws Exception {
+    Process launcher =
+        startLauncher(
+            "[ -z \"$GRIDCAST_HASHED_FILES\" ] || cat '%s'/$GRIDCAST_HASHED_FILES"
+                .formatted(successor));
+    List<String> names = launcher.inputReader().lines().toList();
+    assertThat(launcher.waitFor()).isZero();
+    return names;
+  }
+
+  /** No byte is damaged if {@code damagedPosition} is -1. */
+  private void writeBlockFile(int number, int damagedPosition) throws IOException {
+    maxBytes = 4 * MAX_BYTES;
+    int blockBytes = LsmOptions.DEFAULT.blockBytes();
+    byte[] content = new byte[HASHED_CONTENT_BYTES];
+    new Random(number).nextBytes(content);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(content);
+    for (int position = 0; position < content.length; position += blockBytes) {
+      output.write(Digest.compute(content, position, blockBytes).encode());
+    }
+    byte[] bytes = output.toByteArray();
+    if (damagedPosition >= 0) {
+      bytes[damagedPosition] ^= 1;
+    }
+    Files.setLastModifiedTime(Files.write(writeStateFile(number), bytes), OLD_TIME);
+  }
+
   /** Stands for an open() that passed its permission check before the file was sealed. */
   private static FileChannel openDespiteSeal(Path file) throws IOException {
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
@@ -321,7 +451,7 @@ class SealTest {
             previous,
             successor,
             maxFileCount,
-            MAX_BYTES,
+            maxBytes,
             "sh",
             "-c",
             script);

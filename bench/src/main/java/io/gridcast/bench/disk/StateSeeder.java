@@ -6,6 +6,7 @@ import io.gridcast.bench.Programs;
 import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.RecordInfo;
+import io.gridcast.host.Host;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.files.FileTrees;
@@ -26,12 +27,16 @@ import io.gridcast.wormhole.core.InitialShard;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.DataDirectories;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -141,14 +146,31 @@ final class StateSeeder {
     try (BulkLoader loader =
         new BulkLoader(FileSystemDisk.openWritable(directory), 0, LsmOptions.DEFAULT)) {
       writeRows(layout, loader::addRow);
-      return new Template(directory, loader.finishLoad());
+      Template template = new Template(directory, loader.finishLoad());
+      hashFiles(directory);
+      return template;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  /** Leaves the files as a host's earlier rebuilds would: sealed, and hashed by its own script. */
+  private void hashFiles(Path directory) throws IOException {
+    for (Path file : FileTrees.listDirectory(directory)) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+    }
+    for (String name : List.of("hash.pl", "sealed-file.pl")) {
+      try (InputStream script = Host.class.getResourceAsStream(name)) {
+        Files.write(templateDirectory.resolve(name), Objects.requireNonNull(script).readAllBytes());
+      }
+    }
+    Programs.runProgram("perl", templateDirectory.resolve("hash.pl"), "", directory);
   }
 
   /** A clone is a file of its own, with its own pages in the cache, unlike a hard link. */
   private static void cloneFiles(Template template, Path directory, int group) throws IOException {
     Path clones = directory.resolve("clones");
-    Programs.runProgram("cp", "--recursive", "--reflink=always", template.directory, clones);
+    Programs.runProgram("cp", "--archive", "--reflink=always", template.directory, clones);
     for (Path file : FileTrees.listDirectory(clones)) {
       String name = String.valueOf(file.getFileName());
       Files.move(file, directory.resolve(name.replace(TEMPLATE_PREFIX, "state-" + group + "-")));

@@ -51,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -381,7 +382,7 @@ public final class SimulatedReplica {
                             StoreOptions.TINY,
                             environment.getLsmOptions(),
                             ports)
-                        .enableDeferredVerification());
+                        .enableDeferredVerification(Set.of()));
     ReplicaSettings settings = shard.createReplicaSettings(getSlot());
     batchLog = new SegmentedBatchLog(disk, keptDisk, environment.getBatchSegmentBytes());
     ReplicaPorts replicaPorts =

@@ -33,6 +33,7 @@ public final class BlockFile implements AutoCloseable {
   /** Whether all pieces count as stored, although {@code checksums} may lack them. */
   private volatile boolean isVerificationDeferred;
 
+  private volatile boolean isHashedByHost;
   private byte @Nullable [] trailer;
   private byte @Nullable [] unwrittenBytes;
   private volatile boolean isClosed;
@@ -118,15 +119,16 @@ public final class BlockFile implements AutoCloseable {
     return length;
   }
 
-  /**
-   * Verifies what the device holds of the piece at {@code position}, and with the last piece the
-   * digest list. Returns the next position, which is {@link #getFileBytes} at the end.
-   */
-  public int scrubPiece(int position) {
-    int endPosition =
-        position + readSequentially(position, new byte[blockDigests.getPieceBytes(0)], true);
-    if (endPosition < getContentBytes()) {
-      return endPosition;
+  public int getPieceCount() {
+    return blockDigests.getPieceCount();
+  }
+
+  /** Verifies what the device holds of a piece, and with the last piece the digest list. */
+  public void scrubPiece(int pieceIndex) {
+    byte[] buffer = new byte[blockDigests.getPieceBytes(0)];
+    readSequentially(blockDigests.getPiecePosition(pieceIndex), buffer, true);
+    if (pieceIndex < getPieceCount() - 1) {
+      return;
     }
     byte[] storedDigests = new byte[blockDigests.getBytes().length];
     try {
@@ -137,7 +139,6 @@ public final class BlockFile implements AutoCloseable {
     if (!Arrays.equals(storedDigests, blockDigests.getBytes())) {
       throw createDamageException(getContentBytes());
     }
-    return getFileBytes();
   }
 
   /** Performs the deferred verification of what the device holds, and syncs the file. */
@@ -242,7 +243,13 @@ public final class BlockFile implements AutoCloseable {
     return isVerificationDeferred;
   }
 
-  void deferVerification() {
+  /** Returns whether nobody has compared all blocks on the device with their digests. */
+  boolean isUnverified() {
+    return isVerificationDeferred && !isHashedByHost;
+  }
+
+  void deferVerification(boolean isHashedByHost) {
+    this.isHashedByHost = isHashedByHost;
     isVerificationDeferred = true;
   }
 
@@ -274,6 +281,7 @@ public final class BlockFile implements AutoCloseable {
   synchronized BlockFile reopenAs(String newName, DiskFile newFile) {
     BlockFile reopened = new BlockFile(digest, newName, newFile, blockDigests, checksums, catalog);
     reopened.isVerificationDeferred = isVerificationDeferred;
+    reopened.isHashedByHost = isHashedByHost;
     reopened.setTrailer(getTrailer());
     return reopened;
   }

@@ -121,10 +121,10 @@ public final class FileCatalog implements AutoCloseable {
     return files.keySet().stream().sorted().toList();
   }
 
-  /** Returns the files of {@link FileImport#tryOpenUnverified}, in ascending order. */
+  /** Returns the files that neither this process nor its host has hashed, in ascending order. */
   public List<BlockFile> listUnverifiedFiles() {
     return files.values().stream()
-        .filter(BlockFile::isVerificationDeferred)
+        .filter(BlockFile::isUnverified)
         .sorted(Comparator.comparing(BlockFile::getDigest))
         .toList();
   }

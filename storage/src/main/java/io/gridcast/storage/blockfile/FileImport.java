@@ -34,6 +34,10 @@ public final class FileImport {
     this.digest = digest;
   }
 
+  public String getFinalName() {
+    return catalog.getFinalName(digest);
+  }
+
   public Digest getDigest() {
     return digest;
   }
@@ -93,8 +97,10 @@ public final class FileImport {
   /**
    * Uses a large file in the own directory after verifying only its digest list and its trailer. It
    * changes nothing if that fails, or if a repair of the file was interrupted.
+   *
+   * @param isHashedByHost whether the host has compared the file's blocks with that list
    */
-  public void tryOpenUnverified() {
+  public void tryOpenUnverified(boolean isHashedByHost) {
     String name = catalog.getFinalName(digest);
     try (UntrustedFile partial =
         UntrustedFile.tryOpen(catalog.getDisk(), catalog.getPartialName(digest))) {
@@ -107,7 +113,7 @@ public final class FileImport {
       BlockFile file =
           digests == null || digests.fitsOnePiece() ? null : wrapFile(name, source.file(), digests);
       if (file != null && tryLoadTrailer(file)) {
-        file.deferVerification();
+        file.deferVerification(isHashedByHost);
         target = file;
       } else {
         source.close();

@@ -9,7 +9,7 @@
  *
  * <p>A file is written under a name that ends in {@code .new}, or in {@code .part} if it is
  * imported. It is then synced and renamed, and never opened for writing again. No name is trusted:
- * a process hashes each file that it has not written itself before it uses it.
+ * a process hashes each file that neither it has written nor its host has hashed.
  *
  * <p>New files of at most one piece that are published together are the members of one file {@code
  * state-pack-DIGEST}, which starts with a {@link io.gridcast.storage.blockfile.PackIndex}.

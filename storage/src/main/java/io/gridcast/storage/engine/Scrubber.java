@@ -4,60 +4,64 @@ import io.gridcast.base.Digest;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
-/** Verifies a group's files in turn, so that damage is found before a peer or a read needs them. */
+/**
+ * Verifies a group's files in shares, so that damage is found before a peer or a read needs them.
+ * The host's clock numbers the shares, and a file's digest assigns its pieces to them. So a pass
+ * continues through rebuilds without a cursor, which a hostile predecessor could set.
+ */
 public final class Scrubber {
   /**
-   * With one share every 10 s, each file is read at least once a day. A pass needs no cursor that
-   * outlives the incarnation, since every start verifies all files.
+   * With one share every 10 s, each piece is read at least once a day. A smaller state has a
+   * divisor of this count, so no change of size postpones a piece beyond that.
    */
-  private static final int SHARE_COUNT = 8640;
+  private static final int MAX_SHARE_COUNT = 8192;
 
+  /** A share is smaller only in a state that is smaller. */
   private static final long MIN_SHARE_BYTES = 1 << 20;
-  private static final long MAX_SHARE_BYTES = 16 << 20;
+
+  /** A pass also reads the shares of a restart's or a slow disk's last minute. */
+  private static final int MAX_DUE_SHARE_COUNT = 6;
 
   private final FileCatalog catalog;
-  private final Queue<Digest> remainingFiles = new ArrayDeque<>();
-
-  /** In the first of {@code remainingFiles}, since a table can be 16 times as large as a share. */
-  private int position;
+  private long nextShareNumber = Long.MIN_VALUE;
 
   public Scrubber(FileCatalog catalog) {
     this.catalog = catalog;
   }
 
-  /** Runs on one worker at a time. */
-  public void scrubNextShare() {
-    if (remainingFiles.isEmpty()) {
-      remainingFiles.addAll(catalog.listDigests());
+  /** Verifies the shares up to {@code lastShareNumber}. Runs on one worker at a time. */
+  public void scrubDueShares(long lastShareNumber) {
+    long storedBytes = catalog.getStoredBytes();
+    if (storedBytes == 0) {
+      return;
     }
-    long remainingBytes =
+    int shareCount =
+        (int)
+            Long.highestOneBit(
+                Math.max(1, Math.min(MAX_SHARE_COUNT, storedBytes / MIN_SHARE_BYTES)));
+    long firstShareNumber =
         Math.max(
-            MIN_SHARE_BYTES, Math.min(MAX_SHARE_BYTES, catalog.getStoredBytes() / SHARE_COUNT));
-    while (remainingBytes > 0 && !remainingFiles.isEmpty()) {
-      BlockFile file = catalog.findFile(remainingFiles.element());
-      if (file != null) {
-        int endPosition = scrubPieceUnlessDeleted(file);
-        remainingBytes -= endPosition - position;
-        position = endPosition;
-      }
-      if (file == null || position == file.getFileBytes()) {
-        remainingFiles.remove();
-        position = 0;
+            Math.min(nextShareNumber, lastShareNumber),
+            lastShareNumber + 1 - Math.min(shareCount, MAX_DUE_SHARE_COUNT));
+    nextShareNumber = lastShareNumber + 1;
+    for (Digest digest : catalog.listDigests()) {
+      BlockFile file = catalog.findFile(digest);
+      for (long number = firstShareNumber; file != null && number <= lastShareNumber; number++) {
+        scrubUnlessDeleted(file, Math.floorMod(number - digest.word0(), shareCount), shareCount);
       }
     }
   }
 
-  private int scrubPieceUnlessDeleted(BlockFile file) {
+  private void scrubUnlessDeleted(BlockFile file, int firstPieceIndex, int shareCount) {
     try {
-      return file.scrubPiece(position);
+      for (int index = firstPieceIndex; index < file.getPieceCount(); index += shareCount) {
+        file.scrubPiece(index);
+      }
     } catch (UncheckedIOException e) {
       if (file.equals(catalog.findFile(file.getDigest()))) {
         throw e;
       }
-      return file.getFileBytes();
     }
   }
 }

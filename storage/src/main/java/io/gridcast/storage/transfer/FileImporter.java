@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -191,16 +190,10 @@ final class FileImporter {
     void startImport() {
       target.getFiles().beginImport();
       stagedFileCount += isStaged ? 1 : 0;
-      if (target.isRestoring() && deferredVerifier != null && deferredVerifier.isApplicable()) {
-        runTask(openers, this::openUnverified, this::verifyUnlessOpen);
+      if (target.isRestoring() && deferredVerifier != null && deferredVerifier.mayOpen(file)) {
+        runTask(openers, () -> deferredVerifier.tryOpenFile(file), this::verifyUnlessOpen);
       } else {
         verifyUnlessOpen();
-      }
-    }
-
-    private void openUnverified() {
-      if (Objects.requireNonNull(deferredVerifier).hasMarker()) {
-        file.tryOpenUnverified();
       }
     }
 

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -70,9 +71,13 @@ public final class LsmService implements TransferHandler {
     store = new LsmShardStore(context, engine, server, importer, deferredVerifier);
   }
 
-  /** Only for a replica's directory, and before its restore. See {@link DeferredVerifier}. */
-  public LsmService enableDeferredVerification() {
-    deferredVerifier.enable();
+  /**
+   * Only for a replica's directory, and before its restore. See {@link DeferredVerifier}.
+   *
+   * @param hashedNames the files whose blocks the host has compared with their digest lists
+   */
+  public LsmService enableDeferredVerification(Set<String> hashedNames) {
+    deferredVerifier.enable(hashedNames);
     return this;
   }
 
@@ -168,7 +173,7 @@ public final class LsmService implements TransferHandler {
             .tasks()
             .execute(
                 () -> {
-                  scrubber.scrubNextShare();
+                  scrubber.scrubDueShares(Math.floorDiv(nowNanos, SCRUB_INTERVAL_NANOS));
                   context.mailbox().postAction(doneNanos -> scrubbers.add(scrubber));
                 });
       }

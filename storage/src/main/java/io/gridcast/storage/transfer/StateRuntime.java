@@ -94,7 +94,7 @@ public final class StateRuntime implements AutoCloseable {
                     StoreOptions.DEFAULT,
                     LsmOptions.DEFAULT,
                     ports)
-                .enableDeferredVerification());
+                .enableDeferredVerification(DeferredVerifier.readHashedNames(settings.disk())));
   }
 
   /** The same with another store, or other options. */

@@ -10,6 +10,7 @@ import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.BlockFileWriter;
 import io.gridcast.storage.blockfile.FileCatalog;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,36 +27,51 @@ class ScrubberTest {
   @ValueSource(ints = {0, SHARE_BYTES - 1, SHARE_BYTES, 4 * SHARE_BYTES - 1, 4 * SHARE_BYTES})
   void readsOneShareAtATimeAndDetectsDamageInTheNextPass(int damagedPosition) {
     publishFile(4 * SHARE_BYTES);
-    for (int shareIndex = 0; shareIndex < 4; shareIndex++) {
-      assertThat(measureNextShareBytes()).isBetween((long) SHARE_BYTES, SHARE_BYTES * 33L / 32);
+    scrubber.scrubDueShares(0);
+    for (int number = 1; number <= 4; number++) {
+      assertThat(measureShareBytes(number)).isBetween((long) SHARE_BYTES, SHARE_BYTES * 33L / 32);
     }
 
     disk.corruptByte(disk.listFiles().get(0), damagedPosition);
-    for (int shareIndex = 0;
-        shareIndex < Math.min(3, damagedPosition / SHARE_BYTES);
-        shareIndex++) {
-      scrubber.scrubNextShare();
-    }
 
-    assertThatThrownBy(scrubber::scrubNextShare).isInstanceOf(DamagedStateException.class);
+    assertThatThrownBy(() -> LongStream.rangeClosed(5, 8).forEach(scrubber::scrubDueShares))
+        .isInstanceOf(DamagedStateException.class);
+  }
+
+  /**
+   * Each scrubber stands for an incarnation that starts 50 s after its predecessor's last share.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 11, 17, 23, 31})
+  void passContinuesThroughRebuilds(int damagedShareIndex) {
+    publishFile(32 * SHARE_BYTES);
+    disk.corruptByte(disk.listFiles().get(0), damagedShareIndex * SHARE_BYTES);
+
+    assertThatThrownBy(
+            () -> {
+              for (long number = 1000; number < 1000 + 32; number += 6) {
+                new Scrubber(catalog).scrubDueShares(number);
+              }
+            })
+        .isInstanceOf(DamagedStateException.class);
   }
 
   @Test
-  void startsTheNextFileAtItsBeginningAfterADeletion() {
+  void skipsADeletedFileAndReadsANewOne() {
     BlockFile deletedFile = publishFile(4 * SHARE_BYTES);
-    scrubber.scrubNextShare();
+    scrubber.scrubDueShares(0);
     catalog.deleteFile(catalog.removeFile(deletedFile.getDigest()));
-    assertThat(measureNextShareBytes()).isZero();
+    assertThat(measureShareBytes(1)).isZero();
 
-    publishFile(2 * SHARE_BYTES);
+    publishFile(SHARE_BYTES);
     disk.corruptByte(disk.listFiles().get(0), 0);
 
-    assertThatThrownBy(scrubber::scrubNextShare).isInstanceOf(DamagedStateException.class);
+    assertThatThrownBy(() -> scrubber.scrubDueShares(2)).isInstanceOf(DamagedStateException.class);
   }
 
-  private long measureNextShareBytes() {
+  private long measureShareBytes(long shareNumber) {
     long startBytes = disk.getReadBytes();
-    scrubber.scrubNextShare();
+    scrubber.scrubDueShares(shareNumber);
     return disk.getReadBytes() - startBytes;
   }
 

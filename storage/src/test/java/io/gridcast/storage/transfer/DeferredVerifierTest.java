@@ -12,8 +12,11 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A restart uses its own files before it has hashed them. Damage then costs time, and no answer.
@@ -26,6 +29,7 @@ class DeferredVerifierTest {
   private final TestCluster cluster = TestCluster.createFullSizeCluster();
   private final MemoryDisk disk = new MemoryDisk();
   private Checkpoint checkpoint;
+  private Set<String> hashedNames = Set.of();
 
   @BeforeEach
   void writeState() {
@@ -82,6 +86,45 @@ class DeferredVerifierTest {
     assertRepairedBy(restoreReplica(null, checkpoint));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverHashesAFileThatTheHostHasHashed(boolean isSuccessor) {
+    hashedNames = Set.copyOf(disk.listFiles());
+    long readBytes = disk.getReadBytes();
+    Replica replica = restoreReplica(isSuccessor ? new MemoryDisk() : null, checkpoint);
+    cluster.runFor(SECOND);
+    assertThat(disk.getReadBytes() - readBytes).isLessThan(STATE_BYTES / 20);
+    assertThat(replica.shard.getStatistics().remainingBytes()).isZero();
+    assertThat(replica.store.get(createKey(7))).isEqualTo(createValue(7));
+  }
+
+  @Test
+  void scrubFindsLaterDamageInAHashedFileAndTheRestartRepairsIt() {
+    hashedNames = Set.copyOf(disk.listFiles());
+    disk.corruptByte(findTable(), (int) STATE_BYTES / 2);
+    Replica successor = restoreReplica(new MemoryDisk(), checkpoint);
+    cluster.runFor(90 * SECOND);
+    assertThatThrownBy(successor.shard::pollSyncedCheckpoint)
+        .isInstanceOf(DamagedStateException.class);
+    assertRepairedBy(restoreReplica(null, checkpoint));
+  }
+
+  /** The host compares a file only with its own digest list, so any consistent file passes. */
+  @Test
+  void successorFetchesAHashedFileThatHasAnotherFilesName() {
+    String name = findTable();
+    String otherName =
+        disk.listFiles().stream()
+            .filter(other -> other.startsWith("state-") && !other.equals(name))
+            .findFirst()
+            .orElseThrow();
+    disk.renameFile(otherName, name);
+    hashedNames = Set.of(name);
+    Replica successor = restoreReplica(new MemoryDisk(), checkpoint);
+    assertThat(successor.shard.getStatistics().fetchedBytes()).isGreaterThan(STATE_BYTES);
+    assertThat(successor.store.get(createKey(7))).isEqualTo(createValue(7));
+  }
+
   private void assertRepairedBy(Replica replica) {
     assertThat(replica.shard.getStatistics().fetchedBytes()).isBetween(1L, STATE_BYTES / 4);
     for (int row = 0; row < ROW_COUNT; row++) {
@@ -94,7 +137,7 @@ class DeferredVerifierTest {
 
   private Replica restoreReplica(Disk predecessorDisk, Checkpoint target) {
     Replica replica = cluster.startReplica(0, disk, predecessorDisk, target);
-    replica.service.enableDeferredVerification();
+    replica.service.enableDeferredVerification(hashedNames);
     cluster.runUntil(replica.shard::isRestored);
     return replica;
   }
