@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -50,7 +51,11 @@ public final class DelayedImageMain implements Runnable {
   private static final int EIO = 5;
   private static final int ENOSYS = 38;
 
+  /** When the rate limit admits the next operation of any thread. */
+  private static final AtomicLong NEXT_OPERATION_NANOS = new AtomicLong(System.nanoTime());
+
   private final OverlayImage image;
+  private final long operationIntervalNanos;
   private final long readDelayNanos;
   private final long syncDelayNanos;
 
@@ -58,19 +63,27 @@ public final class DelayedImageMain implements Runnable {
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + PAGE_BYTES).order(ByteOrder.nativeOrder());
 
-  private DelayedImageMain(OverlayImage image, long readDelayNanos, long syncDelayNanos) {
+  private DelayedImageMain(
+      OverlayImage image, long readDelayNanos, long syncDelayNanos, long operationIntervalNanos) {
     this.image = image;
+    this.operationIntervalNanos = operationIntervalNanos;
     this.readDelayNanos = readDelayNanos;
     this.syncDelayNanos = syncDelayNanos;
   }
 
-  /** The arguments are the base image, the overlay, and the read and sync delays in nanoseconds. */
+  /**
+   * The arguments are the base image, the overlay, and in nanoseconds the read delay, the sync
+   * delay and the least interval between operations.
+   */
   public static void main(String[] arguments) throws IOException {
     OverlayImage image = new OverlayImage(Path.of(arguments[0]), Path.of(arguments[1]));
     for (int index = 0; index < THREAD_COUNT; index++) {
       new Thread(
               new DelayedImageMain(
-                  image, Long.parseLong(arguments[2]), Long.parseLong(arguments[3])))
+                  image,
+                  Long.parseLong(arguments[2]),
+                  Long.parseLong(arguments[3]),
+                  Long.parseLong(arguments[4])))
           .start();
     }
   }
@@ -100,6 +113,9 @@ public final class DelayedImageMain implements Runnable {
     long position = buffer.getLong(REQUEST_HEADER_BYTES + 8);
     int length = buffer.getInt(REQUEST_HEADER_BYTES + 16);
     buffer.clear().position(REPLY_HEADER_BYTES);
+    if (opcode == READ || opcode == WRITE || opcode == FSYNC) {
+      waitForRateLimit();
+    }
     try {
       switch (opcode) {
         case INIT -> putInitReply();
@@ -108,7 +124,7 @@ public final class DelayedImageMain implements Runnable {
         case READ -> readImage(position, length);
         case WRITE -> writeImage(position, length);
         case FSYNC -> {
-          if (syncDelayNanos == 0) {
+          if (syncDelayNanos == 0 && operationIntervalNanos == 0) {
             return ENOSYS; // The kernel then stops asking, and a flush no longer blocks writes.
           }
           sleepNanos(syncDelayNanos);
@@ -147,6 +163,15 @@ public final class DelayedImageMain implements Runnable {
   private void writeImage(long position, int length) throws IOException {
     image.write(position, buffer.slice(REQUEST_HEADER_BYTES + WRITE_HEADER_BYTES, length));
     buffer.putInt(length).putInt(0);
+  }
+
+  /** Admits operations in the order of their arrival, without a burst. */
+  private void waitForRateLimit() {
+    long nowNanos = System.nanoTime();
+    long endNanos =
+        NEXT_OPERATION_NANOS.updateAndGet(
+            nextNanos -> Math.max(nextNanos, nowNanos) + operationIntervalNanos);
+    sleepNanos(endNanos - operationIntervalNanos - nowNanos);
   }
 
   private static void sleepNanos(long nanos) {

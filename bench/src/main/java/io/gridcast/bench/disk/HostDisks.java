@@ -122,7 +122,7 @@ public final class HostDisks implements AutoCloseable {
     long startNanos = System.nanoTime();
     StateSeeder seeder = new StateSeeder(workload, hosts.get(0));
     if (isNew) {
-      mountState(hosts.get(0), image, image, new Workload.Disk(0, 0));
+      mountState(hosts.get(0), image, image, new Workload.Disk(0, 0, 0));
       seeder.seedShards();
       Programs.runProgram("umount", mountPoints.element()); // It waits until the image is complete.
       mountPoints.pop();

@@ -113,7 +113,9 @@ final class LoopVolume {
                 image.toString(),
                 overlay.toString(),
                 formatNanos(delays.readDelayMillis()),
-                formatNanos(delays.syncDelayMillis()))
+                formatNanos(delays.syncDelayMillis()),
+                formatNanos(
+                    delays.operationsPerSecond() > 0 ? 1000 / delays.operationsPerSecond() : 0))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     if (server.getInputStream().read() < 0) {

@@ -48,10 +48,14 @@ public record Workload(
    */
   public record State(List<Integer> groups, long byteCount, int recordBytes, boolean isSeeded) {}
 
-  /** The delays that are added to each read that misses the caches, and to each sync. */
-  public record Disk(double readDelayMillis, double syncDelayMillis) {
+  /**
+   * The delays that are added to each read that misses the caches, and to each sync.
+   *
+   * @param operationsPerSecond the limit on the device's reads, writes and flushes, or 0 for none
+   */
+  public record Disk(double readDelayMillis, double syncDelayMillis, double operationsPerSecond) {
     public boolean isDelayed() {
-      return readDelayMillis > 0 || syncDelayMillis > 0;
+      return readDelayMillis > 0 || syncDelayMillis > 0 || operationsPerSecond > 0;
     }
   }
 

@@ -208,7 +208,8 @@ public final class WorkloadReader {
   private static Workload.Disk readDisk(TomlSection section) {
     return new Workload.Disk(
         section.getDouble("read_delay_ms", 0, MAX_DELAY_MILLIS, 0),
-        section.getDouble("sync_delay_ms", 0, MAX_DELAY_MILLIS, 0));
+        section.getDouble("sync_delay_ms", 0, MAX_DELAY_MILLIS, 0),
+        section.getDouble("operations_per_s", 10, 1_000_000, 0));
   }
 
   private Traffic.Avalanche readAvalanche(TomlSection section, int pointCount) {
