@@ -45,7 +45,7 @@ class ScrubberTest {
   @ValueSource(ints = {0, 5, 11, 17, 23, 31})
   void passContinuesThroughRebuilds(int damagedShareIndex) {
     publishFile(32 * SHARE_BYTES);
-    disk.corruptByte(disk.listFiles().get(0), damagedShareIndex * SHARE_BYTES);
+    disk.corruptByte(disk.listFiles().get(0), (long) damagedShareIndex * SHARE_BYTES);
 
     assertThatThrownBy(
             () -> {
