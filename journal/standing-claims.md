@@ -35,6 +35,16 @@ and a repeated start tells the holder of a grant that it has missed. Renewals ar
 so it met the unreturned grant if that end was refused or expired. The client now repeats such a claim once the end has committed. `claimsAgainIfItsClaimHasFollowedARefusedEnd` failed before.
 That run's history was not kept, so this cause is inferred: it is the only one that reading found.
 
+**Found by an independent tester (a model),** each on a real cell:
+
+| find | cause | fix |
+| --- | --- | --- |
+| With a stalled uplink, a gateway wrote a command that was sent 0.7 s after it had read the interlock, in 8 of 8 rounds. | An ordinary claim follows the gateway's uploads in one session, so its validation saw them. A grant does not. The model's interlock began in the group, and so had no upload. | A grant says whether an extension validated it. Its holder then returns it if one of its values was uncommitted at the grant's time. A busy outstation therefore gains little with an extension. |
+| A killed program's claim took every command for 60 s, not one. | Its successor's result `unknown` allowed the next grant. | Without a lease, the next grant needs a success or a renewal. |
+| After a rollback under slow clocks, a running program lost every command. | It kept its id and the time of its last used grant, so the new, earlier grants seemed used. | It ends the claim in place of a renewal if the epoch has changed since a use. |
+
+Accepting values of up to 200 ms would have kept the first one's gain, but with a weaker interlock than a claim has. An end that forgets the last use after an epoch could return a used grant, since a client may learn of the epoch after the grant.
+
 ## Gain
 
 One run each on a crowded machine: `grid-shard.toml` at 200 messages/s for 25 s, without its faults, avalanche and rebuilds. Its sites are 10 ms apart, and its clients 30 ms away.

@@ -70,7 +70,8 @@ final class CommandTask {
     this.grant =
         grant == null
             ? null
-            : new GridEvent.CommandGranted(grant.claimId(), grant.grantMicros(), issued);
+            : new GridEvent.CommandGranted(
+                grant.claimId(), grant.grantMicros(), grant.isValidated(), issued);
     this.context = context;
     this.connections = connections;
     this.issued = issued;
@@ -145,7 +146,7 @@ final class CommandTask {
     }
     long leaseId =
         connection == null ? GatewayLeaseState.NO_LEASE_ID : connection.getLease().getLeaseId();
-    if (grant != null && standingClaim.tryUseGrant(grant)) {
+    if (grant != null && standingClaim.tryUseGrant(grant, connections)) {
       return handleFirstClaim(
           new CommandClaim.Receipt(
               CommandClaim.Status.GRANTED, grant.grantMicros(), issued.expiryMicros()),

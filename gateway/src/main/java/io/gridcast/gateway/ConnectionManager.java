@@ -68,6 +68,11 @@ final class ConnectionManager {
     return state instanceof Connected connected ? connected.connection() : null;
   }
 
+  /** Returns whether the connection has read a value that the group lacked at {@code micros}. */
+  boolean hasValuesAfter(long micros) {
+    return state instanceof Connected connected && connected.uploader().hasValuesAfter(micros);
+  }
+
   /** Returns whether a connection accepts commands. */
   boolean isActive() {
     return state instanceof Connected connected && connected.connection().isActive();

@@ -63,7 +63,7 @@ final class GroupCall<R> {
     if (outcome == Outcome.PENDING && future.isDone()) {
       outcome = classifyFailure(findFailure(future));
       if (outcome == Outcome.COMMITTED) {
-        clock.recordSample(future.join().position().timestampMicros(), submittedAtNanos);
+        clock.recordSample(getTimestampMicros(), submittedAtNanos);
       } else if (outcome == Outcome.THROTTLED || outcome == Outcome.UNANSWERED) {
         retryAtNanos = clock.getNanos() + RETRY_DELAY_NANOS;
         failureListener.accept(getFailure());
@@ -74,6 +74,10 @@ final class GroupCall<R> {
 
   R getValue() {
     return future.join().value();
+  }
+
+  long getTimestampMicros() {
+    return future.join().position().timestampMicros();
   }
 
   Throwable getFailure() {

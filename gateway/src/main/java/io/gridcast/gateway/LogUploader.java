@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Submits one connection's records until they are committed. The group applies only the next index,
@@ -37,6 +38,9 @@ final class LogUploader {
   /** The end of the last rejected batch, whose records are then submitted one at a time. */
   private long splitEndIndex;
 
+  /** No earlier than the commit of the last committed value, in the agreed time. */
+  private long lastValueMicros;
+
   LogUploader(GatewayContext context, ConnectionLog records) {
     this.context = context;
     this.records = records;
@@ -48,6 +52,18 @@ final class LogUploader {
 
   boolean hasUnsubmittedRecords() {
     return submittedCount < records.getNextIndex();
+  }
+
+  /** Returns whether a value is uncommitted, or may have committed at or after {@code micros}. */
+  boolean hasValuesAfter(long micros) {
+    return lastValueMicros >= micros
+        || countObjects(records.getCommittedCount(), records.getNextIndex()) > 0;
+  }
+
+  private int countObjects(long startIndex, long endIndex) {
+    return LongStream.range(startIndex, endIndex)
+        .mapToInt(index -> records.getRecord(index).getObjectCount())
+        .sum();
   }
 
   /** Returns whether a batch has timed out ahead of unsubmitted records since the last call. */
@@ -124,6 +140,10 @@ final class LogUploader {
     long submittedAtNanos = batch.call().getSubmittedAtNanos();
     long nowNanos = context.getNanos();
     window.recordCommit(batch.bytesAtSubmission(), nowNanos - submittedAtNanos, nowNanos);
+    long endIndex = Math.min(receipt.nextIndex(), records.getNextIndex());
+    if (countObjects(records.getCommittedCount(), endIndex) > 0) {
+      lastValueMicros = batch.call().getTimestampMicros();
+    }
     records.recordCommit(receipt.nextIndex());
     if (receipt.isCurrent()) {
       records.recordExtension(submittedAtNanos);

@@ -48,11 +48,15 @@ final class StandingClaimKeeper {
     }
   }
 
-  /** Returns whether the command may be written. It returns the grant if that is late. */
-  boolean tryUseGrant(GridEvent.CommandGranted grant) {
+  /**
+   * Returns whether the command may be written. It returns the grant if that is late, or if its
+   * interlock lacked a value of the outstation. An ordinary claim follows those values.
+   */
+  boolean tryUseGrant(GridEvent.CommandGranted grant, ConnectionManager connections) {
     long expiryMicros = grant.grantMicros() + StandingClaim.MAX_GRANT_AGE_MICROS;
     if (tracker.isUnused(grant.claimId(), grant.grantMicros())
-        && context.getNanos() >= context.clock().computeEarliestNanos(expiryMicros)) {
+        && (context.getNanos() >= context.clock().computeEarliestNanos(expiryMicros)
+            || (grant.isValidated() && connections.hasValuesAfter(grant.grantMicros())))) {
       startAtNanos = context.getNanos() + GrantTracker.RESTART_DELAY.toNanos();
       submitUpdate(tracker.endClaim());
     }

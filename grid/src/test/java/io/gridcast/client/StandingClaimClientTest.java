@@ -8,17 +8,20 @@ import io.gridcast.api.Transaction;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.client.GridEventListener;
 import io.gridcast.grid.client.StandingClaimHandle;
+import io.gridcast.grid.client.StandingClaimRenewals;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandClaim.Status;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -85,6 +88,38 @@ class StandingClaimClientTest extends LoopbackFixture {
   }
 
   @Test
+  void returnsValidatedGrantThatPrecedesAnOwnUpdate() throws InterruptedException {
+    followOutbox(true);
+    PointUpdate update = new PointUpdate(PointId.ofNumber(9), 1);
+    long updateMicros = grid.submitUpdate(update).join().position().timestampMicros();
+    emitGrant(claimId, callGroup(group::getCellMicros) - updateMicros + 100_000, true);
+
+    claims.take().join();
+
+    assertThat(updates).hasSize(3).endsWith(createEnd(0), new CommandClaim(ISSUED));
+  }
+
+  /** On a stalled machine the grant is late, and its return is the first update. */
+  @Test
+  void endsInsteadOfRenewingAfterANewEpoch() throws InterruptedException {
+    followOutbox(true);
+    long grantMicros = emitGrant(claimId, 0);
+    boolean isUsed = claims.take().join() == Status.GRANTED;
+    runInGroup(
+        () -> {
+          group.epochMicros = group.getCellMicros();
+          Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
+        });
+    while (grid.getGroupClient().getEpochMicros() == 0) {
+      Thread.sleep(10);
+    }
+
+    StandingClaimRenewals.renewClaim(handle);
+
+    assertThat(updates.take()).isEqualTo(createEnd(isUsed ? grantMicros : 0));
+  }
+
+  @Test
   void returnsGrantThatTheProgramDoesNotClaim() throws InterruptedException {
     followOutbox(false);
     emitGrant(claimId, 0);
@@ -137,10 +172,15 @@ class StandingClaimClientTest extends LoopbackFixture {
 
   /** Returns the grant's time. */
   private long emitGrant(long grantClaimId, long ageMicros) {
+    return emitGrant(grantClaimId, ageMicros, false);
+  }
+
+  private long emitGrant(long grantClaimId, long ageMicros, boolean isValidated) {
     return callGroup(
         () -> {
           long grantMicros = group.getCellMicros() - ageMicros;
-          byte[] payload = new GridEvent.CommandGranted(grantClaimId, grantMicros, ISSUED).encode();
+          byte[] payload =
+              new GridEvent.CommandGranted(grantClaimId, grantMicros, isValidated, ISSUED).encode();
           group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, payload);
           return grantMicros;
         });
@@ -165,6 +205,9 @@ class StandingClaimClientTest extends LoopbackFixture {
     }
     GridUpdate<?> update = GridUpdate.decode(operation.payload());
     updates.add(update);
+    if (update instanceof PointUpdate) {
+      return new Outcome(true, new PointUpdate.Receipt(1, 0, 1).encode());
+    }
     return new Outcome(
         true,
         update instanceof StandingClaim

@@ -37,6 +37,9 @@ final class SimulatedGroup {
   /** Rewrites each of the gateways' updates, to simulate a broken rule. */
   UnaryOperator<GridUpdate<?>> updateMutator = UnaryOperator.identity();
 
+  /** Marks each grant as an extension's validation does. */
+  boolean validatesCommands;
+
   SimulatedGroup(Simulation simulation) {
     this.simulation = simulation;
   }
@@ -163,7 +166,16 @@ final class SimulatedGroup {
     R receipt = group.applyUpdate(sender, update);
     simulation.findings.recordEvent("commit", update, "->", receipt);
     outbox = group.getOutbox(SUBSTATION);
+    if (validatesCommands) {
+      outbox = outbox.stream().map(SimulatedGroup::markValidated).toList();
+    }
     return receipt;
+  }
+
+  private static GridEvent markValidated(GridEvent event) {
+    return event instanceof GridEvent.CommandGranted grant
+        ? new GridEvent.CommandGranted(grant.claimId(), grant.grantMicros(), true, grant.issued())
+        : event;
   }
 
   private void assignTimestamp() {

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.grid.message.ConnectionAppend;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that the group grants in their own entries. */
@@ -61,6 +63,23 @@ class StandingClaimScenarioTest extends ScenarioFixture {
 
     assertThat(awaitResult(number).status()).isEqualTo(Status.FAILED);
     assertThat(substation.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true, 0", "true, false, 0", "true, true, 1"})
+  void claimsValidatedCommandBehindAValueThatItsGrantLacked(
+      boolean isValidated, boolean hasValue, int expectedClaimCount) {
+    simulation.group.validatesCommands = isValidated;
+    primary.uplink.isRefused = ConnectionAppend.class::isInstance;
+    if (hasValue) {
+      reportValues(SimulatedSubstation.BREAKER, 2);
+    }
+    advanceTime(300);
+    primary.uplink.isRefused = request -> false;
+
+    assertThat(runCommand(DIRECT_OPERATE)).isEqualTo(Status.SUCCEEDED);
+
+    assertThat(countClaims()).isEqualTo(expectedClaimCount);
   }
 
   @Test

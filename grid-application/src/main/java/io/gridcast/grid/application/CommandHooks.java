@@ -15,6 +15,11 @@ interface CommandHooks {
     return "";
   }
 
+  /** Returns whether {@link #findRefusal} asks an extension about {@code command}. */
+  default boolean validatesCommand(Command command) {
+    return false;
+  }
+
   /** Returns why {@code command} must not be carried out now, or an empty string. */
   default String findRefusal(int console, Command command, Message message, StateReader state) {
     return "";

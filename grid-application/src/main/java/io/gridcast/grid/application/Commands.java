@@ -68,7 +68,7 @@ final class Commands {
     GridEvent.CommandIssued issued =
         new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command);
     StandingClaimRow standing = new StandingClaimRow(transaction, command.substation(), message);
-    GridEvent.CommandGranted grant = standing.createGrant(issued);
+    GridEvent.CommandGranted grant = standing.createGrant(issued, hooks);
     byte[] event = (grant == null ? issued : grant).encode();
     if (!transaction.sendEvent(recipient, GridEvent.TOPIC, event, expiryMicros)) {
       throw new RejectedMessageException("the outbox of " + recipient + " is full");

@@ -51,7 +51,8 @@ final class ExtensionHooks implements CommandHooks {
     return extension;
   }
 
-  boolean validatesCommand(Command command) {
+  @Override
+  public boolean validatesCommand(Command command) {
     return command.action() != Command.Action.CANCEL
         && manifest.validatesPoint(command.substation(), command.point());
   }

@@ -64,14 +64,16 @@ final class StandingClaimRow {
    * Returns the grant of a command that is about to be stored, or null if it needs an ordinary
    * claim. Behind an unfinished command, a grant would wait, and no tag could stop it meanwhile.
    */
-  GridEvent.@Nullable CommandGranted createGrant(GridEvent.CommandIssued issued) {
+  GridEvent.@Nullable CommandGranted createGrant(
+      GridEvent.CommandIssued issued, CommandHooks hooks) {
     if (claimId == 0 || issued.isFromExtension() || !isValid()) {
       return null;
     }
     long previousCount = SubstationAccount.readCommandCount(transaction, substation);
     byte[] previous = transaction.get(Table.COMMANDS.createKey(substation, previousCount));
     return previous == null || GridFormat.decode(previous, CommandState::readFrom).result() != null
-        ? new GridEvent.CommandGranted(claimId, message.timestampMicros(), issued)
+        ? new GridEvent.CommandGranted(
+            claimId, message.timestampMicros(), hooks.validatesCommand(issued.command()), issued)
         : null;
   }
 
@@ -97,7 +99,18 @@ final class StandingClaimRow {
     return leaseId != 0
         ? lease.wasExtendedBy(leaseId, StandingClaim.MAX_LEASE_AGE_MICROS)
         : !lease.isHeld()
-            && !message.hasExpired(startMicros, startMicros + StandingClaim.DURATION_MICROS);
+            && !message.hasExpired(startMicros, startMicros + StandingClaim.DURATION_MICROS)
+            && !mayHaveLostHolder();
+  }
+
+  /** Without a lease, only a success or a renewal shows that the holder outlived its last grant. */
+  private boolean mayHaveLostHolder() {
+    if (grantMicros <= startMicros) {
+      return false;
+    }
+    CommandState state = Commands.findCommand(substation, commandNumber, transaction);
+    CommandResult result = state == null ? null : state.result();
+    return result == null || result.status() != CommandResult.Status.SUCCEEDED;
   }
 
   private void startClaim(StandingClaim update, CommandHooks hooks) {

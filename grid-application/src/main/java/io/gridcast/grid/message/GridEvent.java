@@ -140,12 +140,15 @@ public sealed interface GridEvent extends Encodable {
    * CommandIssued}. {@link #decodeIfGrid} returns only the latter.
    *
    * @param grantMicros the agreed time at which the command was checked
+   * @param isValidated whether an extension checked it, so that the holder must not use the grant
+   *     if it has values that were uncommitted at {@code grantMicros}
    */
-  record CommandGranted(long claimId, long grantMicros, CommandIssued issued) implements GridEvent {
+  record CommandGranted(long claimId, long grantMicros, boolean isValidated, CommandIssued issued)
+      implements GridEvent {
     @Override
     public void writeTo(Encoder encoder) {
       GridFormat.putVersion(encoder).putEnum(Type.COMMAND_GRANTED);
-      issued.writeBody(encoder.putLong(claimId).putLong(grantMicros));
+      issued.writeBody(encoder.putLong(claimId).putLong(grantMicros).putBoolean(isValidated));
     }
   }
 
@@ -216,7 +219,10 @@ public sealed interface GridEvent extends Encodable {
       case COMMAND_ISSUED -> CommandIssued.readBody(decoder);
       case COMMAND_GRANTED ->
           new CommandGranted(
-              decoder.getCounter(), decoder.getCounter(), CommandIssued.readBody(decoder));
+              decoder.getCounter(),
+              decoder.getCounter(),
+              decoder.getBoolean(),
+              CommandIssued.readBody(decoder));
       case COMMAND_COMPLETED ->
           new CommandCompleted(
               CommandIssued.readBody(decoder), NestedUpdates.read(decoder, CommandResult.class));

@@ -21,6 +21,8 @@ import io.gridcast.grid.message.TagSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandingClaimTest {
   private static final ClientId SUBSTATION = ClientId.ofSubstation(3);
@@ -161,6 +163,25 @@ class StandingClaimTest {
     startClaim(CLAIM_ID + 2, 0);
 
     assertThat(readCommand(second).result().status()).isEqualTo(CommandResult.Status.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadHolderTakesOneCommandUntilItRenews(boolean isReported) {
+    CommandGranted lost = sendGrantedCommand();
+    if (isReported) {
+      group.applyUpdate(
+          SUBSTATION, new CommandResult(lost.issued(), CommandResult.Status.UNKNOWN, ""));
+    }
+    for (int count = 0; count < 2; count++) {
+      GridEvent event = sendCommand();
+      assertThat(event).isInstanceOf(GridEvent.CommandIssued.class);
+      reportResult((GridEvent.CommandIssued) event);
+    }
+
+    startClaim(CLAIM_ID, 0);
+
+    assertThat(sendCommand()).isInstanceOf(CommandGranted.class);
   }
 
   @Test

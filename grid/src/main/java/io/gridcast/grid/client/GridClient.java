@@ -88,7 +88,11 @@ public final class GridClient {
         || (update instanceof StandingClaim claim && claim.action() == StandingClaim.Action.END)) {
       updateOptions = options.withUrgent(true); // It races with a claim.
     }
-    return sendUpdate(update, update.encode(), updateOptions);
+    CompletableFuture<Committed<R>> answer = sendUpdate(update, update.encode(), updateOptions);
+    StandingClaimHandle standing = deliveredCommands.findStandingClaim();
+    return standing == null || update instanceof StandingClaim
+        ? answer
+        : standing.trackUpdate(answer);
   }
 
   /**

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Each failure leads to a later attempt.
 public final class StandingClaimHandle {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long NO_EPOCH = -1;
 
   private record Delivery(GridEvent.CommandGranted grant, MessagePosition position) {}
 
@@ -36,6 +37,9 @@ public final class StandingClaimHandle {
   private @Nullable Delivery lastDelivery;
   private CompletableFuture<Void> endAttempt = CompletableFuture.completedFuture(null);
   private long timerNumber;
+  private long lastUseEpochMicros = NO_EPOCH;
+  private int pendingUpdateCount;
+  private long lastUpdateMicros;
   private volatile boolean isStopped;
 
   StandingClaimHandle(GridClient grid) {
@@ -65,6 +69,13 @@ public final class StandingClaimHandle {
 
   synchronized void sendStart() {
     if (isStopped) {
+      return;
+    }
+    // After a rollback, new grants can have earlier times than a used one, and would seem used.
+    if (lastUseEpochMicros != NO_EPOCH
+        && lastUseEpochMicros != grid.getGroupClient().getEpochMicros()
+        && tracker.isStarted()) {
+      sendEnd(tracker.endClaim());
       return;
     }
     StandingClaim start = tracker.startClaim(0);
@@ -108,12 +119,35 @@ public final class StandingClaimHandle {
       return null;
     }
     returnGrantIfLate(grant.claimId(), grant.grantMicros());
+    // An ordinary claim follows those updates, so its interlock sees them.
+    if (grant.isValidated()
+        && (pendingUpdateCount > 0 || lastUpdateMicros >= grant.grantMicros())) {
+      returnGrant(grant.claimId(), grant.grantMicros());
+    }
+    if (!tracker.tryUseGrant(grant)) {
+      return null;
+    }
+    lastUseEpochMicros = grid.getGroupClient().getEpochMicros();
     CommandClaim.Receipt receipt =
         new CommandClaim.Receipt(
             CommandClaim.Status.GRANTED, grant.grantMicros(), grant.issued().expiryMicros());
-    return tracker.tryUseGrant(grant)
-        ? new Committed<>(grid.revalidateClaim(receipt), lastDelivery.position())
-        : null;
+    return new Committed<>(grid.revalidateClaim(receipt), lastDelivery.position());
+  }
+
+  /** Notes an update of the substation that an interlock may depend on, and returns its answer. */
+  <R> CompletableFuture<Committed<R>> trackUpdate(CompletableFuture<Committed<R>> answer) {
+    synchronized (this) {
+      pendingUpdateCount++;
+    }
+    return answer.whenComplete(
+        (committed, failure) -> {
+          synchronized (this) {
+            pendingUpdateCount--;
+            if (committed != null) {
+              lastUpdateMicros = Math.max(lastUpdateMicros, committed.position().timestampMicros());
+            }
+          }
+        });
   }
 
   /**
@@ -161,6 +195,8 @@ public final class StandingClaimHandle {
   /** A start would discard the unused grant, so none is sent until this has committed. */
   private synchronized void sendEnd(StandingClaim end) {
     timerNumber++;
+    lastUseEpochMicros = NO_EPOCH;
+    lastUpdateMicros = 0; // The next start follows them, also in a branch with earlier times.
     lastEnd = end;
     endAttempt =
         grid.submitUpdate(end)
