@@ -3,6 +3,7 @@ package io.gridcast.bench;
 import io.gridcast.bench.disk.HostDisks;
 import io.gridcast.bench.host.HostDriver;
 import io.gridcast.bench.host.HostLogs;
+import io.gridcast.bench.host.WormholeDriver;
 import io.gridcast.bench.load.LoadGenerator;
 import io.gridcast.bench.network.FilterTable;
 import io.gridcast.bench.report.Report;
@@ -14,6 +15,7 @@ import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.bench.workload.WorkloadReader.Overrides;
 import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
@@ -23,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,10 +53,15 @@ public final class DistributedBench {
    * The machines of a run.
    *
    * @param hosts addresses, 7 for each cell; one that repeats gets further ports
+   * @param wormholes one address for each host, or none if each wormhole is on its host's machine
    * @param basePort the first port of each host; the generators use ports below it
    */
   public record Machines(
-      List<String> hosts, List<String> generators, int basePort, double roundTripMillis) {}
+      List<String> hosts,
+      List<String> wormholes,
+      List<String> generators,
+      int basePort,
+      double roundTripMillis) {}
 
   public DistributedBench(Path workloadFile, Path directory, Consumer<String> log)
       throws IOException {
@@ -79,6 +87,7 @@ public final class DistributedBench {
             Json.FORMAT_VERSION,
             RunPlan.digestFile(workloadFile),
             overrides,
+            !machines.wormholes().isEmpty(),
             machines.generators(),
             machines.basePort() - 1)
         .write(directory);
@@ -101,31 +110,89 @@ public final class DistributedBench {
       boolean resumed = Files.exists(data.resolve(STARTED_MARKER)) || hasStarted(clock);
       Isolation isolation = Isolation.createWithSharedNetwork();
       log.accept("running without " + String.join(", ", isolation.getMissingGuards()));
-      HostBundle bundle = installBundle(index, data);
-      cleanup.addSyncMarker(bundle);
+      HostBundle source = deployment.getHostBundles().get(index);
+      HostBundle bundle = installBundle(source, data);
+      List<HostBundle> wormholes = new ArrayList<>();
+      if (!plan.hasWormholeMachines()) {
+        wormholes.add(
+            bundle.runsWormhole()
+                ? bundle
+                : installBundle(
+                    deployment.getWormholeBundle(source.host()),
+                    FileTrees.createPrivateDirectory(data.resolve("wormhole-bundle"))));
+        cleanup.addSyncMarker(wormholes.get(0));
+      }
       HostDisks disks = new HostDisks(workload, data);
       cleanup.addStep(disks::close);
-      disks.prepareHosts(List.of(bundle), startEpochSeconds, log);
-      Host host = Host.open(bundle, HostDriver.createLaunchOptions(workload, log), isolation);
+      disks.prepareHosts(List.of(bundle), wormholes, startEpochSeconds, log);
+      LaunchOptions options = HostDriver.createLaunchOptions(workload, log);
+      Host host =
+          wormholes.isEmpty()
+              ? Host.open(bundle, options, isolation)
+              : Host.open(bundle, wormholes.get(0), options, isolation);
       cleanup.addStep(
           () -> {
             host.close();
             HostLogs.saveLogs(host, directories.output());
           });
-      if (!resumed) {
-        if (!workload.hasSeededState()) {
-          host.initialize();
-        }
-        FileTrees.writePrivateFile(data.resolve(STARTED_MARKER), "");
-        FileTrees.syncPath(directories.dataParent());
-      }
-      host.start();
-      host.waitUntilStarted();
+      startHost(host, resumed, directories);
       log.accept("host " + index + (resumed ? " resumed" : " started"));
       RemoteLoadStatus load = new RemoteLoadStatus(plan, clock);
       HostDriver.runHost(workload, host, clock, load, resumed, directories.output());
       clock.sleepUntil(load.getFinishedMicros() + HOST_LINGER_MICROS);
     }
+  }
+
+  /**
+   * Runs the wormhole of host {@code index} on a machine of its own, and resumes as a host does.
+   */
+  public void runWormhole(int index, long startEpochSeconds, RunDirectories directories)
+      throws IOException, InterruptedException {
+    checkIndex("wormhole", index, deployment.getInventory().hosts().size());
+    if (!plan.hasWormholeMachines()) {
+      throw new BenchException("`bench init` had no --wormholes, so each host runs its own");
+    }
+    RunClock clock = createClock(startEpochSeconds);
+    try (Cleanup cleanup = new Cleanup(log)) {
+      Path data =
+          directories.createDataDirectory(
+              "gridcast-bench-" + startEpochSeconds + "-wormhole-" + index, cleanup, log);
+      boolean resumed = Files.exists(data.resolve(STARTED_MARKER)) || hasStarted(clock);
+      HostBundle bundle =
+          installBundle(
+              deployment.getWormholeBundle(deployment.getInventory().hosts().get(index)), data);
+      cleanup.addSyncMarker(bundle);
+      HostDisks disks = new HostDisks(workload, data);
+      cleanup.addStep(disks::close);
+      // It seeds a state too, since the first cell log has that state's digests.
+      disks.prepareHosts(List.of(bundle), List.of(bundle), startEpochSeconds, log);
+      Host host =
+          Host.open(
+              bundle, LaunchOptions.DEFAULT.withLog(log), Isolation.createWithSharedNetwork());
+      cleanup.addStep(
+          () -> {
+            host.close();
+            HostLogs.saveLogs(host, directories.output());
+          });
+      startHost(host, resumed, directories);
+      log.accept("wormhole " + index + (resumed ? " resumed" : " started"));
+      RemoteLoadStatus load = new RemoteLoadStatus(plan, clock);
+      WormholeDriver.runWormhole(workload, host, clock, load, log);
+      clock.sleepUntil(load.getFinishedMicros() + HOST_LINGER_MICROS);
+    }
+  }
+
+  private void startHost(Host host, boolean resumed, RunDirectories directories)
+      throws IOException {
+    if (!resumed) {
+      if (!workload.hasSeededState() && host.findWormholeBundle().isPresent()) {
+        host.initialize();
+      }
+      FileTrees.writePrivateFile(host.getBundle().directory().resolve(STARTED_MARKER), "");
+      FileTrees.syncPath(directories.dataParent());
+    }
+    host.start();
+    host.waitUntilStarted();
   }
 
   /** Runs one load generator, and writes its summary and, to {@code historyFile}, its history. */
@@ -175,9 +242,8 @@ public final class DistributedBench {
   }
 
   /** A host writes its state beside its bundle, so the bundle is copied to the data directory. */
-  private HostBundle installBundle(int index, Path data) throws IOException {
-    Path source = deployment.getHostBundles().get(index).directory();
-    for (Path entry : FileTrees.listDirectory(source)) {
+  private static HostBundle installBundle(HostBundle source, Path data) throws IOException {
+    for (Path entry : FileTrees.listDirectory(source.directory())) {
       Path target = data.resolve(entry.getFileName());
       Files.deleteIfExists(target);
       if (Files.isDirectory(entry)) {

@@ -1,8 +1,8 @@
 package io.gridcast.bench;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.bench.host.WormholeDriver;
 import io.gridcast.bench.network.LocalNetwork;
-import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Topology;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.GroupLimits;
@@ -13,6 +13,8 @@ import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +47,7 @@ final class Inventories {
         addresses.stream()
             .map(address -> address.startsWith("127.") ? "localhost" : address)
             .toList();
+    checkWormholes(workload, machines);
     List<HostSpec> hosts = new ArrayList<>();
     for (int index = 0; index < addresses.size(); index++) {
       String address = addresses.get(index);
@@ -52,8 +55,14 @@ final class Inventories {
           machines.basePort()
               + portCount
                   * Collections.frequency(machineNames.subList(0, index), machineNames.get(index));
-      hosts.add(
-          new HostSpec("host-" + index, index / Thresholds.SLOT_COUNT, address, address, port));
+      HostSpec host =
+          new HostSpec("host-" + index, index / Thresholds.SLOT_COUNT, address, address, port);
+      if (machines.wormholes().isEmpty()) {
+        hosts.add(placeWormhole(workload, host, index));
+      } else {
+        String wormhole = resolveAddress(machines.wormholes().get(index));
+        hosts.add(host.withWormhole(wormhole, wormhole));
+      }
     }
     return applyWorkload(
         new Inventory(
@@ -71,17 +80,12 @@ final class Inventories {
   /** Each host has its own address, as in a deployment, and clients connect from another. */
   static Inventory createForLoopback(Workload workload, int basePort) {
     Inventory local = Inventory.createLocal(workload.topology().groupCount(), basePort);
-    List<HostSpec> hosts =
-        local.hosts().stream()
-            .map(
-                host ->
-                    new HostSpec(
-                        host.name(),
-                        host.cell(),
-                        LocalNetwork.getHostAddress(local.getSlot(host)),
-                        LocalNetwork.getHostAddress(local.getSlot(host)),
-                        host.basePort()))
-            .toList();
+    List<HostSpec> hosts = new ArrayList<>();
+    for (HostSpec host : local.hosts()) {
+      String address = LocalNetwork.getHostAddress(hosts.size());
+      HostSpec placed = new HostSpec(host.name(), host.cell(), address, address, host.basePort());
+      hosts.add(placeWormhole(workload, placed, hosts.size()));
+    }
     return applyWorkload(
         new Inventory(
             local.groupCount(),
@@ -134,7 +138,6 @@ final class Inventories {
    * Returns the hosts and timers of {@code base} with the workload's clients, schedule and shards.
    */
   private static Inventory applyWorkload(Inventory base, Workload workload) {
-    checkSupported(workload);
     Topology topology = workload.topology();
     int hostileCount = workload.countHostileClientsBefore(workload.faults().size());
     long stateMib = computeStateMib(workload);
@@ -157,15 +160,31 @@ final class Inventories {
     return inventory;
   }
 
-  /** Refuses the keys of the format whose mechanism does not exist. */
-  private static void checkSupported(Workload workload) {
-    refuseKey(workload.hasFault(FaultKind.HOSTILE_HOST::equals), "kind = \"hostile_host\"");
-    refuseKey(workload.hasSeparateWormholes(), "separate_wormholes = true");
+  /** A separate wormhole on its host's machine has a loopback address, and the host's site. */
+  private static HostSpec placeWormhole(Workload workload, HostSpec host, int index) {
+    String address = "127.1.%d.%d".formatted(index / 250, 1 + index % 250);
+    return workload.hasSeparateWormholes()
+        ? host.withWormhole(address, host.controlAddress())
+        : host;
   }
 
-  private static void refuseKey(boolean isUsed, String key) {
-    if (isUsed) {
-      throw new BenchException("the workload has " + key + ", which this version cannot run");
+  private static void checkWormholes(Workload workload, DistributedBench.Machines machines) {
+    if (machines.wormholes().isEmpty()) {
+      return;
+    }
+    if (!workload.hasSeparateWormholes()
+        || machines.wormholes().size() != machines.hosts().size()) {
+      throw new BenchException(
+          "--wormholes needs separate_wormholes = true, and one address for each host");
+    }
+    workload.faults().forEach(WormholeDriver::checkFault);
+  }
+
+  private static String resolveAddress(String name) {
+    try {
+      return InetAddress.getByName(name).getHostAddress();
+    } catch (UnknownHostException e) {
+      throw new BenchException("wormhole address=" + name + " does not resolve", e);
     }
   }
 }

@@ -17,6 +17,7 @@ import io.gridcast.host.LocalCell;
 import io.gridcast.host.Ports;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -100,12 +101,15 @@ public final class LocalBench {
             + " replicas");
     Deployment deployment =
         Inventories.createDeployment(data.resolve("deployment"), inventory, workload);
-    for (HostBundle host : deployment.getHostBundles()) {
-      cleanup.addSyncMarker(host);
+    List<HostBundle> wormholes = new ArrayList<>();
+    for (HostSpec host : inventory.hosts()) {
+      HostBundle wormhole = deployment.getWormholeBundle(host);
+      wormholes.add(wormhole);
+      cleanup.addSyncMarker(wormhole);
     }
     HostDisks disks = new HostDisks(workload, data);
     cleanup.addStep(disks::close);
-    disks.prepareHosts(deployment.getHostBundles(), Instant.now().getEpochSecond(), log);
+    disks.prepareHosts(deployment.getHostBundles(), wormholes, Instant.now().getEpochSecond(), log);
     // The sites' delays and partitions must also reach the control channel.
     Isolation isolation =
         PrivateNamespace.isEntered()

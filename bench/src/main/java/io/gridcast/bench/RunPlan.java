@@ -23,6 +23,7 @@ record RunPlan(
     int version,
     String workloadDigest,
     Overrides overrides,
+    boolean hasWormholeMachines,
     List<String> generators,
     int generatorPort) {
   private static final String FILE_NAME = "bench.json";

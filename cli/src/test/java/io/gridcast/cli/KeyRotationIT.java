@@ -62,7 +62,7 @@ class KeyRotationIT {
   private boolean hasNamespace;
 
   /** Writes and reads back increasing values. Closing it throws the first failure. */
-  private static final class Load implements AutoCloseable {
+  static final class Load implements AutoCloseable {
     private final CompletableFuture<Integer> writeCount;
     private volatile boolean isClosed;
 

@@ -176,7 +176,7 @@ final class FileTargets {
             path,
             path,
             path,
-            new SocketPaths(path),
+            new SocketPaths(path, null),
             path,
             Image.NONE,
             1);

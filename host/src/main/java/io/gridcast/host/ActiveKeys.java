@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.Thresholds;
@@ -61,6 +62,17 @@ final class ActiveKeys {
     }
     bundle.checkKeys(keys);
     return keys;
+  }
+
+  /** Throws if the bundle of a host without its wormhole has that wormhole's keys. */
+  static void checkAbsent(HostBundle bundle) {
+    for (Path path : List.of(bundle.getKeyFile(), bundle.directory().resolve(DIRECTORY_NAME))) {
+      if (Files.exists(path)) {
+        throw new ConfigurationException(
+            "host=%s has a wormhole_address, so path=%s belongs only on that machine; delete it here"
+                .formatted(bundle.host().name(), path));
+      }
+    }
   }
 
   /**

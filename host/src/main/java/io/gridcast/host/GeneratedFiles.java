@@ -36,7 +36,9 @@ final class GeneratedFiles {
             bundle.getRunDirectory(),
             bundle.getWormholeRunDirectory(),
             HostConfigurator.getReplicaConfigDirectory(bundle))) {
-      addEntry(directory);
+      if (Files.isDirectory(directory)) { // A machine may have only the wormhole or the replicas.
+        addEntry(directory);
+      }
       for (Path file : FileTrees.listDirectory(directory)) {
         if (Files.isRegularFile(file) && !file.equals(bundle.getPidFile())) {
           addEntry(file);

@@ -3,7 +3,6 @@ package io.gridcast.host;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Digest;
 import io.gridcast.host.agent.Agent;
-import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.host.agent.ProcessTree;
 import io.gridcast.host.capacity.CapacityMonitor;
 import io.gridcast.monitoring.status.HostAlarms;
@@ -18,121 +17,104 @@ import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.process.DataDirectories;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one host's wormhole, and the agent that runs its replicas. No process outlives {@link
- * #close} or this JVM. Stopping is always by SIGKILL, since recovery from a crash is the only
- * recovery. Thread-safe.
+ * Runs what a bundle's machine has of one host: its wormhole, the agent that runs its replicas, or
+ * both. No process outlives {@link #close} or this JVM. Stopping is always by SIGKILL, since
+ * recovery from a crash is the only recovery. Thread-safe.
  */
 public final class Host implements AutoCloseable {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
   private static final Duration ALARM_INTERVAL = Duration.ofSeconds(1);
-  private static final long MAX_LOG_BYTES = 8 << 20;
 
   private final HostBundle bundle;
-  private final LaunchOptions options;
-  private final Isolation isolation;
   private final DirectoryLock lock;
-  private final WormholeConfig config;
-  private final AgentConfig agentConfig;
-  private final @Nullable WormholeSandbox wormholeSandbox;
-  private final GeneratedFiles generatedFiles;
   private final AdminClient adminClient;
-  private final RosterCollector rosterCollector;
-  private final CapacityMonitor capacityMonitor;
   private final PeriodicTasks tasks;
   private final HostPlacement placement;
-  private final @Nullable Containment containment;
+  private final @Nullable WormholeLauncher wormhole;
+  private final @Nullable ReplicaLauncher replicas;
+  private final @Nullable LinkServer linkServer;
 
-  /** Null while the host is stopped. */
-  private @Nullable Process wormhole;
-
-  /** Null while the host is stopped. It outlasts a wormhole that exits. */
-  private volatile @Nullable Agent agent;
-
-  /** Whether the last wormhole that was started answered or exited within the timeout. */
-  private CompletableFuture<Boolean> startup = CompletableFuture.completedFuture(true);
+  /** The separate wormhole's bundle, if this machine runs that too. */
+  private final @Nullable Host wormholeHost;
 
   private boolean closed;
 
-  /** That of the placement to which the generated files and the limits correspond. */
-  private volatile long appliedVersion;
-
-  private Host(HostBundle bundle, LaunchOptions options, Isolation isolation, DirectoryLock lock)
+  private Host(
+      HostBundle bundle,
+      LaunchOptions options,
+      Isolation isolation,
+      DirectoryLock lock,
+      @Nullable Host wormholeHost)
       throws IOException {
     this.bundle = bundle;
-    this.options = options;
-    this.isolation = isolation;
     this.lock = lock;
-    this.placement = new HostPlacement(bundle, options.log());
-    this.appliedVersion = bundle.getPlacement().version();
-    Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
+    this.wormholeHost = wormholeHost;
+    placement = new HostPlacement(bundle, options.log());
+    Ports.checkHostPorts(bundle, isolation.getWormholePrefix(bundle).isEmpty());
     syncBundle(bundle);
-    ActiveKeys activeKeys =
-        new ActiveKeys(bundle, ActiveKeys.selectStartKeys(bundle), options.log());
-    this.rosterCollector = new RosterCollector(bundle, options.log());
-    rosterCollector.collectUpdates();
-    ImageCaches.prepareImages(bundle, options.log());
-    this.containment = isolation.createContainment(bundle, options.log());
-    this.agentConfig = HostConfigurator.configureAgent(bundle, options, isolation, containment);
-    this.config = HostConfigurator.writeWormholeConfig(bundle);
-    this.wormholeSandbox = isolation.isSandboxed() ? new WormholeSandbox(bundle, config) : null;
-    RosterPublisher rosterPublisher = new RosterPublisher(placement::getBundle);
-    rosterPublisher.publishRosters();
-    this.generatedFiles = new GeneratedFiles(bundle);
-    this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
-    this.capacityMonitor = new CapacityMonitor(bundle, options.log());
-    this.tasks =
-        new PeriodicTasks(
-            cause ->
-                options
-                    .log()
-                    .accept(
-                        "warning: a measurement failed on " + bundle.host().name() + ": " + cause));
+    adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
+    WormholeLauncher ownWormhole =
+        bundle.runsWormhole()
+            ? new WormholeLauncher(bundle, options, isolation, adminClient)
+            : null;
+    wormhole = wormholeHost == null ? ownWormhole : wormholeHost.wormhole;
+    replicas = bundle.runsReplicas() ? new ReplicaLauncher(placement, options, isolation) : null;
+    GeneratedFiles generatedFiles = new GeneratedFiles(bundle);
+    linkServer = bundle.isWormholeBundle() ? LinkServer.start(placement, options.log()) : null;
+    String warning = "warning: a measurement failed on " + bundle.host().name() + ": ";
+    tasks = new PeriodicTasks(cause -> options.log().accept(warning + cause));
     HostAlarms alarms = new HostAlarms(bundle, BootClock::getNanos);
-    tasks.repeatTask(ActiveKeys.POLL_INTERVAL, () -> activeKeys.updateKeys(adminClient));
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
-    tasks.repeatTask(CapacityMonitor.POLL_INTERVAL, () -> capacityMonitor.updateRate(adminClient));
-    if (containment != null) {
-      containment.startPolling(
-          tasks, alarms, adminClient, this::replaceDirectory, this::listReplicaWrappers);
-    }
-    tasks.repeatTask(WormholeSandbox.POLL_INTERVAL, this::restoreWormholeDirectories);
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
-    tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
-    tasks.repeatTask(RosterCollector.POLL_INTERVAL, rosterCollector::pollFiles);
-    CounterCollector counterCollector = new CounterCollector(bundle, options.log());
-    tasks.repeatTask(CounterCollector.POLL_INTERVAL, counterCollector::publishCounters);
+    if (ownWormhole != null) {
+      ownWormhole.startTasks(tasks);
+    }
+    if (replicas != null) {
+      replicas.startTasks(tasks, alarms, adminClient, this::isClosed);
+    }
+    startDaemonThread(() -> generatedFiles.restoreFiles(this::isClosed, options.log()));
   }
 
   /** Checks the bundle and the ports, and locks and configures the host. It starts nothing. */
   public static Host open(HostBundle bundle, LaunchOptions options, Isolation isolation)
       throws IOException {
+    return open(bundle, options, isolation, null);
+  }
+
+  /** The same for a host and its wormhole, which both run here even if they have two bundles. */
+  public static Host open(
+      HostBundle bundle, HostBundle wormholeBundle, LaunchOptions options, Isolation isolation)
+      throws IOException {
+    if (bundle.runsWormhole()) {
+      return open(bundle, options, isolation);
+    }
+    Host wormholeHost = open(wormholeBundle, options, isolation);
+    try {
+      return open(bundle, options, isolation, wormholeHost);
+    } catch (IOException | RuntimeException e) {
+      wormholeHost.close();
+      throw e;
+    }
+  }
+
+  private static Host open(
+      HostBundle bundle, LaunchOptions options, Isolation isolation, @Nullable Host wormholeHost)
+      throws IOException {
     RecoveryPlan.compute(bundle.inventory(), bundle.host().cell()).checkFeasible();
     DirectoryLock lock = lockHost(bundle);
     try {
-      Host host = new Host(HostPlacement.selectPlacement(bundle), options, isolation, lock);
-      startDaemonThread(
-          () ->
-              DirectoryRepair.repairDirectories(
-                  bundle, host.adminClient, host::replaceDirectory, host::isClosed, options.log()));
-      startDaemonThread(() -> ImageCaches.repairCaches(bundle, host::isClosed, options.log()));
-      startDaemonThread(() -> host.generatedFiles.restoreFiles(host::isClosed, options.log()));
-      return host;
+      return new Host(
+          HostPlacement.selectPlacement(bundle), options, isolation, lock, wormholeHost);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -141,7 +123,7 @@ public final class Host implements AutoCloseable {
 
   /** Marks the host as a founder of a new cell. Never call it for a host that lost its disk. */
   public void initialize() throws IOException {
-    DataDirectories.initializeDataDirectory(config);
+    DataDirectories.initializeDataDirectory(getWormholeConfig());
   }
 
   /** Like {@link #initialize}, for a host that is not open. */
@@ -152,6 +134,7 @@ public final class Host implements AutoCloseable {
   /** The same, for a cell that starts with {@code image}, which the bundle names from then on. */
   @SuppressWarnings("try") // The lock is only held.
   public static void formatHost(HostBundle bundle, Digest image) throws IOException {
+    bundle.requireWormhole();
     try (DirectoryLock lock = lockHost(bundle)) {
       if (hasCellLog(bundle)) {
         throw new ConfigurationException(
@@ -165,7 +148,9 @@ public final class Host implements AutoCloseable {
                   + " is not empty, and a new cell would erase it; move it away first");
         }
       }
-      CapacityMonitor.checkDisk(bundle);
+      if (bundle.runsReplicas()) {
+        CapacityMonitor.checkDisk(bundle);
+      }
       HostPlacement.selectPlacement(bundle);
       // Before the cell log exists, so that no interruption leaves it with another image.
       HostBundle configured = bundle.writeImage(image);
@@ -181,68 +166,23 @@ public final class Host implements AutoCloseable {
         .anyMatch(name -> bundle.getWormholeDataDirectory().resolve(name).toFile().length() > 0);
   }
 
-  /** Starts the wormhole unless it is running, and returns at once. */
+  /** Starts the wormhole and the agent unless they are running, and returns at once. */
   public synchronized void start() throws IOException {
     if (closed) {
       throw new IllegalStateException(bundle.host().name() + " is closed");
     }
-    if (wormhole != null && wormhole.isAlive()) {
-      return;
+    if (wormhole != null) {
+      wormhole.start();
     }
-    Path logFile = getLogFile();
-    if (Files.exists(logFile) && Files.size(logFile) > MAX_LOG_BYTES) {
-      Files.move(logFile, Path.of(logFile + ".1"), StandardCopyOption.REPLACE_EXISTING);
+    if (replicas != null) {
+      replicas.start();
     }
-    List<String> command = new ArrayList<>(isolation.getWormholePrefix());
-    Path configFile = HostConfigurator.getConfigFile(bundle);
-    if (wormholeSandbox == null) {
-      command.addAll(
-          JavaCommands.createWormholeCommand(
-              options, JavaCommands.listWormholeClassPath(options), configFile));
-    } else {
-      wormholeSandbox.prepareFiles();
-      command.addAll(wormholeSandbox.createCommand(options, configFile));
-    }
-    Process process =
-        ChildProcesses.startProcess(
-            new ProcessBuilder(command)
-                .directory(bundle.getLogDirectory().toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
-    wormhole = process;
-    if (agent == null) {
-      agent =
-          Agent.start(
-              agentConfig,
-              capacityMonitor::getTransferRate,
-              line -> options.log().accept(bundle.host().name() + ": " + line));
-    }
-    startup = CompletableFuture.supplyAsync(() -> finishStartup(process), Host::startDaemonThread);
-    if (options.restartWormhole()) {
-      scheduleRestart(process);
-    }
-    Files.writeString(bundle.getPidFile(), Long.toString(process.pid()));
   }
 
-  /** Waits until the wormhole answers, or throws with its last line of output if it exits. */
+  /** Waits until a local wormhole answers, or throws with its last line of output if it exits. */
   public void waitUntilStarted() throws IOException {
-    Process process;
-    CompletableFuture<Boolean> pendingStartup;
-    synchronized (this) {
-      process = Objects.requireNonNull(wormhole, "the host is stopped");
-      pendingStartup = startup;
-    }
-    if (!pendingStartup.join()) {
-      throw new IOException(
-          "%s: the wormhole did not answer in %s s; see %s"
-              .formatted(bundle.host().name(), START_TIMEOUT.toSeconds(), getLogFile()));
-    }
-    if (!process.isAlive()) {
-      String lastLine = "";
-      try (var lines = Files.lines(getLogFile(), StandardCharsets.ISO_8859_1)) {
-        lastLine = lines.filter(line -> !line.startsWith("\t")).reduce(lastLine, (a, b) -> b);
-      }
-      throw new IOException(describeExit(process) + ": " + lastLine);
+    if (wormhole != null) {
+      wormhole.waitUntilStarted();
     }
   }
 
@@ -267,26 +207,31 @@ public final class Host implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the running wormhole, which has no child. */
-  public synchronized Optional<ProcessHandle> findWormholeProcess() {
-    return Optional.ofNullable(wormhole).filter(Process::isAlive).map(Process::toHandle);
+  /** Returns the wormhole that runs here, which has no child. */
+  public Optional<ProcessHandle> findWormholeProcess() {
+    return Optional.ofNullable(wormhole).flatMap(WormholeLauncher::findProcess);
   }
 
   public HostBundle getBundle() {
     return bundle;
   }
 
+  /** Returns the bundle with the wormhole's files, or nothing if that is on another machine. */
+  public Optional<HostBundle> findWormholeBundle() {
+    return Optional.ofNullable(wormhole).map(WormholeLauncher::getBundle);
+  }
+
   /** Returns the configuration, which names the data directories and the audit log. */
   public WormholeConfig getWormholeConfig() {
-    return config;
+    return getWormhole().getConfig();
   }
 
   public AdminClient getAdminClient() {
-    return adminClient;
+    return wormhole == null ? adminClient : wormhole.getAdminClient();
   }
 
   public Path getLogFile() {
-    return bundle.getLogDirectory().resolve("wormhole.log");
+    return getWormhole().getLogFile();
   }
 
   @Override
@@ -296,37 +241,35 @@ public final class Host implements AutoCloseable {
     }
     stop();
     tasks.close();
-    capacityMonitor.close();
-    rosterCollector.close();
-    if (containment != null) {
-      containment.close();
+    if (replicas != null) {
+      replicas.close();
+    }
+    if (linkServer != null) {
+      linkServer.close();
+    }
+    if (wormholeHost != null) {
+      wormholeHost.close();
     }
     lock.close();
   }
 
+  private WormholeLauncher getWormhole() {
+    return Objects.requireNonNull(wormhole, "the wormhole is on another machine");
+  }
+
   private void followPlacement() throws IOException {
-    HostBundle current = placement.getBundle();
-    long version = current.findPlacement().orElseThrow().version();
-    if (version != appliedVersion) {
-      if (containment != null) {
-        containment.followPlacement(current);
-      }
-      HostConfigurator.writeReplicaConfigs(current);
-      rosterCollector.addGroups(current);
-      appliedVersion = version;
+    if (replicas != null) {
+      replicas.followPlacement();
     }
     placement.pollFiles();
   }
 
-  private void restoreWormholeDirectories() throws IOException {
-    Optional<ProcessHandle> process = findWormholeProcess();
-    if (wormholeSandbox != null && process.isPresent()) {
-      wormholeSandbox.restoreDirectories(process.get());
-    }
-  }
-
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {
-    ActiveKeys.selectStartKeys(bundle);
+    if (bundle.runsWormhole()) {
+      ActiveKeys.selectStartKeys(bundle);
+    } else {
+      ActiveKeys.checkAbsent(bundle);
+    }
     bundle.checkRelease();
     bundle.getPlacement();
     FileTrees.createPrivateDirectory(bundle.directory());
@@ -346,49 +289,21 @@ public final class Host implements AutoCloseable {
   }
 
   void replaceDirectory(ReplicaEndpoint endpoint) throws IOException {
-    Agent current = agent;
-    if (current == null) {
-      throw new IOException(bundle.host().name() + " is stopped");
-    }
-    current.replaceDirectory(endpoint);
+    Objects.requireNonNull(replicas).replaceDirectory(endpoint);
   }
 
   private List<ProcessHandle> listReplicaWrappers() {
-    Agent current = agent;
-    return current == null ? List.of() : current.listProcesses();
+    return replicas == null ? List.of() : replicas.listWrappers();
   }
 
   private synchronized void detachProcesses(List<ProcessHandle> processes, List<Agent> agents) {
-    findWormholeProcess().ifPresent(process -> processes.add(0, process));
+    if (wormhole != null) {
+      wormhole.detachProcess().ifPresent(process -> processes.add(0, process));
+    }
     processes.addAll(listReplicaWrappers());
-    Optional.ofNullable(agent).ifPresent(agents::add);
-    wormhole = null;
-    agent = null;
-  }
-
-  /**
-   * Raises the priority only now: at real-time priority, the JVM's start would starve the kernel
-   * thread that completes disk requests, for all that share the machine.
-   */
-  private boolean finishStartup(Process process) {
-    boolean isInTime =
-        ChildProcesses.waitUntil(() -> !process.isAlive() || isAnswering(), START_TIMEOUT);
-    Optional<String> failure;
-    try {
-      failure = process.isAlive() ? isolation.raisePriority(process.pid()) : Optional.empty();
-    } catch (IOException e) {
-      failure = Optional.of(e.toString());
+    if (replicas != null) {
+      replicas.detachAgent().ifPresent(agents::add);
     }
-    if (failure.isPresent() && process.isAlive()) {
-      options
-          .log()
-          .accept(
-              "warning: "
-                  + bundle.host().name()
-                  + " runs without real-time priority: "
-                  + failure.get());
-    }
-    return isInTime;
   }
 
   static void startDaemonThread(Runnable task) {
@@ -399,40 +314,5 @@ public final class Host implements AutoCloseable {
 
   private synchronized boolean isClosed() {
     return closed;
-  }
-
-  private boolean isAnswering() {
-    try {
-      adminClient.getStatus();
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // restartWormhole reports its own failures.
-  private void scheduleRestart(Process process) {
-    CompletableFuture<Void> earliestRestart =
-        new CompletableFuture<Void>()
-            .completeOnTimeout(null, MIN_RESTART_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-    process.onExit().runAfterBothAsync(earliestRestart, () -> restartWormhole(process));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A stop or a start in the meantime cancels the restart.
-  private synchronized void restartWormhole(Process exited) {
-    if (wormhole != exited) {
-      return;
-    }
-    options.log().accept(describeExit(exited) + "; restarting it (output: " + getLogFile() + ")");
-    try {
-      start();
-    } catch (IOException e) {
-      options.log().accept(bundle.host().name() + ": the restart failed: " + e.getMessage());
-      scheduleRestart(exited);
-    }
-  }
-
-  private String describeExit(Process process) {
-    return bundle.host().name() + ": the wormhole exited with code=" + process.exitValue();
   }
 }

@@ -28,6 +28,8 @@ final class HostConfigurator {
   private static final String REIMAGE_SCRIPT =
       "[[ ${GRIDCAST_WIPED:-} != 1 ]] || \"${@:2:$1}\" || exit; exec \"${@:$1+2}\"";
 
+  private static final String CONNECT_SCRIPT_NAME = "connect.pl";
+
   // The agent keeps one command line, so what grows with the shards is in these files.
   static final String LIMITS_FILE_NAME = "sandbox.limits";
   private static final String SIZING_FILE_NAME = "jvm.options";
@@ -45,7 +47,9 @@ final class HostConfigurator {
   static WormholeConfig writeWormholeConfig(HostBundle bundle) throws IOException {
     Inventory inventory = bundle.inventory();
     FileTrees.createPrivateDirectory(bundle.getRunDirectory());
-    FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
+    if (bundle.runsReplicas()) {
+      FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
+    }
     WormholeConfig config =
         new WormholeConfig(
             inventory.getCoreSettings(bundle.host()),
@@ -69,6 +73,8 @@ final class HostConfigurator {
       Isolation isolation,
       @Nullable Containment containment)
       throws IOException {
+    FileTrees.createPrivateDirectory(bundle.getRunDirectory());
+    FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
     Path replicaConfigs = writeReplicaConfigs(bundle);
     return new AgentConfig(
         bundle.getCellId(),
@@ -127,6 +133,11 @@ final class HostConfigurator {
       String wordCount = Integer.toString(hook.size());
       command.addAll(List.of("bash", "-c", REIMAGE_SCRIPT, "reimage", wordCount));
       command.addAll(hook);
+    }
+    if (!bundle.runsWormhole()) {
+      Isolation.installScript(bundle.getRunDirectory(), CONNECT_SCRIPT_NAME);
+      Path script = bundle.getRunDirectory().resolve(CONNECT_SCRIPT_NAME);
+      command.addAll(List.of("perl", script.toString(), "{socket}"));
     }
     if (recovery.replicaWrapper().isEmpty()) {
       List<String> readOnlyPaths = new ArrayList<>();

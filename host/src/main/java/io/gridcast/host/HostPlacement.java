@@ -14,14 +14,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest placement that a host has verified, from its bundle or from one of its replicas. A
- * copy stays beside the data, so that an old bundle cannot take the host back.
+ * The newest placement that a host has verified, from its bundle, one of its replicas or the host
+ * link. A copy stays beside the data, so that an old bundle cannot take the host back.
  */
 final class HostPlacement {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -79,6 +80,17 @@ final class HostPlacement {
       }
       bundleFileTime = modifiedTime;
     }
+  }
+
+  /** Takes an encoded placement from the other end of the host link, if it is valid and newer. */
+  void offerEncodedPlacement(byte[] encoded) throws IOException {
+    if (!Arrays.equals(encoded, encodePlacement())) {
+      offerPlacement(Decoder.decode(encoded, Placement::readFrom));
+    }
+  }
+
+  byte[] encodePlacement() {
+    return getBundle().findPlacement().orElseThrow().encode();
   }
 
   private synchronized void offerPlacement(Placement candidate) throws IOException {

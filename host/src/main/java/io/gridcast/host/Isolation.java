@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class Isolation implements AutoCloseable {
   private static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
+
+  /** The argument SOCKET of restrict.pl for a connection that is on the standard input already. */
+  private static final String INHERITED_SOCKET = "stdin";
+
   private static final String REAL_TIME_PRIORITY = "10";
   static final List<String> NO_GROUP_FILES = Collections.nCopies(3, Containment.NO_GROUP_FILE);
   private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
@@ -71,11 +75,28 @@ public final class Isolation implements AutoCloseable {
     Isolation isolation = new Isolation();
     isolation.probeProcessGuards();
     isolation.enterControlNamespace(NAMED_NAMESPACES.resolve(spec.controlNamespace()));
-    if (!isolation.missingGuards.isEmpty()) {
-      throw new ConfigurationException(
-          "refusing to start without " + String.join(", ", isolation.missingGuards));
+    return isolation.requireGuards();
+  }
+
+  /** The same for {@code bundle}. Where no replica is beside a wormhole, it needs no namespace. */
+  public static Isolation createRequired(HostBundle bundle) throws IOException {
+    if (!bundle.host().hasSeparateWormhole()) {
+      return createRequired(bundle.inventory().isolation());
     }
-    return isolation;
+    Isolation isolation = new Isolation();
+    isolation.probeSandbox();
+    if (bundle.runsWormhole()) {
+      isolation.probePriority();
+    }
+    return isolation.requireGuards();
+  }
+
+  private Isolation requireGuards() {
+    if (!missingGuards.isEmpty()) {
+      throw new ConfigurationException(
+          "refusing to start without " + String.join(", ", missingGuards));
+    }
+    return this;
   }
 
   /** Returns each guard that is not in force, with the cause. */
@@ -98,8 +119,10 @@ public final class Isolation implements AutoCloseable {
     }
   }
 
-  List<String> getWormholePrefix() {
-    return controlNamespace == null ? List.of() : List.of("nsenter", "--net=" + controlNamespace);
+  List<String> getWormholePrefix(HostBundle bundle) {
+    return controlNamespace == null || bundle.host().hasSeparateWormhole()
+        ? List.of()
+        : List.of("nsenter", "--net=" + controlNamespace);
   }
 
   /** Gives a running wormhole real-time priority, and returns the cause if that fails. */
@@ -154,7 +177,7 @@ public final class Isolation implements AutoCloseable {
         HostConfigurator.getReplicaConfigDirectory(bundle)
             .resolve(HostConfigurator.LIMITS_FILE_NAME)
             .toString());
-    prefix.addAll(List.of("{directory}", "{socket}"));
+    prefix.addAll(List.of("{directory}", bundle.runsWormhole() ? "{socket}" : INHERITED_SOCKET));
     prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());
     prefix.addAll(readOnlyPaths);
     prefix.add("--");
@@ -193,7 +216,15 @@ public final class Isolation implements AutoCloseable {
   }
 
   private void probeProcessGuards() throws IOException {
+    probeSandbox();
+    probePriority();
+  }
+
+  private void probeSandbox() throws IOException {
     sandboxed = recordProbe("the replica sandbox", Sandbox.findFailure());
+  }
+
+  private void probePriority() throws IOException {
     List<String> command = List.of("chrt", "--rr", REAL_TIME_PRIORITY, "true");
     realTime = recordProbe("real-time priority", ChildProcesses.findFailure(command));
   }

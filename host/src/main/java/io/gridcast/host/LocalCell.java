@@ -112,12 +112,12 @@ public final class LocalCell implements AutoCloseable {
 
   private void startHosts(LaunchOptions options) throws IOException {
     for (HostBundle bundle : deployment.getHostBundles()) {
-      hosts.add(Host.open(bundle, options, isolation));
+      hosts.add(Host.open(bundle, deployment.getWormholeBundle(bundle.host()), options, isolation));
     }
     Path marker = deployment.getDirectory().resolve(INITIALIZED_MARKER);
     if (!Files.exists(marker)) {
       for (Host host : hosts) {
-        if (!Host.hasCellLog(host.getBundle())) {
+        if (!Host.hasCellLog(host.findWormholeBundle().orElseThrow())) {
           host.initialize();
         }
       }

@@ -65,13 +65,27 @@ public final class Ports {
 
   /** Throws {@link ConfigurationException} with the first port that the host cannot bind. */
   static void checkHostPorts(HostBundle bundle, boolean includeControlPort) throws IOException {
+    if (bundle.runsReplicas()) {
+      checkReplicaPorts(bundle);
+    }
+    if (bundle.runsWormhole()) {
+      checkControlPort(bundle, includeControlPort);
+    }
+  }
+
+  private static void checkReplicaPorts(HostBundle bundle) throws IOException {
     HostSpec host = bundle.host();
     checkReachable(bundle, "address", HostSpec::address);
-    checkReachable(bundle, "control_address", HostSpec::controlAddress);
     int portCount = bundle.getShards().stream().mapToInt(shard -> shard.portOffsets().size()).sum();
     for (InetAddress address : HostAddresses.listLocal(host.address())) {
       checkPorts(host, address, host.listReplicaPorts(portCount), true);
     }
+  }
+
+  private static void checkControlPort(HostBundle bundle, boolean includeControlPort)
+      throws IOException {
+    HostSpec host = bundle.host();
+    checkReachable(bundle, "control_address", HostSpec::controlAddress);
     InetAddress controlAddress =
         ControlAddresses.resolveAddresses(bundle.inventory().getCellHosts(host.cell()))
             .get(bundle.getSlot())

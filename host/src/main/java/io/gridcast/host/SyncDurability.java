@@ -37,8 +37,7 @@ public final class SyncDurability {
     if (bundle.inventory().isolation().assumesDurableSyncs()) {
       return;
     }
-    List<Path> directories =
-        new ArrayList<>(List.of(bundle.getWormholeDataDirectory(), bundle.getReplicasDirectory()));
+    List<Path> directories = new ArrayList<>(bundle.listDataDirectories());
     directories.addAll(FileTrees.listDirectory(bundle.getReplicasDirectory()));
     Set<Object> checkedDevices = new HashSet<>();
     for (Path directory : directories) {

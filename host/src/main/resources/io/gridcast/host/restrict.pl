@@ -6,18 +6,18 @@
 #
 # Abstract Unix sockets also belong to that namespace, and a filter cannot read an address. So COMMAND
 # cannot create a Unix socket, unless SOCKET is "-". If SOCKET is a path, COMMAND gets a connection
-# to it as its standard input.
+# to it as its standard input. With "stdin" it has a connection there already; see connect.pl.
 use strict;
 
 my $socket_path = shift;
 my ($af_unix, $sock_stream) = (1, 1);
-if ($socket_path ne '' && $socket_path ne '-') {
+if ($socket_path =~ m{^/}) {
   socket(my $connection, $af_unix, $sock_stream, 0) or die "cannot create a socket: $!\n";
   connect($connection, pack('S Z*', $af_unix, $socket_path))
     or die "cannot connect to socket=$socket_path: $!\n";
   open(STDIN, '<&', $connection) or die "cannot replace the standard input: $!\n";
-  $ENV{GRIDCAST_SOCKET_ON_STDIN} = 1;
 }
+$ENV{GRIDCAST_SOCKET_ON_STDIN} = 1 if $socket_path ne '' && $socket_path ne '-';
 
 # By the ELF machine of this program: AUDIT_ARCH, and the numbers of seccomp, socket, socketpair,
 # sendmsg, sendmmsg and io_setup. An asynchronous read pins pages without any thread; see seal.pl.

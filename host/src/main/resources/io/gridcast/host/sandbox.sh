@@ -75,14 +75,17 @@ done
 
 seal_command=()
 if [ -n "$directory" ]; then
+  own_paths=("$directory")
+  [ "$socket" = stdin ] || own_paths+=("$socket")
   # An operator may have restored files. It follows no symbolic link. Another replica may read a file
   # that is sealed, or is being sealed, so that one stays root's.
-  find -P "$directory" "$socket" -maxdepth 1 ! -uid "$user_id" \
+  find -P "${own_paths[@]}" -maxdepth 1 ! -uid "$user_id" \
     ! \( -type f -uid 0 \( -perm 444 -o -gid "$user_id" \) \) \
     -exec chown -h "$user_id:$user_id" {} +
   seal_command=(perl "${0%/*}/seal.pl" "$previous_directory" "$directory" "$linked_file_count" "$linked_bytes")
-  bind_path nodev,noexec "$directory"
-  bind_path nodev,noexec "$socket"
+  for path in "${own_paths[@]}"; do
+    bind_path nodev,noexec "$path"
+  done
 fi
 cp --no-preserve=mode "${0%/*}/restrict.pl" "$root"
 mount --no-mtab --all --fstab "$root/mounts"

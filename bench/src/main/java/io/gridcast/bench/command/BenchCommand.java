@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       BenchInitCommand.class,
       BenchHostCommand.class,
+      BenchWormholeCommand.class,
       BenchGeneratorCommand.class,
       BenchMergeCommand.class
     })

@@ -4,6 +4,7 @@ import io.gridcast.bench.DistributedBench;
 import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,6 +37,14 @@ final class BenchInitCommand implements Callable<Integer> {
   private List<String> hosts;
 
   @Option(
+      names = "--wormholes",
+      split = ",",
+      paramLabel = "ADDRESS",
+      description =
+          "With separate_wormholes, the machine of each host's wormhole. Default: the host's.")
+  private List<String> wormholes = new ArrayList<>();
+
+  @Option(
       names = "--generators",
       required = true,
       split = ",",
@@ -62,7 +71,7 @@ final class BenchInitCommand implements Callable<Integer> {
     DistributedBench.createDeployment(
         workloadFile,
         overrides.getOverrides(),
-        new DistributedBench.Machines(hosts, generators, basePort, roundTripMillis),
+        new DistributedBench.Machines(hosts, wormholes, generators, basePort, roundTripMillis),
         directory);
     return 0;
   }

@@ -80,9 +80,15 @@ public final class HostDisks implements AutoCloseable {
   /**
    * Mounts the devices before {@code hosts} are opened. A resumed run keeps their content.
    *
+   * @param wormholes the bundles with the wormholes of {@code hosts}, or none if those are on other
+   *     machines. A separate one shares its host's device.
    * @param startEpochSeconds at most a day ahead, and equal for all hosts of a cell
    */
-  public void prepareHosts(List<HostBundle> hosts, long startEpochSeconds, Consumer<String> log)
+  public void prepareHosts(
+      List<HostBundle> hosts,
+      List<HostBundle> wormholes,
+      long startEpochSeconds,
+      Consumer<String> log)
       throws IOException {
     if (workload.hasSeededState() || workload.disk().isDelayed()) {
       watchFreeSpace(log);
@@ -92,7 +98,7 @@ public final class HostDisks implements AutoCloseable {
         throw new BenchException("seeded = true cannot be combined with an extension");
       }
       Programs.checkEnvironment("seeded = true", "mkfs.xfs");
-      prepareSeededHosts(hosts, startEpochSeconds, log);
+      prepareSeededHosts(hosts, wormholes, startEpochSeconds, log);
     } else if (workload.disk().isDelayed()) {
       Programs.checkEnvironment("a delay in [disk]", "mkfs.ext4");
       for (HostBundle host : hosts) {
@@ -100,6 +106,7 @@ public final class HostDisks implements AutoCloseable {
         createImageIfAbsent(image);
         mountState(host, image, image, workload.disk());
       }
+      linkWormholes(hosts, wormholes);
     }
   }
 
@@ -116,7 +123,11 @@ public final class HostDisks implements AutoCloseable {
    * their syncs would wait for each other's flushes and reads.
    */
   private void prepareSeededHosts(
-      List<HostBundle> hosts, long startEpochSeconds, Consumer<String> log) throws IOException {
+      List<HostBundle> hosts,
+      List<HostBundle> wormholes,
+      long startEpochSeconds,
+      Consumer<String> log)
+      throws IOException {
     Path image = dataDirectory.resolve("seeded.image");
     boolean isNew = createImageIfAbsent(image);
     long startNanos = System.nanoTime();
@@ -131,12 +142,25 @@ public final class HostDisks implements AutoCloseable {
       Path overlay =
           hosts.size() == 1 ? image : dataDirectory.resolve(host.host().name() + ".overlay");
       mountState(host, image, overlay, workload.disk());
-      if (isNew) {
-        seeder.writeCellLog(
-            host, TimeUnit.SECONDS.toMicros(startEpochSeconds) - TimeUnit.DAYS.toMicros(1));
-      }
+    }
+    linkWormholes(hosts, wormholes);
+    for (HostBundle wormhole : isNew ? wormholes : List.<HostBundle>of()) {
+      seeder.writeCellLog(
+          wormhole, TimeUnit.SECONDS.toMicros(startEpochSeconds) - TimeUnit.DAYS.toMicros(1));
     }
     log.accept("seeded the state in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+  }
+
+  private static void linkWormholes(List<HostBundle> hosts, List<HostBundle> wormholes)
+      throws IOException {
+    for (int index = 0; index < wormholes.size(); index++) {
+      Path link = wormholes.get(index).getStateDirectory();
+      Path hostState = hosts.get(index).getStateDirectory();
+      if (!link.equals(hostState) && !Files.isSymbolicLink(link)) {
+        Files.createSymbolicLink(
+            link, FileTrees.createPrivateDirectory(hostState.resolve("separate-wormhole")));
+      }
+    }
   }
 
   /** Returns whether it has created the file system. */

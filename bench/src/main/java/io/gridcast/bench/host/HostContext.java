@@ -37,6 +37,11 @@ record HostContext(
     return control.getHost().getBundle();
   }
 
+  /** Returns the host's own bundle if its wormhole is on another machine. */
+  HostBundle getWormholeBundle() {
+    return control.getHost().findWormholeBundle().orElse(getBundle());
+  }
+
   int getSlot() {
     return index % Thresholds.SLOT_COUNT;
   }

@@ -24,7 +24,8 @@ final class HostControl {
 
   HostControl(Host host) throws IOException {
     this.host = host;
-    statusClient = host.getBundle().createAdminClient(STATUS_TIMEOUT);
+    statusClient =
+        host.findWormholeBundle().orElse(host.getBundle()).createAdminClient(STATUS_TIMEOUT);
   }
 
   Host getHost() {
@@ -45,8 +46,13 @@ final class HostControl {
     return findStatus().map(status -> status.cell().log().coordinatorHost()).orElse(-1);
   }
 
-  /** Returns the wormhole followed by the replicas and their wrappers, or nothing if it is down. */
+  /**
+   * Returns a local wormhole followed by the replicas and their wrappers, or nothing if it is down.
+   */
   List<ProcessHandle> listProcesses() {
+    if (host.findWormholeBundle().isEmpty()) {
+      return host.listReplicaProcesses();
+    }
     List<ProcessHandle> processes = new ArrayList<>();
     host.findWormholeProcess()
         .ifPresent(
@@ -70,7 +76,9 @@ final class HostControl {
 
   /** Restarts a wormhole that no fault stopped, as a service manager would; returns if it did. */
   synchronized boolean restartIfExited() throws IOException {
-    if (stopCount > 0 || host.findWormholeProcess().isPresent()) {
+    if (stopCount > 0
+        || host.findWormholeBundle().isEmpty()
+        || host.findWormholeProcess().isPresent()) {
       return false;
     }
     host.start();

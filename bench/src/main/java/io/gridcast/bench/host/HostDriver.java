@@ -85,7 +85,9 @@ public final class HostDriver {
     try (HostJournal journal = new HostJournal(outputDirectory, index, clock, resumed);
         AuditFollower audit =
             new AuditFollower(
-                host.getBundle().getLogDirectory(), host.getBundle().getSlot(), journal)) {
+                host.findWormholeBundle().orElse(host.getBundle()).getLogDirectory(),
+                host.getBundle().getSlot(),
+                journal)) {
       long resumedMicros = resumed ? clock.getMicros() : Long.MIN_VALUE;
       new HostDriver(
               new HostContext(
@@ -108,7 +110,9 @@ public final class HostDriver {
   private void runTasks() throws IOException, InterruptedException {
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     for (Fault fault : context.workload().faults()) {
-      if (fault.kind() == FaultKind.PARTITION_SITE) {
+      if (fault.kind() == FaultKind.HOSTILE_HOST) {
+        tasks.add(Tasks.startThread("bench-fault", new LinkAttack(context, fault)::runFault));
+      } else if (fault.kind() == FaultKind.PARTITION_SITE) {
         tasks.add(Tasks.startThread("bench-fault", new SiteFault(context, fault)::runFault));
       } else if (fault.kind().targetsHosts()) {
         tasks.add(

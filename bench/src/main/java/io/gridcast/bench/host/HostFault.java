@@ -4,7 +4,6 @@ import io.gridcast.bench.Tasks;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
-import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,9 +23,11 @@ final class HostFault extends ScheduledFault {
 
   @Override
   List<Path> listCandidateDirectories() {
-    HostBundle bundle = context.getBundle();
     return isCandidate()
-        ? List.of(bundle.getWormholeDataDirectory(), bundle.getReplicasDirectory())
+        ? Stream.of(context.getWormholeBundle(), context.getBundle())
+            .flatMap(bundle -> bundle.listDataDirectories().stream())
+            .distinct()
+            .toList()
         : List.of();
   }
 
@@ -112,7 +113,7 @@ final class HostFault extends ScheduledFault {
   /** The attack controller partitions the replicas at the same time. */
   private void partitionHost() throws IOException, InterruptedException {
     ControlPartition partition =
-        new ControlPartition(context.getBundle().getWormholeRunDirectory());
+        new ControlPartition(context.getWormholeBundle().getWormholeRunDirectory());
     List<IncarnationId> victims = context.listReplicas();
     long startMicros = context.clock().getMicros();
     long droppedBefore = partition.readDroppedCount();

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,7 +24,10 @@ public final class HostLogs {
   public static void saveLogs(Host host, Path outputDirectory) throws IOException {
     List<Path> files = listLogFiles(host);
     Path directory = Files.createDirectories(outputDirectory.resolve("logs"));
-    String name = "host-" + HostDriver.getHostIndex(host.getBundle()) + ".log";
+    String name =
+        (host.getBundle().runsReplicas() ? "host-" : "wormhole-")
+            + HostDriver.getHostIndex(host.getBundle())
+            + ".log";
     try (Writer output =
         Files.newBufferedWriter(directory.resolve(name), StandardCharsets.ISO_8859_1)) {
       for (Path file : files) {
@@ -48,10 +53,11 @@ public final class HostLogs {
   }
 
   private static List<Path> listLogFiles(Host host) throws IOException {
-    Path auditLog = host.getWormholeConfig().getAuditFile();
-    return FileTrees.listTree(host.getBundle().getLogDirectory()).stream()
+    Set<Path> files = new TreeSet<>(FileTrees.listTree(host.getBundle().getLogDirectory()));
+    host.findWormholeBundle().ifPresent(unused -> files.add(host.getLogFile()));
+    return files.stream()
         .filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
-        .filter(file -> !file.equals(auditLog))
+        .filter(file -> !file.endsWith("audit.log"))
         .toList();
   }
 

@@ -35,8 +35,11 @@ final class InjectedFault {
     baselineCount = report.map(this::getCount).orElse(0L);
   }
 
-  static AttackKind toAttackKind(Fault fault) {
-    return AttackKind.valueOf(fault.kind().name());
+  /** Root on a host combines the attacks that could change an answer or remove a correct member. */
+  static List<AttackKind> listAttackKinds(Fault fault) {
+    return fault.kind() == FaultKind.HOSTILE_HOST
+        ? List.of(AttackKind.LIE, AttackKind.EQUIVOCATE, AttackKind.FORGE, AttackKind.FALSE_ACCUSE)
+        : List.of(AttackKind.valueOf(fault.kind().name()));
   }
 
   static Optional<AttackReport> readReport(List<Path> directories, IncarnationId replica)
@@ -111,7 +114,9 @@ final class InjectedFault {
 
   private long getCount(AttackReport report) {
     return fault.kind().isAttack()
-        ? report.actionCounts().getOrDefault(toAttackKind(fault), 0L)
+        ? listAttackKinds(fault).stream()
+            .mapToLong(kind -> report.actionCounts().getOrDefault(kind, 0L))
+            .sum()
         : report.partitionDroppedFrames();
   }
 }

@@ -31,13 +31,10 @@ final class ProcessMeter {
   void sampleProcesses() {
     Map<List<Long>, ProcessFiles.Stat> current = new HashMap<>();
     host.findWormholeProcess()
-        .ifPresent(
-            wormhole -> {
-              wormholeCpuMillis += sampleProcess(wormhole.pid(), current);
-              for (ProcessHandle process : host.listReplicaProcesses()) {
-                replicaCpuMillis += sampleProcess(process.pid(), current);
-              }
-            });
+        .ifPresent(wormhole -> wormholeCpuMillis += sampleProcess(wormhole.pid(), current));
+    for (ProcessHandle process : host.listReplicaProcesses()) {
+      replicaCpuMillis += sampleProcess(process.pid(), current);
+    }
     // The kernel's list of children can omit a live process while a sibling exits.
     processes.forEach(
         (key, stat) -> {
@@ -96,7 +93,11 @@ final class ProcessMeter {
             .sum(),
         stats.stream().mapToLong(ProcessFiles.Stat::threadCount).sum(),
         stats.stream().mapToLong(stat -> ProcessFiles.countDescriptors(stat.pid())).sum(),
-        sumFileBytes(host.getBundle().getWormholeDataDirectory().toFile())
+        sumFileBytes(
+                host.findWormholeBundle()
+                    .orElse(host.getBundle())
+                    .getWormholeDataDirectory()
+                    .toFile())
             + sumFileBytes(host.getBundle().getReplicasDirectory().toFile()),
         pssKib);
   }

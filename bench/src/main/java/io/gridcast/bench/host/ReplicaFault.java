@@ -174,11 +174,14 @@ final class ReplicaFault extends ScheduledFault {
         long startMicros = context.clock().getMicros();
         String failure = null;
         try {
-          context
-              .control()
-              .getHost()
-              .getAdminClient()
-              .orderRebuild(replica.shard(), replica.slot(), true);
+          // On another machine, the WormholeDriver gives the order.
+          if (context.getWormholeBundle().runsWormhole()) {
+            context
+                .control()
+                .getHost()
+                .getAdminClient()
+                .orderRebuild(replica.shard(), replica.slot(), true);
+          }
         } catch (IOException | RefusedException e) {
           failure = "the order failed: " + e.getMessage();
         }

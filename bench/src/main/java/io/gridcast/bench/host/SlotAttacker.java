@@ -170,12 +170,10 @@ final class SlotAttacker {
         new AttackOrder(
             replica.incarnation(),
             attacks.stream()
-                .map(
+                .flatMap(
                     fault ->
-                        new Attack(
-                            InjectedFault.toAttackKind(fault),
-                            fault.delayMillis(),
-                            fault.multiplier()))
+                        InjectedFault.listAttackKinds(fault).stream()
+                            .map(kind -> new Attack(kind, fault.delayMillis(), fault.multiplier())))
                 .toList(),
             attacks.size() < faults.size(),
             attacks.stream()

@@ -249,7 +249,7 @@ public final class WorkloadReader {
     if (kind == FaultKind.PARTITION_SITE) {
       slots = readSiteSlots(section);
       worstCount = slots.isEmpty() ? 1 : 0;
-    } else if (namesReplicas && section.isString("replicas")) {
+    } else if (namesReplicas && kind != FaultKind.HOSTILE_HOST && section.isString("replicas")) {
       worstCount = section.getParsed("replicas", WorkloadReader::parseWorstCount);
     } else if (namesReplicas) {
       slots = readIndexes(section, "replicas", Thresholds.SLOT_COUNT);
@@ -259,10 +259,13 @@ public final class WorkloadReader {
         kind,
         startSeconds,
         Math.min(durationSeconds, startSeconds + lengthSeconds),
-        kind == FaultKind.PARTITION_CLIENTS ? topology.listGroups() : readGroups(section),
+        kind == FaultKind.PARTITION_CLIENTS || kind == FaultKind.HOSTILE_HOST
+            ? topology.listGroups()
+            : readGroups(section),
         slots,
         worstCount,
-        kind.isAttack() && section.getBoolean("reinfect", false),
+        kind == FaultKind.HOSTILE_HOST
+            || (kind.isAttack() && section.getBoolean("reinfect", false)),
         kind == FaultKind.SLOW && section.hasKey("delay_ms")
             ? OptionalDouble.of(section.getDouble("delay_ms", 0, MAX_MILLIS))
             : OptionalDouble.empty(),

@@ -30,6 +30,7 @@ public final class FormatCommand extends OperatorCommand {
   @Override
   public Integer call() throws IOException {
     HostBundle bundle = HostBundle.open(deployment.getDirectory());
+    bundle.requireWormhole();
     if (imageText == null) {
       InitialImages.checkImageIsNewest(bundle);
     }

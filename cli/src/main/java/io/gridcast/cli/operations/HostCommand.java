@@ -38,6 +38,7 @@ public final class HostCommand {
             "--host=%s: expected one of %s"
                 .formatted(hostName, hosts.stream().map(host -> host.host().name()).toList()));
       }
+      selected.get(0).requireWormhole();
       selected.get(0).createAdminClient(Duration.ofSeconds(10)).setFence(isFenced);
       printLine(selected.get(0).host().name() + (isFenced ? " is fenced" : " is not fenced"));
       return 0;

@@ -94,7 +94,11 @@ public final class ImageCommand {
         Sandbox.checkUnprivileged();
       }
       for (HostBundle host : deployment.openHostBundles()) {
-        ImageCaches.prepareImage(host, image);
+        if (host.runsReplicas()) {
+          ImageCaches.prepareImage(host, image);
+        } else {
+          host.getImageStore().verifyImage(image);
+        }
       }
       return image;
     }

@@ -11,6 +11,7 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.InitialImages;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.config.HostChanges;
+import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.RecoveryPlan;
@@ -93,6 +94,10 @@ public final class InitCommand extends OperatorCommand {
       }
     }
     printLine(inventory.hosts().size() + " host bundles are in " + directory.resolve("hosts"));
+    long wormholeCount = inventory.hosts().stream().filter(HostSpec::hasSeparateWormhole).count();
+    if (wormholeCount > 0) {
+      printLine(wormholeCount + " wormhole bundles are in " + directory.resolve("wormholes"));
+    }
     printLine(clientCount + " client bundles are in " + directory.resolve("clients"));
     printLine(
         "Copy to each machine only its own bundle. Keep all of "

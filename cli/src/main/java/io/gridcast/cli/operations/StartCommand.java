@@ -17,8 +17,8 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "start",
     description = {
-      "Run one host from its bundle, in the foreground.",
-      "Needs root, util-linux and the control channel's network namespace, and refuses to run"
+      "Run one host, or its separate wormhole, from its bundle, in the foreground.",
+      "Needs root, util-linux and, for a wormhole on the host, the control channel's network namespace, and refuses to run"
           + " without them. Prints \"ready\" once the host's replicas are members."
     })
 public final class StartCommand extends OperatorCommand {
@@ -30,12 +30,12 @@ public final class StartCommand extends OperatorCommand {
     HostBundle bundle = HostBundle.open(deployment.getDirectory());
     Upgrade.checkUpgraded(bundle);
     RecoveryPlan.compute(bundle.inventory(), bundle.host().cell()).checkFeasible();
-    try (Isolation isolation = Isolation.createRequired(bundle.inventory().isolation());
+    try (Isolation isolation = Isolation.createRequired(bundle);
         Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {
       Foreground.closeOnExit(host);
       SyncDurability.checkHost(bundle);
       Foreground.exitOnJdkRemoval(this::printNote);
-      if (!Host.hasCellLog(bundle)) {
+      if (bundle.runsWormhole() && !Host.hasCellLog(bundle)) {
         printNote(
             "the cell log is empty, so this host joins as a replacement; the hosts of a new cell"
                 + " need `gridcast format` first");

@@ -7,7 +7,6 @@ import io.gridcast.wormhole.link.AgentFrame;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Agent implements AutoCloseable {
   private static final Duration CONNECT_INTERVAL = Duration.ofMillis(10);
+  private static final Duration TCP_CONNECT_INTERVAL = Duration.ofMillis(100);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
 
   /** How often the processes are checked for a kill that has not closed their sockets yet. */
@@ -71,6 +71,11 @@ public final class Agent implements AutoCloseable {
     connection.write(ByteBuffer.wrap(new AgentFrame.ReplaceDirectory(endpoint).encodeFrame()));
   }
 
+  /** Ends the connection, and with it the replicas, and connects again. */
+  public void dropConnection() {
+    closeChannel();
+  }
+
   /** Kills the replicas, and returns when they have exited and no directory is being changed. */
   @Override
   public void close() {
@@ -87,7 +92,8 @@ public final class Agent implements AutoCloseable {
     while (!isClosed) {
       SocketChannel connection = tryConnect();
       if (connection == null) {
-        LockSupport.parkNanos(CONNECT_INTERVAL.toNanos());
+        boolean isLocal = config.sockets().linkAddress() == null;
+        LockSupport.parkNanos((isLocal ? CONNECT_INTERVAL : TCP_CONNECT_INTERVAL).toNanos());
         continue;
       }
       try {
@@ -107,13 +113,17 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable SocketChannel tryConnect() {
+  private @Nullable SocketChannel tryConnect() {
     try {
-      channel =
-          isClosed
-              ? null
-              : SocketChannel.open(UnixDomainSocketAddress.of(config.sockets().getAgentSocket()));
-      return channel;
+      SocketChannel connection = LinkConnector.connectAgent(config.sockets());
+      synchronized (this) {
+        channel = connection;
+        if (isClosed) {
+          closeChannel();
+          return null;
+        }
+        return connection;
+      }
     } catch (IOException notListening) {
       return null;
     }

@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.SocketPaths;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -33,6 +34,14 @@ public record AgentConfig(
 
   public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
     return replicasDirectory.resolve(endpoint.getDirectoryName());
+  }
+
+  /** Returns a replica's {@code --socket}: a path, or the argument of connect.pl. */
+  String formatReplicaSocket(long token) {
+    InetSocketAddress link = sockets.linkAddress();
+    return link == null
+        ? sockets.getReplicaSocket(token).toString()
+        : "%s:%s/%016x".formatted(link.getAddress().getHostAddress(), link.getPort() + 1, token);
   }
 
   /** Returns the captured output of the shard's replicas. Older output has the suffix ".1". */

@@ -57,7 +57,7 @@ public final class ProcessTree {
   }
 
   /** Finds the connected replica: the deepest process that has {@code socket} as an argument. */
-  long findReplicaPid(Path socket) {
+  long findReplicaPid(String socket) {
     long pid = root.pid();
     for (ProcessHandle process : listTree()) {
       if (readProcFile(process, "cmdline").contains("\0" + socket + "\0")) {

@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 final class ReplicaSupervisor implements Supervisor, AutoCloseable {
   private static final long MAX_OUTPUT_FILE_BYTES = 1 << 20;
 
-  private record Child(ProcessTree tree, Path socket, Listener listener) {}
+  private record Child(ProcessTree tree, String socket, Listener listener) {}
 
   private final AgentConfig config;
   private final Executor events;
@@ -171,8 +171,7 @@ final class ReplicaSupervisor implements Supervisor, AutoCloseable {
         directories.eraseDirectory(launch.getEndpoint());
       }
       directories.createDirectory(launch.getEndpoint());
-      ProcessTree process =
-          spawnProcess(launch, config.sockets().getReplicaSocket(token), listener);
+      ProcessTree process = spawnProcess(launch, config.formatReplicaSocket(token), listener);
       events.execute(() -> listener.onRunning(process.getRoot().pid()));
       Runnable capture =
           () -> {
@@ -243,7 +242,7 @@ final class ReplicaSupervisor implements Supervisor, AutoCloseable {
     }
   }
 
-  private ProcessTree spawnProcess(ReplicaLaunch launch, Path socket, Listener listener)
+  private ProcessTree spawnProcess(ReplicaLaunch launch, String socket, Listener listener)
       throws IOException {
     ProcessBuilder builder = new ProcessBuilder(buildCommand(launch, socket));
     builder.directory(config.logDirectory().toFile());
@@ -259,7 +258,7 @@ final class ReplicaSupervisor implements Supervisor, AutoCloseable {
     }
   }
 
-  private List<String> buildCommand(ReplicaLaunch launch, Path socket) {
+  private List<String> buildCommand(ReplicaLaunch launch, String socket) {
     ReplicaEndpoint endpoint = launch.getEndpoint();
     Map<String, Object> options = new LinkedHashMap<>();
     options.put("shard", launch.shard());

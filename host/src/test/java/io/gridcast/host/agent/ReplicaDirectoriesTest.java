@@ -36,7 +36,7 @@ class ReplicaDirectoriesTest {
             new CellId(1),
             0,
             List.of(0),
-            new SocketPaths(root),
+            new SocketPaths(root, null),
             root.resolve("replicas"),
             root,
             root,

@@ -57,7 +57,7 @@ public final class ProcessCell implements AutoCloseable {
               base.resolve("keys"),
               base.resolve("data"),
               base.resolve("replicas/wormhole"),
-              new SocketPaths(base.resolve("run")),
+              new SocketPaths(base.resolve("run"), null),
               Files.createDirectories(base.resolve("log")),
               image,
               1L << 30);

@@ -1,6 +1,7 @@
 package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.GroupAssignment;
+import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.wormhole.admin.CellStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +83,16 @@ public record DeploymentStatus(
   public boolean assumesDurableSyncs() {
     return hosts.stream()
         .anyMatch(host -> host.bundle().inventory().isolation().assumesDurableSyncs());
+  }
+
+  /** Returns the hosts of the reporting cells that run their own wormhole, and so have its keys. */
+  public List<String> listTrustedHosts() {
+    return hosts.stream()
+        .flatMap(host -> host.bundle().inventory().getCellHosts(host.getCell()).stream())
+        .filter(host -> !host.hasSeparateWormhole())
+        .map(HostSpec::name)
+        .distinct()
+        .toList();
   }
 
   public Health getHealth() {

@@ -49,7 +49,7 @@ public final class DiskAlarms {
     }
     for (WormholeExport.ReplicaProcess replica : status.replicas()) {
       Alarm alarm = Alarm.createForFiles(State.LOST, replica.shard(), status.host());
-      if (hasLostDirectory(bundle, replica) && !alarms.contains(alarm)) {
+      if (bundle.runsReplicas() && hasLostDirectory(bundle, replica) && !alarms.contains(alarm)) {
         alarms.add(alarm);
       }
     }
@@ -59,8 +59,7 @@ public final class DiskAlarms {
 
   /** Needs no wormhole, since a full disk ends that process. */
   static List<Alarm> listSpaceAlarms(HostBundle bundle, long maxStateBytes) {
-    List<Path> directories =
-        List.of(bundle.getReplicasDirectory(), bundle.getWormholeDataDirectory());
+    List<Path> directories = bundle.listDataDirectories();
     return findByteShortage(directories, maxStateBytes)
         .or(() -> findInodeShortage(directories))
         .map(message -> new Alarm(CellStatus.AlarmType.DISK_LOW, -1, bundle.getSlot(), message))

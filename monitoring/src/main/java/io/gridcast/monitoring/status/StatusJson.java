@@ -31,6 +31,7 @@ public final class StatusJson {
     boolean bounded = cell != null && cell.exposureBoundMillis() != 0;
     root.put("exposure_bound_s", cell != null && bounded ? cell.exposureBoundMillis() / 1e3 : null);
     root.put("assume_durable_syncs", status.assumesDurableSyncs());
+    root.put("trusts_root", !status.listTrustedHosts().isEmpty());
     ArrayNode alarms = root.putArray("alarms");
     for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {
       if (alarm.groups().isEmpty()) {

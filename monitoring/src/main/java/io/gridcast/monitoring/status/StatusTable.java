@@ -38,6 +38,7 @@ public final class StatusTable {
         .cells()
         .forEach(
             (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
+    lines.add(formatRootExposure(status));
     if (status.assumesDurableSyncs()) {
       lines.add(
           "The inventory has assume_durable_syncs, so no host checks that its disks are flushed.");
@@ -133,6 +134,16 @@ public final class StatusTable {
                 formatDuration(cell.rebuildIntervalMillis()),
                 deadline,
                 formatDuration(cell.exposureBoundMillis()));
+  }
+
+  private static String formatRootExposure(DeploymentStatus status) {
+    List<String> trustedHosts = status.listTrustedHosts();
+    if (!trustedHosts.isEmpty()) {
+      return "Root is trusted on each host without a wormhole_address: "
+          + String.join(", ", trustedHosts)
+          + ".";
+    }
+    return "hosts are not reinstalled on a schedule, so root's exposure is unbounded";
   }
 
   private static String formatRollout(DeploymentStatus status, int cell, RolloutStatus rollout) {

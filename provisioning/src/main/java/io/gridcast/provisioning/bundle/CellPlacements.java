@@ -8,7 +8,6 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.provisioning.config.ConfigurationException;
-import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.InheritedOwnership;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -468,8 +467,9 @@ public final class CellPlacements {
   }
 
   void copyToHostBundles() throws IOException {
-    for (HostSpec host : deployment.getInventory().getCellHosts(cell)) {
-      Path bundle = Deployment.getHostDirectory(deployment.getDirectory(), host.name());
+    for (Path bundle :
+        BundleDirectories.listDirectories(
+            deployment.getDirectory(), deployment.getInventory(), cell)) {
       if (HostBundle.isBundle(bundle)) {
         PlacementFile.writePlacement(bundle, getPlacement());
       }

@@ -1,5 +1,7 @@
 package io.gridcast.provisioning.bundle;
 
+import static io.gridcast.provisioning.bundle.BundleDirectories.getHostDirectory;
+
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.base.Digest;
@@ -160,9 +162,7 @@ public final class Deployment {
   /** Returns the cell's directory, and then those of its hosts. */
   private static List<Path> listBundleDirectories(Path directory, Inventory inventory, int cell) {
     List<Path> bundles = new ArrayList<>(List.of(getCellDirectory(directory, cell)));
-    inventory
-        .getCellHosts(cell)
-        .forEach(host -> bundles.add(getHostDirectory(directory, host.name())));
+    bundles.addAll(BundleDirectories.listDirectories(directory, inventory, cell));
     return bundles;
   }
 
@@ -228,6 +228,11 @@ public final class Deployment {
       hostBundles.put(name, bundle);
     }
     return bundle;
+  }
+
+  /** Returns the bundle that has the keys of the host's wormhole. */
+  public HostBundle getWormholeBundle(HostSpec host) throws IOException {
+    return HostBundle.open(BundleDirectories.getKeyDirectory(directory, host), inventory);
   }
 
   /** Returns the bundles in the inventory's order. */
@@ -504,6 +509,7 @@ public final class Deployment {
     if (!isDevelopment()) {
       for (HostBundle host : getHostBundles()) {
         host.getImageStore().copyImage(image, images);
+        getWormholeBundle(host.host()).getImageStore().copyImage(image, images);
       }
     }
     return image;
@@ -541,10 +547,6 @@ public final class Deployment {
 
   Digest getConfiguredImage() throws IOException {
     return getAnyHostBundle(inventory.hosts().get(0).cell()).image();
-  }
-
-  static Path getHostDirectory(Path directory, String name) {
-    return directory.resolve("hosts").resolve(name);
   }
 
   /** It has a copy of one {@code host.toml}, so that a revocation needs no host bundle. */

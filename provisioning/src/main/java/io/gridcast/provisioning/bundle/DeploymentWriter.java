@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -97,19 +98,47 @@ final class DeploymentWriter {
       InitialImages.setImageUnknown(cellDirectory, isImageUnknown);
       new HostBundle(cellDirectory, signed, hosts.get(0), image, initialKey, keys).writeFiles();
       for (HostSpec host : hosts) {
-        Path bundle = Deployment.getHostDirectory(directory, host.name());
-        addImage(bundle, images, image);
-        InitialImages.setImageUnknown(bundle, isImageUnknown);
-        new HostBundle(bundle, signed, host, image, initialKey, keys).writeFiles();
-        if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
+        Path bundle = BundleDirectories.getHostDirectory(directory, host.name());
+        Path keyDirectory = moveKeyFile(host);
+        for (Path target : new TreeSet<>(List.of(bundle, keyDirectory))) {
+          addImage(target, images, image);
+          InitialImages.setImageUnknown(target, isImageUnknown);
+          new HostBundle(target, signed, host, image, initialKey, keys, !target.equals(bundle))
+              .writeFiles();
+        }
+        if (!Files.exists(keyDirectory.resolve(HostBundle.KEY_FILE))) {
           log.accept(
               "bundle=%s has no %s, so it cannot replace its host; copy that file back from the host"
-                  .formatted(bundle, HostBundle.KEY_FILE));
+                  .formatted(keyDirectory, HostBundle.KEY_FILE));
         }
       }
     }
     FileTrees.syncPath(directory.resolve("hosts"));
     writeInventoryFile();
+  }
+
+  /** Moves the wormhole's keys into the bundle of the machine that runs it, and returns that. */
+  private Path moveKeyFile(HostSpec host) throws IOException {
+    Path target = BundleDirectories.getKeyDirectory(directory, host);
+    Path source =
+        host.hasSeparateWormhole()
+            ? BundleDirectories.getHostDirectory(directory, host.name())
+            : BundleDirectories.getWormholeDirectory(directory, host.name());
+    if (host.hasSeparateWormhole()) {
+      Path parent =
+          FileTrees.createPrivateDirectory(directory.resolve(BundleDirectories.WORMHOLES_NAME));
+      FileTrees.createPrivateDirectory(target);
+      FileTrees.syncPath(parent);
+      FileTrees.syncPath(directory);
+    }
+    Path sourceFile = source.resolve(HostBundle.KEY_FILE);
+    if (Files.exists(sourceFile)) {
+      // It fails if both exist, since either may be the current one.
+      Files.move(sourceFile, target.resolve(HostBundle.KEY_FILE));
+      FileTrees.syncPath(target);
+      FileTrees.syncPath(source);
+    }
+    return target;
   }
 
   private void writeInventoryFile() throws IOException {
@@ -128,7 +157,12 @@ final class DeploymentWriter {
       return;
     }
     for (String name :
-        List.of(Deployment.AUTHORITY_FILE, HostBundle.KEY_FILE, "hosts", "clients")) {
+        List.of(
+            Deployment.AUTHORITY_FILE,
+            HostBundle.KEY_FILE,
+            "hosts",
+            BundleDirectories.WORMHOLES_NAME,
+            "clients")) {
       Path path = directory.resolve(name);
       if (Files.isRegularFile(path) || !FileTrees.listDirectory(path).isEmpty()) {
         throw new ConfigurationException(
@@ -205,8 +239,12 @@ final class DeploymentWriter {
   private List<VerificationKey> generateKeys(List<HostSpec> hosts) throws IOException {
     List<Path> keyFiles = new ArrayList<>();
     for (int slot = 0; slot < hosts.size(); slot++) {
-      Path bundle = Deployment.getHostDirectory(directory, hosts.get(slot).name());
+      Path bundle = BundleDirectories.getHostDirectory(directory, hosts.get(slot).name());
       keyFiles.add(FileTrees.createPrivateDirectory(bundle).resolve(HostBundle.KEY_FILE));
+      // That of an interrupted attempt, whose keys nobody uses.
+      Files.deleteIfExists(
+          BundleDirectories.getWormholeDirectory(directory, hosts.get(slot).name())
+              .resolve(HostBundle.KEY_FILE));
     }
     List<VerificationKey> keys = ConfigWriter.generateKeyFiles(keyFiles);
     for (Path keyFile : keyFiles) {

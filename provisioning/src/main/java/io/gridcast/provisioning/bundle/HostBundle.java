@@ -33,10 +33,12 @@ import java.util.stream.IntStream;
 
 /**
  * The directory that one host is given: the inventory, its cell's placement, its own wormhole's
- * keys and the replica images. The host keeps all that it writes in the subdirectory {@code state}.
+ * keys and the replica images. A separate wormhole has a second bundle, and only that one has the
+ * keys. The host keeps all that it writes in the subdirectory {@code state}.
  *
  * @param image the image that replicas run until another is pinned in the cell log
  * @param wormholeKeys the initial public keys of the cell's wormholes, in slot order
+ * @param isWormholeBundle whether it is for the machine of a separate wormhole
  */
 public record HostBundle(
     Path directory,
@@ -44,7 +46,8 @@ public record HostBundle(
     HostSpec host,
     Digest image,
     VerificationKey authorityKey,
-    List<VerificationKey> wormholeKeys) {
+    List<VerificationKey> wormholeKeys,
+    boolean isWormholeBundle) {
   static final String KEY_FILE = "wormhole.key";
 
   private static final String HOST_FILE = "host.toml";
@@ -53,6 +56,17 @@ public record HostBundle(
 
   public HostBundle {
     wormholeKeys = List.copyOf(wormholeKeys);
+  }
+
+  /** Creates the bundle of the machine that runs the replicas. */
+  public HostBundle(
+      Path directory,
+      Inventory inventory,
+      HostSpec host,
+      Digest image,
+      VerificationKey authorityKey,
+      List<VerificationKey> wormholeKeys) {
+    this(directory, inventory, host, image, authorityKey, wormholeKeys, false);
   }
 
   public static boolean isBundle(Path directory) {
@@ -100,7 +114,13 @@ public record HostBundle(
   private HostBundle withPlacements(Map<Integer, Placement> placements) {
     Inventory placed = inventory.withPlacements(placements).withPlacementAddresses();
     return new HostBundle(
-        directory, placed, placed.getHost(host.name()), image, authorityKey, wormholeKeys);
+        directory,
+        placed,
+        placed.getHost(host.name()),
+        image,
+        authorityKey,
+        wormholeKeys,
+        isWormholeBundle);
   }
 
   /** Returns the placement in {@code directory}, if that is a bundle and has one. */
@@ -132,8 +152,26 @@ public record HostBundle(
               file.getParsed("name", inventory::getHost),
               parseDigest(file, "image"),
               new VerificationKey(parseDigest(file, "authority_key")),
-              keys);
+              keys,
+              file.getBoolean("wormhole", false));
         });
+  }
+
+  public boolean runsWormhole() {
+    return isWormholeBundle || !host.hasSeparateWormhole();
+  }
+
+  public boolean runsReplicas() {
+    return !isWormholeBundle;
+  }
+
+  /** Throws {@link ConfigurationException} if the wormhole is on another machine. */
+  public void requireWormhole() {
+    if (!runsWormhole()) {
+      throw new ConfigurationException(
+          "host=%s has a separate wormhole; run this command on its machine, at wormhole_address=%s"
+              .formatted(host.name(), host.wormholeAddress()));
+    }
   }
 
   public CellId getCellId() {
@@ -328,9 +366,21 @@ public record HostBundle(
     return getStateDirectory().resolve("replicas");
   }
 
-  /** Returns the wormhole's directory on the replicas' disk. */
+  /** Returns the wormhole's directory on the replicas' disk, or on its own second volume. */
   public Path getWatermarkDirectory() {
-    return getReplicasDirectory().resolve("wormhole");
+    return isWormholeBundle
+        ? getStateDirectory().resolve("log-copy")
+        : getReplicasDirectory().resolve("wormhole");
+  }
+
+  /** Returns the directories whose syncs commits wait for on this bundle's machine. */
+  public List<Path> listDataDirectories() {
+    if (isWormholeBundle) {
+      return List.of(getWatermarkDirectory(), getWormholeDataDirectory());
+    }
+    return runsWormhole()
+        ? List.of(getReplicasDirectory(), getWormholeDataDirectory())
+        : List.of(getReplicasDirectory());
   }
 
   public Path getReplicaDirectory(int shard, int endpoint) {
@@ -369,11 +419,16 @@ public record HostBundle(
 
   public SocketPaths getSocketPaths() throws IOException {
     Path runDirectory = SocketDirectories.getShortPath(getRunDirectory());
-    return new SocketPaths(runDirectory.resolve(getWormholeRunDirectory().getFileName()));
+    return new SocketPaths(
+        runDirectory.resolve(getWormholeRunDirectory().getFileName()),
+        host.hasSeparateWormhole() ? host.resolveAgentAddress() : null);
   }
 
+  /** From a host without its wormhole, the client can only read the status. */
   public AdminClient createAdminClient(Duration timeout) throws IOException {
-    return new AdminClient(getSocketPaths().getAdminSocket(), timeout);
+    return runsWormhole()
+        ? new AdminClient(getSocketPaths().getAdminSocket(), timeout)
+        : new AdminClient(host.resolveLauncherAddress(), timeout);
   }
 
   /** Makes {@code initialImage} the image of an empty cell, and returns the changed bundle. */
@@ -413,11 +468,15 @@ public record HostBundle(
     for (int slot = 0; slot < wormholeKeys.size(); slot++) {
       text.append("wormhole_key_" + slot + " = \"" + wormholeKeys.get(slot) + "\"\n");
     }
+    if (isWormholeBundle) {
+      text.append("wormhole = true\n");
+    }
     InheritedOwnership.writeFile(directory.resolve(HOST_FILE), text.toString());
   }
 
   private HostBundle withImage(Digest newImage) {
-    return new HostBundle(directory, inventory, host, newImage, authorityKey, wormholeKeys);
+    return new HostBundle(
+        directory, inventory, host, newImage, authorityKey, wormholeKeys, isWormholeBundle);
   }
 
   private static Digest parseDigest(TomlSection file, String key) {

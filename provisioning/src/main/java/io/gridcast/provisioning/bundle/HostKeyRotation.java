@@ -27,7 +27,7 @@ public final class HostKeyRotation {
    */
   public static List<Path> rotateWormholeKey(Deployment deployment, String hostName)
       throws IOException {
-    HostBundle host = deployment.getHostBundle(hostName);
+    HostBundle host = deployment.getWormholeBundle(deployment.getInventory().getHost(hostName));
     WormholeKeys previous = WormholeKeys.read(host.getKeyFile());
     CellPlacements placements = new CellPlacements(deployment, host.host().cell());
     Placement running = placements.fetchPlacement();
@@ -68,7 +68,7 @@ public final class HostKeyRotation {
     // The clock orders this rotation after those that an old copy of the directory lacks.
     long version = System.currentTimeMillis();
     for (HostSpec host : deployment.getInventory().getCellHosts(cell)) {
-      Path file = deployment.getHostBundle(host.name()).getKeyFile();
+      Path file = deployment.getWormholeBundle(host).getKeyFile();
       WormholeKeys keys = WormholeKeys.read(file);
       files.put(file, keys);
       version = Math.max(version, keys.controlKeyVersion() + 1);

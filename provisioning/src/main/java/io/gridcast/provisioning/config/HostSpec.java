@@ -2,6 +2,9 @@ package io.gridcast.provisioning.config;
 
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.wormhole.api.Member;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,8 +15,47 @@ import java.util.List;
  * @param address its address on the ordinary network
  * @param controlAddress its address on the control channel
  * @param basePort its control port; endpoint 0 of each group uses two of the ports that follow
+ * @param wormholeAddress where the host reaches the machine of its wormhole, which then has {@code
+ *     controlAddress}; empty if the wormhole runs on the host
  */
-public record HostSpec(String name, int cell, String address, String controlAddress, int basePort) {
+public record HostSpec(
+    String name,
+    int cell,
+    String address,
+    String controlAddress,
+    int basePort,
+    String wormholeAddress) {
+  /** The TCP ports after the base port at {@code wormholeAddress}: agent, replicas and launcher. */
+  public static final int LINK_PORT_COUNT = 3;
+
+  /** Creates a host that runs its own wormhole. */
+  public HostSpec(String name, int cell, String address, String controlAddress, int basePort) {
+    this(name, cell, address, controlAddress, basePort, "");
+  }
+
+  public boolean hasSeparateWormhole() {
+    return !wormholeAddress.isEmpty();
+  }
+
+  public HostSpec withWormhole(String newWormholeAddress, String newControlAddress) {
+    return new HostSpec(name, cell, address, newControlAddress, basePort, newWormholeAddress);
+  }
+
+  /** Returns where a separate wormhole accepts the agent. */
+  public InetSocketAddress resolveAgentAddress() throws UnknownHostException {
+    return resolveLinkAddress(1);
+  }
+
+  /** Returns where a separate wormhole's launcher serves the host. */
+  public InetSocketAddress resolveLauncherAddress() throws UnknownHostException {
+    return resolveLinkAddress(LINK_PORT_COUNT);
+  }
+
+  private InetSocketAddress resolveLinkAddress(int portOffset) throws UnknownHostException {
+    String literal = InetAddress.getByName(wormholeAddress).getHostAddress();
+    return new InetSocketAddress(literal, basePort + portOffset);
+  }
+
   /** Returns how many consecutive ports, from its base port on, a host uses. */
   public static int getPortCount(int groupCount) {
     return 1 + 2 * groupCount;

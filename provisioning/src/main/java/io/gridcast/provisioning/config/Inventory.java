@@ -126,6 +126,20 @@ public record Inventory(
         placements);
   }
 
+  public Inventory withHosts(List<HostSpec> newHosts) {
+    return new Inventory(
+        initialGroupCount,
+        substationCount,
+        consoleCount,
+        groupsPerConsole,
+        roundTripMillis,
+        recovery,
+        isolation,
+        newHosts,
+        shardsPerCell,
+        placements);
+  }
+
   public Inventory withRecovery(RecoverySpec newRecovery) {
     return new Inventory(
         initialGroupCount,
@@ -191,19 +205,10 @@ public record Inventory(
               host.cell(),
               address.getHostString(),
               host.controlAddress(),
-              address.getPort()));
+              address.getPort(),
+              host.wormholeAddress()));
     }
-    return new Inventory(
-        initialGroupCount,
-        substationCount,
-        consoleCount,
-        groupsPerConsole,
-        roundTripMillis,
-        recovery,
-        isolation,
-        newHosts,
-        shardsPerCell,
-        placements);
+    return withHosts(newHosts);
   }
 
   public int getCellCount() {

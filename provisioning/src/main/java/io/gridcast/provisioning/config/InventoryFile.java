@@ -85,24 +85,27 @@ public final class InventoryFile {
       text.append("assume_durable_syncs = true\n");
     }
     for (HostSpec host : inventory.hosts()) {
-      text.append(
-          """
-
-          [[host]]
-          name = "%s"
-          cell = %s
-          address = "%s"
-          control_address = "%s"
-          base_port = %s
-          """
-              .formatted(
-                  host.name(),
-                  host.cell(),
-                  host.address(),
-                  host.controlAddress(),
-                  host.basePort()));
+      appendHost(text, host);
     }
     return text.toString();
+  }
+
+  private static void appendHost(StringBuilder text, HostSpec host) {
+    text.append(
+        """
+
+        [[host]]
+        name = "%s"
+        cell = %s
+        address = "%s"
+        control_address = "%s"
+        base_port = %s
+        """
+            .formatted(
+                host.name(), host.cell(), host.address(), host.controlAddress(), host.basePort()));
+    if (host.hasSeparateWormhole()) {
+      text.append("wormhole_address = \"" + host.wormholeAddress() + "\"\n");
+    }
   }
 
   /** Formats a TOML list of strings. */
@@ -150,6 +153,9 @@ public final class InventoryFile {
     validateCells(inventory, root);
     for (int index = 0; index < hosts.size(); index++) {
       validateHost(inventory, index, hostSections.get(index));
+      if (hosts.get(index).hasSeparateWormhole()) {
+        validateWormhole(inventory, index, hostSections.get(index));
+      }
     }
     return inventory;
   }
@@ -164,7 +170,8 @@ public final class InventoryFile {
         section.getInt("cell", 0, Inventory.MAX_GROUPS - 1, index / Thresholds.SLOT_COUNT),
         parseAddress(section, "address"),
         parseAddress(section, "control_address"),
-        parseBasePort(section, basePort));
+        parseBasePort(section, basePort),
+        section.hasKey("wormhole_address") ? parseAddress(section, "wormhole_address") : "");
   }
 
   private static String parseName(TomlSection section, String key, String defaultName) {
@@ -266,6 +273,31 @@ public final class InventoryFile {
           && other.basePort() == host.basePort()) {
         throw section.createError(
             "control_address", other.name() + " has the same control address and port");
+      }
+    }
+  }
+
+  private static void validateWormhole(Inventory inventory, int index, TomlSection section) {
+    HostSpec host = inventory.hosts().get(index);
+    if (!host.wormholeAddress().matches("[0-9.]+|.*:.*")) {
+      throw section.createError("wormhole_address", "expected an IP address");
+    }
+    if (host.basePort() + HostSpec.LINK_PORT_COUNT > Inventory.MAX_PORT) {
+      throw section.createError("base_port", "the wormhole's last port exceeds 65535");
+    }
+    if (!inventory.recovery().replicaWrapper().isEmpty()) {
+      throw section.createError("wormhole_address", "it excludes replica_wrapper");
+    }
+    for (HostSpec other : inventory.hosts()) {
+      if (other.address().equals(host.wormholeAddress())) {
+        throw section.createError(
+            "wormhole_address", other.name() + " runs replicas at this address");
+      }
+      if (!other.name().equals(host.name())
+          && other.wormholeAddress().equals(host.wormholeAddress())
+          && Math.abs(other.basePort() - host.basePort()) < HostSpec.LINK_PORT_COUNT) {
+        throw section.createError(
+            "wormhole_address", other.name() + " has the same address and overlapping ports");
       }
     }
   }

@@ -25,12 +25,31 @@ class InventoryFileTest {
 
   @Test
   void readsWhatItFormats() throws IOException {
+    Inventory sample = InventoryFile.read(SAMPLE);
+    assertThat(readText(InventoryFile.format(sample))).isEqualTo(sample);
     Inventory inventory =
-        InventoryFile.read(SAMPLE)
+        sample
+            .withHosts(
+                sample.hosts().stream()
+                    .map(host -> host.withWormhole("", host.controlAddress()))
+                    .toList())
             .withRecovery(
                 new RecoverySpec(
                     90.5, 7, 32, 600, 1000, 3, List.of("a \"b\"", "c\\d"), List.of("é")));
     assertThat(readText(InventoryFile.format(inventory))).isEqualTo(inventory);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "198.18.1.1, wormhole-1, expected an IP address",
+    "198.18.1.1, 192.0.2.2, north-2 runs replicas at this address",
+    "198.18.1.1, 198.18.2.1, north-2 has the same address and overlapping ports",
+    "state_mib = 5120, replica_wrapper = ['guest'], it excludes replica_wrapper"
+  })
+  void refusesAWormholeAddressThatIsNotSeparate(
+      String text, String replacement, String expectedMessage) {
+    assertThatThrownBy(() -> readText(Files.readString(SAMPLE).replace(text, replacement)))
+        .hasMessageContainingAll("host[0].wormhole_address", expectedMessage);
   }
 
   @Test

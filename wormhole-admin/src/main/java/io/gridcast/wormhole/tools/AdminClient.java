@@ -10,7 +10,9 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.core.StatusBuilder;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.AsynchronousCloseException;
@@ -24,13 +26,20 @@ import java.time.Duration;
  * IOException} if the wormhole is down or does not answer within {@code timeout}, and {@link
  * RefusedException} if it refuses.
  */
-public record AdminClient(Path socket, Duration timeout) {
+public record AdminClient(SocketAddress socket, Duration timeout) {
+  public AdminClient(Path socket, Duration timeout) {
+    this(UnixDomainSocketAddress.of(socket), timeout);
+  }
+
+  /** Returns what {@link #getStatus} interprets. */
+  public WormholeExport exportState() throws IOException {
+    return sendRequest(
+        new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE),
+        WormholeExport.class);
+  }
+
   public WormholeStatus getStatus() throws IOException {
-    WormholeStatus status =
-        StatusBuilder.buildStatus(
-            sendRequest(
-                new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Image.NONE),
-                WormholeExport.class));
+    WormholeStatus status = StatusBuilder.buildStatus(exportState());
     return Alarms.addAlarms(status, Alarms.listAlarms(status.cell()));
   }
 
@@ -112,9 +121,12 @@ public record AdminClient(Path socket, Duration timeout) {
 
   /** The answer is the text of a refusal, and if that is empty, the result. */
   private <T> T sendRequest(AdminRequest request, Class<T> resultType) throws IOException {
-    try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+    try (SocketChannel channel =
+        socket instanceof UnixDomainSocketAddress
+            ? SocketChannel.open(StandardProtocolFamily.UNIX)
+            : SocketChannel.open()) {
       AdminCodec.closeAfter(channel, timeout);
-      channel.connect(UnixDomainSocketAddress.of(socket));
+      channel.connect(socket);
       AdminCodec.writeMessage(new DataOutputStream(Channels.newOutputStream(channel)), request);
       DataInputStream input = new DataInputStream(Channels.newInputStream(channel));
       String refusal = AdminDecoder.readMessage(input, String.class);
@@ -122,6 +134,8 @@ public record AdminClient(Path socket, Duration timeout) {
         throw new RefusedException(refusal);
       }
       return AdminDecoder.readMessage(input, resultType);
+    } catch (EOFException e) {
+      throw new IOException("socket=" + socket + " was closed without an answer", e);
     } catch (AsynchronousCloseException e) {
       throw new IOException(
           "socket=" + socket + " gave no answer in timeoutMillis=" + timeout.toMillis(), e);

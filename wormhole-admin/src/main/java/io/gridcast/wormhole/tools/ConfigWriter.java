@@ -49,6 +49,10 @@ public final class ConfigWriter {
     values.put("data_directory", config.dataDirectory());
     values.put("watermark_directory", config.watermarkDirectory());
     values.put("run_directory", config.sockets().runDirectory());
+    InetSocketAddress link = config.sockets().linkAddress();
+    if (link != null) {
+      values.put("link_address", link.getHostString() + ":" + link.getPort());
+    }
     values.put("log_directory", config.logDirectory());
     values.put("max_transfer_bytes_per_s", config.maxTransferBytesPerSecond());
     ImageManifest manifest = config.image().manifest();

@@ -48,7 +48,7 @@ class WormholeConfigTest {
             directory.resolve("keys"),
             directory.resolve("data"),
             directory.resolve("a b#\\c"),
-            new SocketPaths(directory.resolve("run")),
+            new SocketPaths(directory.resolve("run"), new InetSocketAddress("127.0.0.2", 7401)),
             directory.resolve("log"),
             new Image(
                 new Digest(1, 2, 3, 4),

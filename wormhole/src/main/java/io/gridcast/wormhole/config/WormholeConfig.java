@@ -22,7 +22,7 @@ import java.util.function.Function;
  * @param controlAddresses the UDP address of each host on the control network
  * @param keyFile the file of {@link WormholeKeys}
  * @param dataDirectory the cell log; no replica may reach it
- * @param watermarkDirectory on the replicas' disk, where a restore of the cell log leaves it
+ * @param watermarkDirectory on another volume, where a restore of the cell log leaves it
  * @param logDirectory the audit log
  * @param image the image that is used until another is pinned in the cell log
  * @param maxTransferBytesPerSecond the inventory's rate, which caps what the host reports
@@ -76,7 +76,11 @@ public record WormholeConfig(
               file.getValue("key_file", resolver),
               file.getValue("data_directory", resolver),
               file.getValue("watermark_directory", resolver),
-              new SocketPaths(file.getValue("run_directory", resolver)),
+              new SocketPaths(
+                  file.getValue("run_directory", resolver),
+                  file.containsKey("link_address")
+                      ? file.getValue("link_address", WormholeConfig::parseAddress)
+                      : null),
               file.getValue("log_directory", resolver),
               new Image(
                   file.getValue("image_digest", Digest::parseHex),

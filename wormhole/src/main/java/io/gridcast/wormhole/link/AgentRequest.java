@@ -12,7 +12,7 @@ import io.gridcast.wormhole.config.ReplicaEndpoint;
  * requests of one endpoint take effect in order.
  */
 public sealed interface AgentRequest extends Encodable {
-  /** {@code token} names the socket, which accepts one connection. */
+  /** {@code token} names the Unix socket, or starts the TCP connection. It is valid once. */
   record Start(ReplicaLaunch launch, long token) implements AgentRequest {
     @Override
     public void writeTo(Encoder encoder) {

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.ReplicaLaunch;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -9,23 +10,20 @@ import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.HostLink;
 import io.gridcast.wormhole.link.LinkTransport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The host link on Unix sockets. All methods run under the event loop's lock. */
+/** The host link on Unix sockets or TCP. All methods run under the event loop's lock. */
 final class AgentSocket implements LinkTransport {
   private static final int FRAMES_PER_READ = 64;
   private static final int MAX_UNSENT_FRAMES = 4096;
@@ -33,8 +31,6 @@ final class AgentSocket implements LinkTransport {
   private final SocketPaths paths;
   private final EventLoop loop;
   private final ReplicaSockets sockets;
-  private final SecureRandom random = new SecureRandom();
-  private final Map<ReplicaEndpoint, Path> socketFiles = new HashMap<>();
   private final ByteBuffer input = ByteBuffer.allocate(FRAMES_PER_READ * AgentFrame.FRAME_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(MAX_UNSENT_FRAMES * AgentFrame.FRAME_BYTES);
 
@@ -55,6 +51,14 @@ final class AgentSocket implements LinkTransport {
   void startAccepting(HostLink link, WormholeCore core) throws IOException {
     this.link = link;
     this.core = core;
+    InetSocketAddress address = paths.linkAddress();
+    if (address != null) {
+      registerListener(TokenListener.bindPort(address, 0));
+      TokenListener tokens = new TokenListener(loop, sockets);
+      loop.register(
+          TokenListener.bindPort(address, 1), SelectionKey.OP_ACCEPT, tokens::acceptConnection);
+      return;
+    }
     SocketFiles.deleteSockets(paths.getReplicaSocketsDirectory());
     registerListener(SocketFiles.bindSocket(paths.getAgentSocket(), "rw-------"));
     worker.execute(this::restoreListener);
@@ -67,19 +71,19 @@ final class AgentSocket implements LinkTransport {
     ReplicaSocket socket =
         sockets.createSocket(
             endpoint, launch.incarnation(), Objects.requireNonNull(core), onClosed);
-    long token = random.nextLong();
-    Path file = paths.getReplicaSocket(token);
-    socketFiles.put(endpoint, file);
+    Path file = paths.getReplicaSocket(socket.token);
+    Runnable onFirstRead = () -> sendRequest(new AgentRequest.Watch(endpoint));
     SelectionKey connection = key;
     worker.execute(
         () -> {
           try {
             // The replica may run as another user. Only its sandbox is given a path to the socket.
-            socket.acceptOneConnection(
-                loop,
-                SocketFiles.bindSocket(file, "rw-rw-rw-"),
-                () -> sendRequest(new AgentRequest.Watch(endpoint)));
-            loop.execute(() -> writeRequest(connection, new AgentRequest.Start(launch, token)));
+            ServerSocketChannel ownListener =
+                paths.linkAddress() == null ? SocketFiles.bindSocket(file, "rw-rw-rw-") : null;
+            IncarnationKey incarnationKey = IncarnationKey.generateKey();
+            loop.execute(() -> socket.openSocket(loop, ownListener, incarnationKey, onFirstRead));
+            loop.execute(
+                () -> writeRequest(connection, new AgentRequest.Start(launch, socket.token)));
           } catch (IOException e) {
             SystemPorts.enqueueLogLine("cannot start " + launch + ": " + e);
             loop.execute(onClosed);
@@ -95,31 +99,22 @@ final class AgentSocket implements LinkTransport {
 
   @Override
   public void closeReplicaSocket(ReplicaEndpoint endpoint) {
-    sockets.closeSocket(endpoint);
-    Path file = Objects.requireNonNull(socketFiles.remove(endpoint));
+    Path file = paths.getReplicaSocket(sockets.closeSocket(endpoint));
     worker.execute(() -> SocketFiles.deleteSocket(file));
   }
 
   @Override
   public void closeConnection(String reason) {
     SystemPorts.enqueueLogLine("the host link ended: " + reason);
-    try {
-      Objects.requireNonNull(key).channel().close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    EventLoop.closeChannel(Objects.requireNonNull(key).channel());
   }
 
   private void registerListener(ServerSocketChannel bound) {
-    try {
-      if (listener != null) {
-        listener.close();
-      }
-      listener = bound;
-      loop.register(bound, SelectionKey.OP_ACCEPT, listenerKey -> acceptConnection(bound));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (listener != null) {
+      EventLoop.closeChannel(listener);
     }
+    listener = bound;
+    loop.register(bound, SelectionKey.OP_ACCEPT, listenerKey -> acceptConnection(bound));
   }
 
   /** Binds a deleted socket file again. It runs on the worker, once a second. */
@@ -136,7 +131,7 @@ final class AgentSocket implements LinkTransport {
   }
 
   private void acceptConnection(ServerSocketChannel bound) throws IOException {
-    SocketChannel connection = bound.accept();
+    SocketChannel connection = TokenListener.tryAccept(bound);
     if (connection != null && getLink().tryAcceptConnection()) {
       input.clear();
       output.clear();

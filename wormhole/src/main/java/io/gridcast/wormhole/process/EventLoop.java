@@ -3,6 +3,7 @@ package io.gridcast.wormhole.process;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.admin.WormholeExport;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
@@ -83,11 +84,22 @@ final class EventLoop implements Executor {
     return thread;
   }
 
-  SelectionKey register(SelectableChannel channel, int operations, Handler handler)
-      throws IOException {
-    SelectionKey key = channel.configureBlocking(false).register(selector, operations, handler);
-    selector.wakeup(); // A selection that is in progress does not see the key.
-    return key;
+  static void closeChannel(Closeable channel) {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  SelectionKey register(SelectableChannel channel, int operations, Handler handler) {
+    try {
+      SelectionKey key = channel.configureBlocking(false).register(selector, operations, handler);
+      selector.wakeup(); // A selection that is in progress does not see the key.
+      return key;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Registers a channel whose input is never paced. */

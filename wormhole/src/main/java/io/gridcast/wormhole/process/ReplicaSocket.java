@@ -12,11 +12,11 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +30,11 @@ final class ReplicaSocket {
   private static final int CALL_BURST = 1024;
   private static final int CALLS_PER_READ = 64;
   private static final int OUTPUT_BYTES = 16 << 10;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   final ReplicaEndpoint endpoint;
   final long incarnation;
+  final long token = RANDOM.nextLong();
 
   /** When reading resumes after the replica exceeded its call rate. */
   long resumeAtNanos = Long.MAX_VALUE;
@@ -66,44 +68,38 @@ final class ReplicaSocket {
     this.onBackpressure = onBackpressure;
   }
 
-  /** Call it outside the event loop, since it generates the incarnation's key. */
-  void acceptOneConnection(EventLoop loop, ServerSocketChannel listener, Runnable onFirstRead) {
-    IncarnationKey incarnationKey = IncarnationKey.generateKey();
-    loop.execute(
-        () -> {
-          try {
-            registerListener(loop, listener, incarnationKey, onFirstRead);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
-  }
-
-  private void registerListener(
+  /** Without a {@code listener} of its own, it waits for {@link #tryAttachConnection}. */
+  void openSocket(
       EventLoop loop,
-      ServerSocketChannel listener,
+      @Nullable ServerSocketChannel listener,
       IncarnationKey incarnationKey,
-      Runnable onFirstRead)
-      throws IOException {
-    if (closed) {
-      listener.close();
-      return;
-    }
+      Runnable onFirstRead) {
     this.onFirstRead = onFirstRead;
     issuedKey = incarnationKey.publicKey();
     output.put(incarnationKey.encode());
-    key =
-        loop.register(
-            listener,
-            SelectionKey.OP_ACCEPT,
-            listenerKey -> {
-              SocketChannel connection = listener.accept();
-              if (connection != null) {
-                listener.close();
-                key = loop.register(connection, SelectionKey.OP_READ, this::onReady);
-                flushNotices();
-              }
-            });
+    if (listener != null) {
+      key = loop.register(listener, SelectionKey.OP_ACCEPT, ready -> acceptOnce(loop, listener));
+    }
+    if (closed) {
+      close();
+    }
+  }
+
+  /** Returns false unless this is the incarnation's first connection. */
+  boolean tryAttachConnection(EventLoop loop, SocketChannel connection) {
+    if (closed || (key != null && key.channel() instanceof SocketChannel)) {
+      return false;
+    }
+    key = loop.register(connection, SelectionKey.OP_READ, this::onReady);
+    flushNotices();
+    return true;
+  }
+
+  private void acceptOnce(EventLoop loop, ServerSocketChannel listener) throws IOException {
+    SocketChannel connection = listener.accept();
+    if (connection != null && tryAttachConnection(loop, connection)) {
+      listener.close();
+    }
   }
 
   /** Buffers {@code notice}. After a refusal the core is told when there is room again. */
@@ -146,11 +142,7 @@ final class ReplicaSocket {
   void close() {
     closed = true;
     if (key != null) {
-      try {
-        key.channel().close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      EventLoop.closeChannel(key.channel());
       key = null;
     }
   }

@@ -11,9 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The sockets of this host's replicas. All methods run under the event loop's lock. */
 final class ReplicaSockets {
@@ -31,8 +31,15 @@ final class ReplicaSockets {
     return socket;
   }
 
-  void closeSocket(ReplicaEndpoint endpoint) {
-    Optional.ofNullable(sockets.remove(endpoint)).ifPresent(ReplicaSocket::close);
+  /** Returns the socket's token. */
+  long closeSocket(ReplicaEndpoint endpoint) {
+    ReplicaSocket socket = Objects.requireNonNull(sockets.remove(endpoint));
+    socket.close();
+    return socket.token;
+  }
+
+  @Nullable ReplicaSocket findSocket(long token) {
+    return sockets.values().stream().filter(found -> found.token == token).findAny().orElse(null);
   }
 
   boolean trySendNotice(ReplicaEndpoint endpoint, WormholeNotice notice) {

@@ -1,0 +1,205 @@
+package io.gridcast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.gridcast.cli.Installation.Outcome;
+import io.gridcast.cli.Installation.Run;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.host.Host;
+import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
+import io.gridcast.host.Ports;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.IsolationSpec;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.WormholeKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the manual for the standard layout, with one directory for each of the 14 machines. */
+class SeparateWormholeIT {
+  /** It starts with its wormhole, and is converted. */
+  private static final int CONVERTED_HOST = Thresholds.SLOT_COUNT - 1;
+
+  private final Map<Path, Run> runs = new HashMap<>();
+  private final ClientRuntime runtime = ClientRuntime.start();
+
+  @TempDir Path scratch;
+  private Installation gridcast;
+  private Path fleet;
+  private int basePort;
+
+  @AfterEach
+  void stopMachines() {
+    runtime.close();
+    runs.values().forEach(Run::close);
+  }
+
+  @Test
+  @SuppressWarnings("try") // The load only runs.
+  void servesThroughConversionAndKeyRotation() throws Exception {
+    Isolation isolation = Isolation.createWithSharedNetwork();
+    assumeTrue(isolation.getMissingGuards().size() == 1, "lacks " + isolation.getMissingGuards());
+    gridcast = Installation.unpackHostArchive(scratch);
+    fleet = scratch.resolve("fleet");
+    basePort = Ports.findFreeRange(Inventory.getLocalPortCount(1));
+    createBundles(CONVERTED_HOST);
+    installHost(CONVERTED_HOST);
+    try (Host combined =
+        Host.open(HostBundle.open(getHost(CONVERTED_HOST)), LaunchOptions.DEFAULT, isolation)) {
+      combined.initialize();
+      combined.start();
+      startSeparateHosts();
+      assertThat(gridcast.runCommand("status", "--dir", getHost(0)).output())
+          .contains("Root is trusted on each host without a wormhole_address: host-6.");
+    }
+    ClientBundle client = ClientBundle.read(fleet.resolve("clients/substation-0.bundle"));
+    try (KeyRotationIT.Load load = new KeyRotationIT.Load(runtime.connect(client, 0))) {
+      convertHost();
+      rotateWormholeKey(CONVERTED_HOST);
+      checkOrdersNeedTheWormhole();
+    }
+  }
+
+  private void startSeparateHosts() throws Exception {
+    for (int host = 0; host < CONVERTED_HOST; host++) {
+      installHost(host);
+      installWormhole(host);
+      Host.formatHost(HostBundle.open(getWormhole(host)));
+      startMachine(getWormhole(host));
+      startMachine(getHost(host));
+    }
+    for (Run run : runs.values()) {
+      run.waitUntilReady();
+    }
+    assertThat(FileTrees.listTree(getHost(0))).noneMatch(path -> path.toString().endsWith(".key"));
+  }
+
+  private void convertHost() throws Exception {
+    createBundles(Thresholds.SLOT_COUNT);
+    Path host = getHost(CONVERTED_HOST);
+    copyFile(fleet.resolve("hosts/host-6/inventory.toml"), host);
+    Outcome refused = gridcast.runCommand("start", "--dir", host);
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.errors()).contains("wormhole.key belongs only on that machine");
+
+    for (String name :
+        List.of("wormhole.key", "active-keys", "state/wormhole", "state/replicas/wormhole")) {
+      FileTrees.deleteTree(host.resolve(name));
+    }
+    installWormhole(CONVERTED_HOST);
+    startMachine(getWormhole(CONVERTED_HOST));
+    startMachine(host).waitUntilReady();
+    assertThat(gridcast.runCommand("status", "--dir", host).output())
+        .doesNotContain("Root is trusted");
+  }
+
+  /** The placement crosses this host's link to its replicas, and the others' to their wormholes. */
+  private void rotateWormholeKey(int host) throws Exception {
+    List<String> files =
+        gridcast
+            .getOutput("key", "rotate", "--host", "host-" + host, "--dir", fleet)
+            .lines()
+            .toList();
+    for (String file : files) {
+      copyFile(Path.of(file), getWormhole(host));
+    }
+    VerificationKey key = WormholeKeys.read(Path.of(files.get(0))).publicKey();
+    Path errorFile = runs.get(getWormhole(host)).errorFile();
+    Installation.waitUntil(
+        "the new key's use",
+        () -> Files.readString(errorFile).contains("signs with public_key=" + key));
+    Installation.waitUntil(
+        "the new key on another wormhole's machine",
+        () -> HostBundle.open(getWormhole(0)).getCurrentWormholeKeys().contains(key));
+  }
+
+  private void checkOrdersNeedTheWormhole() throws Exception {
+    Outcome refused =
+        gridcast.runCommand("rebuild", "--dir", getHost(0), "--group", 0, "--slot", 1);
+    assertThat(refused.errors()).contains("run this command on its wormhole's machine");
+    assertThat(getRebuildCount(1)).isZero();
+
+    gridcast.getOutput("rebuild", "--dir", getWormhole(0), "--group", 0, "--slot", 1);
+    Path auditLog = HostBundle.open(getHost(0)).getLogDirectory().resolve("audit.log");
+    Installation.waitUntil(
+        "the audit log on the host",
+        () -> Files.readString(auditLog).contains("event=REBUILD_FINISHED shard=0 slot=1"));
+  }
+
+  private long getRebuildCount(int slot) throws IOException {
+    return StatusCollector.collectStatus(List.of(HostBundle.open(getWormhole(0))))
+        .cells()
+        .get(0)
+        .shards()
+        .get(0)
+        .slots()
+        .get(slot)
+        .rebuildCount();
+  }
+
+  private void createBundles(int separateCount) throws Exception {
+    Inventory local = Inventory.createLocal(1, basePort);
+    List<HostSpec> hosts = new ArrayList<>(local.hosts());
+    for (int host = 0; host < separateCount; host++) {
+      hosts.set(host, hosts.get(host).withWormhole("127.1.0." + (host + 1), "127.0.0.1"));
+    }
+    IsolationSpec isolation =
+        new IsolationSpec("unused", IsolationSpec.DEFAULT.firstUserId(), 4096, true);
+    Inventory inventory =
+        new Inventory(1, 1, 0, 1, 1, local.recovery().withInterval(0), isolation, hosts);
+    Path file =
+        Files.writeString(scratch.resolve("inventory.toml"), InventoryFile.format(inventory));
+    gridcast.getOutput("init", file, "--dir", fleet);
+  }
+
+  private void installHost(int host) throws IOException {
+    FileTrees.copyTree(fleet.resolve("hosts/host-" + host), getHost(host));
+    if (host != CONVERTED_HOST) { // Training one start-up cache instead of 7 shortens the test.
+      FileTrees.deleteTree(getHost(host).resolve("images"));
+      Files.createSymbolicLink(
+          getHost(host).resolve("images"), getHost(CONVERTED_HOST).resolve("images"));
+    }
+  }
+
+  private void installWormhole(int host) throws IOException {
+    FileTrees.copyTree(fleet.resolve("wormholes/host-" + host), getWormhole(host));
+  }
+
+  private Run startMachine(Path bundle) throws IOException {
+    HostBundle opened = HostBundle.open(bundle);
+    String monitorAddress = opened.runsReplicas() ? opened.host().address() : "127.2.0.1";
+    Run run = gridcast.startCommand("start", "--dir", bundle, "--monitor-address", monitorAddress);
+    runs.put(bundle, run);
+    return run;
+  }
+
+  private static void copyFile(Path file, Path directory) throws IOException {
+    Files.copy(file, directory.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private Path getHost(int host) {
+    return scratch.resolve("host-" + host);
+  }
+
+  private Path getWormhole(int host) {
+    return scratch.resolve("wormhole-" + host);
+  }
+}

@@ -1,0 +1,90 @@
+package io.gridcast.host;
+
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Encoder;
+import io.gridcast.host.agent.LinkConnector;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.wormhole.admin.AdminCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** A host's requests to the {@link LinkServer} of its separate wormhole. */
+final class LinkClient {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration OUTAGE_MARGIN = Duration.ofSeconds(2);
+
+  private final HostPlacement placement;
+  private final AuditMirror auditMirror;
+  private final InetSocketAddress address;
+  private final Runnable onOutage;
+  private final Consumer<String> log;
+
+  /** After this time without a connection, the wormhole has ended the agent's too. */
+  private final Duration outageTimeout;
+
+  private long failingSinceNanos = Long.MAX_VALUE;
+  private boolean isOutageReported;
+
+  /**
+   * {@code onOutage} must end the agent's connection. TCP would otherwise notice its end only at a
+   * retransmission, up to 2 minutes after the link has returned.
+   */
+  LinkClient(HostPlacement placement, Runnable onOutage, Consumer<String> log) throws IOException {
+    this.placement = placement;
+    this.onOutage = onOutage;
+    this.log = log;
+    HostBundle bundle = placement.getBundle();
+    auditMirror = new AuditMirror(bundle.getLogDirectory());
+    address = bundle.host().resolveLauncherAddress();
+    outageTimeout =
+        bundle.inventory().getCoreSettings(bundle.host()).hostTimeout().plus(OUTAGE_MARGIN);
+  }
+
+  void startTasks(PeriodicTasks tasks) {
+    tasks.repeatTask(POLL_INTERVAL, this::pollServer);
+  }
+
+  void pollServer() throws IOException {
+    placement.offerEncodedPlacement(
+        sendRequest(
+            LinkServer.PLACEMENT_REQUEST,
+            placement.encodePlacement(),
+            LinkServer.MAX_REQUEST_BYTES));
+    auditMirror.applyAnswer(
+        sendRequest(
+            LinkServer.AUDIT_REQUEST, auditMirror.createRequest(), AuditMirror.MAX_ANSWER_BYTES));
+  }
+
+  private byte[] sendRequest(int type, byte[] message, int maxAnswerBytes) throws IOException {
+    try (SocketChannel connection = openConnection()) {
+      AdminCodec.closeAfter(connection, LinkServer.TIMEOUT);
+      Channels.newOutputStream(connection)
+          .write(new Encoder(256).putByte(type).putBytes(message).toBytes());
+      return LinkServer.readMessage(Channels.newInputStream(connection), maxAnswerBytes);
+    }
+  }
+
+  private SocketChannel openConnection() throws IOException {
+    try {
+      SocketChannel connection = LinkConnector.connectTo(address);
+      failingSinceNanos = Long.MAX_VALUE;
+      isOutageReported = false;
+      return connection;
+    } catch (IOException e) {
+      failingSinceNanos = Math.min(failingSinceNanos, BootClock.getNanos());
+      if (!isOutageReported
+          && BootClock.getNanos() - failingSinceNanos >= outageTimeout.toNanos()) {
+        isOutageReported = true;
+        log.accept(
+            "warning: %s cannot reach its wormhole's machine at address=%s: %s"
+                .formatted(placement.getBundle().host().name(), address, e.getMessage()));
+        onOutage.run();
+      }
+      throw e;
+    }
+  }
+}
