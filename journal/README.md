@@ -30,6 +30,7 @@ The [bug entries](#bugs) follow the design entries.
 - [I/O threads that run only while the ordering thread is busy](io-threads.md)
 - [Pages of events, and commands in an avalanche](event-pages.md)
 - [Why the avalanche of `grid-shard.toml` takes seconds](wide-area-avalanche.md)
+- [A window on released operations keeps an avalanche out of the log](avalanche-window.md)
 
 ### Shards
 

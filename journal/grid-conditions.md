@@ -12,7 +12,7 @@
 | TUN through JNA, or VXLAN into a Java socket | A native library for one ioctl; or two passes through the stack and checksums to repair. Not built. |
 | **Perl opens the TUN device, and executes a JVM on it** | Chosen; the sandbox needs Perl anyway. For 10 ms, 30 ms and 0.5%, the probe measured 10.4, 30.4 and 0.49% under `grid-shard.toml`. |
 
-Policy routes select a link by the two loopback addresses. The control channel has its own link, and so shares the replicas' namespace in these runs. Each link is one pair of real-time threads on the run's cores, and is not charged to the product.
+Policy routes select a link by the two loopback addresses. The control channel has its own link, and so shares the replicas' namespace in these runs. Each link is one real-time thread on the run's cores, and is not charged to the product. [Its cost](avalanche-window.md#the-instrument) matters in an avalanche.
 
 ## Partitions
 

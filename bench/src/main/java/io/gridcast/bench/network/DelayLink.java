@@ -1,17 +1,14 @@
 package io.gridcast.bench.network;
 
-import io.gridcast.bench.Tasks;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayDeque;
 import java.util.SplittableRandom;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -22,31 +19,36 @@ import java.util.concurrent.locks.LockSupport;
 public final class DelayLink {
   static final int MTU = 1500;
 
-  /** Opens the device, for which Java lacks the ioctl: TUNSETIFF, with IFF_TUN and IFF_NO_PI. */
+  /**
+   * Opens the device, for which Java lacks the ioctls: TUNSETIFF with IFF_TUN, IFF_NO_PI and
+   * IFF_VNET_HDR, and TUNSETOFFLOAD with TUN_F_CSUM and TUN_F_TSO4.
+   */
   private static final String OPEN_DEVICE =
       """
+      use Fcntl;
       open(STDIN, "+<", "/dev/net/tun") or die "/dev/net/tun: $!";
-      ioctl(STDIN, 0x400454ca, my $request = pack("Z16 s x22", shift, 0x1001)) or die "TUNSETIFF: $!";
+      ioctl(STDIN, 0x400454ca, my $request = pack("Z16 s x22", shift, 0x5001)) or die "TUNSETIFF: $!";
+      ioctl(STDIN, 0x400454d0, 3) or die "TUNSETOFFLOAD: $!";
+      fcntl(STDIN, F_SETFL, O_NONBLOCK) or die "F_SETFL: $!";
       exec @ARGV or die "$ARGV[0]: $!";
       """;
 
-  /** A delay of 50 ms at 4 Gbit/s. */
-  private static final int CAPACITY_PACKETS = 16_384;
+  /** A delay of 50 ms at 10 Gbit/s. Further packets wait in the device's queue. */
+  private static final int BUFFER_BYTES = 64 << 20;
 
-  private static final class Packet {
-    final byte[] bytes = new byte[MTU];
-    int length;
-    long dueNanos;
-  }
+  /** A packet's delay is off by at most one tick. A wake-up for each would cost twice the CPU. */
+  private static final int TICKS_PER_DELAY = 25;
 
-  private final BlockingQueue<Packet> freePackets = new ArrayBlockingQueue<>(CAPACITY_PACKETS);
-  private final BlockingQueue<Packet> delayedPackets = new ArrayBlockingQueue<>(CAPACITY_PACKETS);
+  private static final long MIN_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long MAX_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private DelayLink() {
-    for (int count = 0; count < CAPACITY_PACKETS; count++) {
-      freePackets.add(new Packet());
-    }
-  }
+  private record Packet(int offset, int length, long dueNanos) {}
+
+  private final ByteBuffer ring = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final ArrayDeque<Packet> packets = new ArrayDeque<>();
+  private int freeOffset;
+
+  private DelayLink() {}
 
   /** Starts the process, which ends with the calling thread. It prints a line once it is ready. */
   static Process startProcess(String device, double oneWayMillis, double lossPercent, long seed)
@@ -63,7 +65,7 @@ public final class DelayLink {
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
-            "-Xms96m",
+            "-Xms16m",
             "-Xlog:disable",
             "-cp",
             System.getProperty("java.class.path"),
@@ -75,43 +77,57 @@ public final class DelayLink {
         .start();
   }
 
-  /** Takes the delay in nanoseconds, the fraction to lose, and a seed. */
-  public static void main(String[] arguments) {
-    DelayLink link = new DelayLink();
+  /** Takes the delay in nanoseconds, the fraction of segments to lose, and a seed. */
+  public static void main(String[] arguments) throws IOException {
     long delayNanos = Long.parseLong(arguments[0]);
     double lossFraction = Double.parseDouble(arguments[1]);
     SplittableRandom random = new SplittableRandom(Long.parseLong(arguments[2]));
-    List<CompletableFuture<Void>> tasks =
-        List.of(
-            Tasks.startThread(
-                "link-reader", () -> link.readPackets(delayNanos, lossFraction, random)),
-            Tasks.startThread("link-writer", link::writePackets));
-    System.out.println("ready");
-    Tasks.joinAll(tasks);
-  }
-
-  private void readPackets(long delayNanos, double lossFraction, SplittableRandom random)
-      throws IOException, InterruptedException {
-    try (InputStream device = new FileInputStream(FileDescriptor.in)) {
+    SegmentFilter filter = new SegmentFilter(() -> random.nextDouble() < lossFraction);
+    DelayLink link = new DelayLink();
+    long tickNanos =
+        Math.max(MIN_TICK_NANOS, Math.min(MAX_TICK_NANOS, delayNanos / TICKS_PER_DELAY));
+    try (FileChannel input = new FileInputStream(FileDescriptor.in).getChannel();
+        FileChannel output = new FileOutputStream(FileDescriptor.in).getChannel()) {
+      System.out.println("ready");
       while (true) {
-        Packet packet = freePackets.take();
-        packet.length = device.read(packet.bytes);
-        packet.dueNanos = System.nanoTime() + delayNanos;
-        (random.nextDouble() < lossFraction ? freePackets : delayedPackets).add(packet);
+        long startNanos = System.nanoTime();
+        // On average a packet waits half a tick for its read, and another half for its write.
+        link.readPackets(input, startNanos + delayNanos - tickNanos);
+        link.writePackets(output, filter);
+        LockSupport.parkNanos(startNanos + tickNanos - System.nanoTime());
       }
     }
   }
 
-  private void writePackets() throws IOException, InterruptedException {
-    try (OutputStream device = new FileOutputStream(FileDescriptor.in)) {
-      while (true) {
-        Packet packet = delayedPackets.take();
-        while (packet.dueNanos - System.nanoTime() > 0) {
-          LockSupport.parkNanos(packet.dueNanos - System.nanoTime());
-        }
-        device.write(packet.bytes, 0, packet.length);
-        freePackets.add(packet);
+  private void readPackets(FileChannel device, long dueNanos) throws IOException {
+    for (long startNanos = System.nanoTime(), elapsedNanos = 0;
+        elapsedNanos < MAX_TICK_NANOS && tryReserveSpace();
+        elapsedNanos = System.nanoTime() - startNanos) {
+      int length = device.read(ring.slice(freeOffset, SegmentFilter.MAX_PACKET_BYTES));
+      if (length <= 0) {
+        return;
       }
+      packets.add(new Packet(freeOffset, length, dueNanos + elapsedNanos));
+      freeOffset += length;
+    }
+  }
+
+  /** Returns whether the largest packet fits at {@code freeOffset}, which may wrap around. */
+  private boolean tryReserveSpace() {
+    int oldestOffset = packets.isEmpty() ? BUFFER_BYTES : packets.element().offset();
+    if (packets.isEmpty()
+        || (oldestOffset < freeOffset
+            && BUFFER_BYTES - freeOffset < SegmentFilter.MAX_PACKET_BYTES)) {
+      freeOffset = 0;
+    }
+    return oldestOffset < freeOffset || oldestOffset - freeOffset > SegmentFilter.MAX_PACKET_BYTES;
+  }
+
+  private void writePackets(FileChannel device, SegmentFilter filter) throws IOException {
+    long nowNanos = System.nanoTime();
+    while (!packets.isEmpty() && packets.element().dueNanos() - nowNanos <= 0) {
+      Packet packet = packets.remove();
+      filter.writeSegments(ring.slice(packet.offset(), packet.length()), device);
     }
   }
 }
