@@ -32,4 +32,4 @@ With 100 groups and 4 suspended replicas of one shard, the script `unreachable-c
 
 ## Left
 
-A lease's grant still waits behind a window of events, so [a lease can lapse on a thin link](bugs/own-backlog-reports-false-unreachable.md). `GET /v1/groups` still sends an ordered read.
+`GET /v1/groups` still sends an ordered read.

@@ -1,6 +1,6 @@
 # A group's own backlog still made it unreachable at 512 kbit/s
 
-Found by an independent tester (a model). [The earlier fix](backlog-reports-false-unreachable.md) held only at 1 Mbit/s. Fixed for replies; a lapse of the lease is still reported, which is **open**.
+Found by an independent tester (a model). [The earlier fix](backlog-reports-false-unreachable.md) held only at 1 Mbit/s. Fixed, in two steps.
 
 **Symptom.** `watch --from oldest` reported a healthy group as unreachable up to 5 times a minute. Once, at 256 kbit/s, `reachable` came 8.6 s into a true outage.
 
@@ -19,11 +19,18 @@ An answer that took over 2 s counts from the sending of its read, so the next re
 **Cost.** A client polls every 250 ms while 3 links are within a frame. An outage whose members answer no status check can be reported after up to 10 s, while another group saturates the link.
 After an outage, `reachable` needs one more read, so a lapse at 256 kbit/s was shown for 15 s.
 
-**Tests.** `PartialInputTest`, and `GroupProbeTest.delayedAnswerEndsNoOutageThatBeganAfterItsRead`, which failed before. `SlowDownlinkTest.leaseOutlastsABacklogAt256KilobitsPerSecond` is expected to fail.
+**Tests.** `PartialInputTest`, and `GroupProbeTest.delayedAnswerEndsNoOutageThatBeganAfterItsRead`, which failed before. `SlowDownlinkTest.leaseOutlastsABacklogAt256KilobitsPerSecond` failed until the last step below.
 The script is `fixes-of-clients/own-backlog-reports-false-unreachable`.
 With one busy and one idle group at 512 kbit/s, it had 16 reports in 60 s before. It had 2 afterwards, both for a lapsed lease, so it can still exit with 1.
 At 256 kbit/s it had 4 of those, and at 4 Mbit/s none. The earlier script `backlog-reports-false-reachable` still passes.
 
 **After [pushed progress](../pushed-progress.md),** which has replaced the probes above, the script still had 2 reports in 60 s at 256 kbit/s, in each of two runs on a busy machine. Three of the four were for a lapsed lease, and one for a frame that was overdue.
-From reading, `StreamWindow` takes its least size from the latency of small requests, which does not show such a link's rate. A small first window for a subscription that starts behind was not tried.
-The test's scripted replicas ignore the window, so they must learn it before the test can pass.
+From reading, `StreamWindow` takes its least size from the latency of small requests, which does not show such a link's rate. 
+
+**The lapses had two causes,** which the test showed once its scripted replicas obeyed the window's bytes.
+
+1. An event counts at its third copy, and on a shared link one member's copies arrive in a row. So half a window completed in 0.1 s, and the next window was 3.3 times too large, every 4 s.
+   A single fast interval now proves a seventh of its rate, not three sevenths.
+2. A subscription that starts over 128 events behind begins with 64 KiB, and at most doubles that, until its events have shown 4 Mbit/s. `leaseOutlastsALocatedBacklogAt256KilobitsPerSecond` covers it.
+
+A current subscription keeps the window that its requests suggest, since a slow start would add round trips to each burst of alarms.

@@ -35,6 +35,9 @@ final class ScriptedReplica implements LinkListener {
   /** The size of its pages if the client asks for them. With 0 it sends single, whole events. */
   int pageEventCount;
 
+  /** Whether a subscription's window limits its bytes, besides the number of events. */
+  boolean limitsWindowBytes;
+
   long sendDelayNanos;
   boolean isOrdering = true;
 
@@ -131,7 +134,7 @@ final class ScriptedReplica implements LinkListener {
     if (subscription == null) {
       return;
     }
-    long windowEnd = subscription.nextSequence() + Limits.SUBSCRIPTION_WINDOW;
+    long windowEnd = findWindowEnd();
     if (nextSequence < Math.min(group.firstSequence, windowEnd)) {
       nextSequence = group.firstSequence;
       send(new ReplicaFrame.Gap(subscription.stream(), 1, nextSequence));
@@ -147,6 +150,21 @@ final class ScriptedReplica implements LinkListener {
           new ReplicaFrame.Delivery(
               subscription.stream(), group.events.get((int) nextSequence++ - 1)));
     }
+  }
+
+  /** As in a member, the last event may exceed the window's bytes. */
+  private long findWindowEnd() {
+    long maxEnd = subscription.nextSequence() + Limits.SUBSCRIPTION_WINDOW;
+    long freeBytes = limitsWindowBytes ? subscription.windowBytes() : Long.MAX_VALUE;
+    for (long sequence = Math.max(subscription.nextSequence(), group.firstSequence);
+        sequence < Math.min(maxEnd, group.events.size() + 1);
+        sequence++) {
+      if (freeBytes <= 0) {
+        return sequence;
+      }
+      freeBytes -= ClientFrame.Subscribe.getCostBytes(group.events.get((int) sequence - 1));
+    }
+    return maxEnd;
   }
 
   PageMode getPageMode() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A follower reads a backlog, and the frames of all members share one FIFO downlink. */
@@ -17,20 +16,26 @@ class SlowDownlinkTest {
 
   @Test
   void leaseOutlastsABacklogAt4MegabitsPerSecond() {
-    assertThat(countSamplesWithoutLease(4_096_000)).isZero();
+    assertThat(countSamplesWithoutLease(4_096_000, StreamStart.at(1))).isZero();
   }
 
   @Test
-  @ExpectedFailure("own-backlog-reports-false-unreachable")
   void leaseOutlastsABacklogAt256KilobitsPerSecond() {
-    assertThat(countSamplesWithoutLease(256_000)).isZero();
+    assertThat(countSamplesWithoutLease(256_000, StreamStart.at(1))).isZero();
   }
 
-  private int countSamplesWithoutLease(long bitsPerSecond) {
+  /** The request that locates the start is so small that the link looks fast. */
+  @Test
+  void leaseOutlastsALocatedBacklogAt256KilobitsPerSecond() {
+    assertThat(countSamplesWithoutLease(256_000, StreamStart.OLDEST)).isZero();
+  }
+
+  private int countSamplesWithoutLease(long bitsPerSecond, StreamStart start) {
     for (int index = 0; index < 30_000; index++) {
       fixture.group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, new byte[32]);
     }
     for (ScriptedReplica replica : fixture.group.replicas) {
+      replica.limitsWindowBytes = true;
       replica.outputFilter =
           frame -> {
             long nowNanos = fixture.scheduler.nowNanos;
@@ -42,7 +47,7 @@ class SlowDownlinkTest {
           };
     }
     EventRecorder recorder = new EventRecorder();
-    fixture.core.subscribe(StreamId.ROLE, StreamStart.at(1), recorder, recorder::recordFailure);
+    fixture.core.subscribe(StreamId.ROLE, start, recorder, recorder::recordFailure);
     int sampleCount = 0;
     for (int step = 0; step < 600; step++) {
       fixture.runFor(100 * MILLI);

@@ -104,7 +104,7 @@ final class StreamFollower {
     this.links = links;
     this.lease = lease;
     this.estimate = estimate;
-    this.window = new StreamWindow(estimate);
+    this.window = new StreamWindow(estimate, endSequence - cursor.nextSequence(), nowNanos);
     this.fetcher = new CopyFetcher(links, estimate, links.getPrimarySlot());
     this.lagDetector = new SourceLagDetector(estimate, nowNanos);
     this.pageSources = new PageSources(links.getPrimarySlot());
