@@ -24,7 +24,10 @@ public final class ApplyScheduler {
   private static final long QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** How far ahead of the others a group with a command may run. Commands cannot starve them. */
-  private static final long COMMAND_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long COMMAND_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The same for a substation's urgent request, which may be a claim or a command's result. */
+  private static final long URGENT_CREDIT_NANOS = COMMAND_CREDIT_NANOS / 2;
 
   /**
    * Charged for each step besides its duration, so that groups alternate with a coarse clock too.
@@ -46,7 +49,10 @@ public final class ApplyScheduler {
     }
 
     long getRankNanos() {
-      return virtualNanos - (queue.hasCommand() ? COMMAND_CREDIT_NANOS : 0);
+      if (queue.hasCommand()) {
+        return virtualNanos - COMMAND_CREDIT_NANOS;
+      }
+      return virtualNanos - (queue.hasUrgentRequest() ? URGENT_CREDIT_NANOS : 0);
     }
   }
 

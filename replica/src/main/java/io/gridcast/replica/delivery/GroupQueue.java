@@ -46,6 +46,7 @@ public final class GroupQueue {
     int ownBytes;
 
     boolean hasCommand;
+    boolean isUrgent;
     Prefetcher.@Nullable Prefetch prefetch;
 
     Queued(LogEntry entry, ShardLogState shard, long arrivalNanos) {
@@ -81,6 +82,7 @@ public final class GroupQueue {
   private long cachedBytes;
   private long queuedBytes;
   private int commandEntryCount;
+  private int urgentEntryCount;
 
   public GroupQueue(
       GroupContext context,
@@ -168,6 +170,7 @@ public final class GroupQueue {
       for (SignedRequest signed : requests) {
         queued.ownBytes += signed.getEncodedSize();
         queued.hasCommand |= RequestCosts.isCommand(signed);
+        queued.isUrgent |= signed.request().urgent();
       }
       if (!isCacheFull()) {
         cacheContent(queued, content, requests);
@@ -175,6 +178,7 @@ public final class GroupQueue {
     }
     queuedBytes += queued.ownBytes;
     commandEntryCount += queued.hasCommand ? 1 : 0;
+    urgentEntryCount += queued.isUrgent ? 1 : 0;
     unloaded.add(queued);
   }
 
@@ -192,6 +196,10 @@ public final class GroupQueue {
 
   boolean isCacheFull() {
     return cachedBytes >= MAX_CACHED_BYTES;
+  }
+
+  boolean hasUrgentRequest() {
+    return urgentEntryCount > 0;
   }
 
   boolean hasCommand() {
@@ -348,6 +356,7 @@ public final class GroupQueue {
     }
     queuedBytes -= applied.ownBytes;
     commandEntryCount -= applied.hasCommand ? 1 : 0;
+    urgentEntryCount -= applied.isUrgent ? 1 : 0;
     CommittedBatch content = applied.content;
     cachedBytes -= content == null ? 0 : content.byteCount();
     if (content != null && content.batch() != null && context.getShard().isMember()) {

@@ -137,7 +137,7 @@ public final class GroupOrdering {
   /** Removes an ordered request. Returns how long it was pending, or -1 if it was not. */
   public long handleOrdered(SignedRequest signed, long nowNanos) {
     answeredRequests.add(signed);
-    gate.addCredit(signed.request().operations().size());
+    gate.recordApplied(signed, nowNanos);
     budgets.recordAnswered(signed, nowNanos);
     PendingRequest pending = pool.findConflicting(signed);
     if (pending == null || !pending.isCharged || !pending.signed.digest().equals(signed.digest())) {

@@ -59,8 +59,8 @@ final class PendingRequest {
   /** Whether its client has paid for it. It may be DELAYED again afterwards. */
   boolean isCharged;
 
-  /** See {@link BacklogGate}. */
-  boolean hasPassedGate;
+  /** When it passed the {@link BacklogGate}, or {@code Long.MAX_VALUE}. */
+  long releaseNanos = Long.MAX_VALUE;
 
   PendingRequest(
       SignedRequest signed,
@@ -92,6 +92,10 @@ final class PendingRequest {
   boolean conflictsWith(SignedRequest other) {
     return hasPosition(other.request(), other.request().sequence())
         || signed.digest().equals(other.digest());
+  }
+
+  boolean hasPassedGate() {
+    return releaseNanos != Long.MAX_VALUE;
   }
 
   boolean isNext(Sessions sessions) {
