@@ -22,6 +22,9 @@ So the script, which allows 5 s, still exits with 1, and a command with a shorte
 Opening it on demand is worse, since its handshakes share the saturated link. Keeping it open would double the connections and leases of every substation, also of those on fast links, so the library does neither.
 A program can do the last itself, by consuming its outbox on the second client that the manual advises for claims. A second session on the same links was not built: its frames would follow the same queued bytes.
 
+**A standing claim avoids it.** A revocation leaves a claimed command live, and only the holder can return its grant. So the answer for a grant that this runtime still holds is known, and no query is sent
+(`StandingClaimClientTest.checksOnlyAnotherProcessesGrantForARevocation`). For other commands the round trip stays: evidence that the members push could have waited in a buffer while the revocation committed.
+
 **Tests.** `RevokedDeliveryTest.queryOvertakesTheProgramsUnsentUpdates`, which failed before, and the script `fixes-of-clients/revocation-check-waits-behind-telemetry`.
 `queryOvertakesTheProgramsRequestsInFlight` is expected to fail. The check stays despite this bug, since executing a revoked console's command is worse.
 The older script `e8-telemetry-fills-outbox` also failed with the first version, and holds with the fix.

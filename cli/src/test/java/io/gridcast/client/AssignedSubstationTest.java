@@ -44,7 +44,7 @@ class AssignedSubstationTest extends FleetFixture {
 
   private final BlockingQueue<FleetEvent> events = new LinkedBlockingQueue<>();
 
-  /** Its lists are empty, and like that of release 0.4.0 it has no query for a snapshot. */
+  /** Its lists are empty. */
   @BeforeEach
   void installApplication() {
     runInGroup(
@@ -59,9 +59,7 @@ class AssignedSubstationTest extends FleetFixture {
                   if (query == null || query instanceof GridQuery.ReadCommand) {
                     return new Outcome(false, "it is not provisioned here".getBytes(UTF_8));
                   }
-                  return query instanceof GridQuery.ScanSnapshot
-                      ? new Outcome(false, "malformed message".getBytes(UTF_8))
-                      : new Outcome(true, new Page<SubstationPoint>(List.of(), null).encode());
+                  return new Outcome(true, new Page<SubstationPoint>(List.of(), null).encode());
                 });
   }
 

@@ -121,16 +121,6 @@ class RevokedDeliveryTest extends FleetFixture {
   }
 
   @Test
-  void deliversCommandOfGroupWithoutTheQuery() throws InterruptedException {
-    setAnswers(index -> new Outcome(false, "malformed message: code=30".getBytes(UTF_8)));
-    emitCommands(2, Transaction.NO_EXPIRY);
-
-    subscribeListener(new Recorder());
-
-    assertThat(takeCalls(2)).containsExactly("live 1", "live 2");
-  }
-
-  @Test
   void closeEndsSubscriptionDuringCheck() throws InterruptedException {
     setAnswers(index -> OVER_BUDGET);
     emitCommands(1, Transaction.NO_EXPIRY);

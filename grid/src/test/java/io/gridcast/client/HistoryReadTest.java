@@ -1,11 +1,9 @@
 package io.gridcast.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridEvent;
-import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
@@ -18,21 +16,6 @@ import org.junit.jupiter.api.Test;
 /** It is in this package for access to the scripted group. */
 class HistoryReadTest extends LoopbackFixture {
   private static final long BASE = 1_900_000_000_000_000L;
-
-  @Test
-  void readsTheHistoryOfAGroupOfRelease040() {
-    GridEvent alarm = new GridEvent.Alarm(3, 1, new PointUpdate(PointId.ofNumber(1), 1));
-    byte[] page = GridResults.encodeList(List.of(new HistoryEntry(1, 1, alarm).encode()));
-    runInGroup(
-        () ->
-            group.application =
-                operation ->
-                    GridQuery.decode(operation.payload()) instanceof GridQuery.ReadHistoryCounts
-                        ? new Outcome(true, page)
-                        : new Outcome(false, "malformed message: code=31".getBytes(UTF_8)));
-
-    assertThat(new GridClient(runtime.connect(bundle, 0)).readHistory(3).join()).hasSize(1);
-  }
 
   @Test
   void keepsTheAlarmsBeforeANewBaseAndOmitsThoseBeforeAGap() {

@@ -6,13 +6,16 @@ import io.gridcast.api.Transaction;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandRevocation;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
@@ -29,9 +32,12 @@ class NumberOnlyClaimTest extends LoopbackFixture {
   void addsIdentityOfCommandThatWasDeliveredBeforeAnyGridClientExisted()
       throws InterruptedException {
     byte[] receipt = new CommandClaim.Receipt(CommandClaim.Status.EXPIRED, 1, 0).encode();
+    byte[] answer = GridResults.encodeList(List.of(new CommandRevocation(1, false).encode()));
     runInGroup(
         () -> {
-          group.application = operation -> new Outcome(true, receipt);
+          group.application =
+              operation ->
+                  new Outcome(true, operation.kind() == Operation.Kind.QUERY ? answer : receipt);
           group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, ISSUED.encode());
         });
     GroupClient client = runtime.connect(bundle, 0);

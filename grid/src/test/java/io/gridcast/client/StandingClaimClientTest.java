@@ -12,7 +12,9 @@ import io.gridcast.grid.client.StandingClaimRenewals;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandClaim.Status;
+import io.gridcast.grid.message.CommandRevocation;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
@@ -22,6 +24,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -134,6 +137,40 @@ class StandingClaimClientTest extends LoopbackFixture {
 
     assertThat(claims.take().join()).isEqualTo(Status.ALREADY_CLAIMED);
     assertThat(updates).containsExactly(new CommandClaim(ISSUED));
+  }
+
+  /** Both events precede the subscription, so without a grant each would need a query. */
+  @Test
+  void checksOnlyAnotherProcessesGrantForARevocation() throws InterruptedException {
+    emitGrant(claimId, 0);
+    emitGrant(claimId + 1, 0);
+    BlockingQueue<String> calls = new LinkedBlockingQueue<>();
+    byte[] revoked = GridResults.encodeList(List.of(new CommandRevocation(1, true).encode()));
+    runInGroup(
+        () ->
+            group.application =
+                operation ->
+                    operation.kind() == Operation.Kind.QUERY
+                        ? new Outcome(true, revoked)
+                        : applyOperation(operation));
+
+    grid.getGroupClient()
+        .subscribe(
+            StreamId.OUTBOX,
+            StreamStart.OLDEST,
+            new EventListener() {
+              @Override
+              public void onEvent(Event event) {
+                calls.add("live");
+              }
+
+              @Override
+              public void onExpired(Event event) {
+                calls.add("expired");
+              }
+            });
+
+    assertThat(List.of(calls.take(), calls.take())).containsExactly("live", "expired");
   }
 
   @Test

@@ -406,6 +406,12 @@ final class GroupDriver {
       recordEvent(Delivery.Status.ACCEPTED, event, nowMicros, content);
     }
 
+    /** It claims each command, and the claim is ordered with any revocation. */
+    @Override
+    public boolean needsWithdrawalCheck() {
+      return false;
+    }
+
     @Override
     public void onStart(long nextSequence) {
       if (stream == StreamId.GROUP) {

@@ -166,9 +166,6 @@ public final class GridStateMachine implements StateMachine {
       long fromCount = History.findFirstCount(state, substation, read.fromSequence());
       return listRows(Table.HISTORY, substation, fromCount, GridQuery.ReadHistory.PAGE_SIZE, state);
     }
-    if (query instanceof GridQuery.ReadHistoryCounts read) {
-      return GridResults.encodeList(History.listCountedEntries(read, state));
-    }
     if (query instanceof GridQuery.ReadRecord read) {
       return GridResults.encodeOptional(Records.readRecord(substation, read.recordNumber(), state));
     }

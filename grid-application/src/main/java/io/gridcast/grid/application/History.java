@@ -9,11 +9,9 @@ import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
-import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -76,21 +74,6 @@ final class History implements Encodable {
       }
     }
     return low;
-  }
-
-  /** Returns a page of entries whose sequences have no {@link Numbering} base. */
-  static List<byte[]> listCountedEntries(GridQuery.ReadHistoryCounts query, StateReader state) {
-    byte[] fromKey = Table.HISTORY.createKey(query.substation(), query.fromCount());
-    byte[] toKey = Table.HISTORY.createKey(query.substation() + 1);
-    List<byte[]> entries = new ArrayList<>();
-    for (Map.Entry<byte[], byte[]> row :
-        state.scan(fromKey, toKey, GridQuery.ReadHistory.PAGE_SIZE)) {
-      HistoryEntry entry = GridFormat.decode(row.getValue(), HistoryEntry::readFrom);
-      entries.add(
-          new HistoryEntry(decodeCount(row.getKey()), entry.timestampMicros(), entry.event())
-              .encode());
-    }
-    return entries;
   }
 
   /** The key holds {@code count}, to which the entry's sequence adds the {@link Numbering} base. */

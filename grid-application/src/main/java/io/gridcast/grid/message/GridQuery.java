@@ -100,23 +100,6 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
-  /**
-   * The {@link ReadHistory} of release 0.4.0, whose clients take a jump of the sequences for
-   * evicted entries. Each sequence is the entry's count, so it may differ from a tag's number.
-   */
-  record ReadHistoryCounts(int substation, long fromCount)
-      implements GridQuery<List<HistoryEntry>> {
-    @Override
-    public List<HistoryEntry> decodeResult(byte[] bytes) {
-      return GridResults.decodeList(bytes, ReadHistory.PAGE_SIZE, HistoryEntry::readFrom);
-    }
-
-    @Override
-    public void writeTo(Encoder encoder) {
-      RequestType.READ_HISTORY_COUNTS.writeHeader(encoder).putInt(substation).putLong(fromCount);
-    }
-  }
-
   /** Reads a record with its data. */
   record ReadRecord(int substation, long recordNumber)
       implements GridQuery<Optional<StoredRecord>> {
@@ -305,7 +288,6 @@ public sealed interface GridQuery<R> extends Encodable {
       case READ_COMMAND -> new ReadCommand(substation, decoder.getCounter());
       case LIST_COMMAND_REVOCATIONS -> new ListCommandRevocations(substation, decoder.getCounter());
       case READ_HISTORY -> new ReadHistory(substation, decoder.getCounter());
-      case READ_HISTORY_COUNTS -> new ReadHistoryCounts(substation, decoder.getCounter());
       case READ_RECORD -> new ReadRecord(substation, decoder.getCounter());
       case LIST_RECORDS -> new ListRecords(substation, decoder.getCounter());
       case READ_GATEWAY_LEASE -> new ReadGatewayLease(substation);

@@ -13,7 +13,8 @@ enum RequestType {
   READ_POINT,
   LIST_POINTS,
   READ_COMMAND,
-  READ_HISTORY_COUNTS,
+  /** Release 0.4.0 had a query with this code. */
+  RESERVED_HISTORY_QUERY,
   READ_RECORD,
   LIST_RECORDS,
   COMMAND_CLAIM,

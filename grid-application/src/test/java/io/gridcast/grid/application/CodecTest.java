@@ -105,7 +105,6 @@ class CodecTest {
           new GridQuery.ReadCommand(3, 1),
           new GridQuery.ListCommandRevocations(3, 1),
           new GridQuery.ReadHistory(3, 1),
-          new GridQuery.ReadHistoryCounts(3, 1),
           new GridQuery.ReadGatewayLease(3),
           new GridQuery.ReadFeedback(3, NUMBER, 5, 0),
           new GridQuery.ReadRecord(3, 4),

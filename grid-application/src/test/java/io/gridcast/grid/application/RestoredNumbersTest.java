@@ -21,7 +21,6 @@ import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
 import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -89,24 +88,6 @@ class RestoredNumbersTest {
     assertThat(tagNumber).isGreaterThan(setTag(original));
     assertThat(raiseAlarm(group)).isGreaterThan(raiseAlarm(original));
     assertThat(readSequences(tagNumber)).containsExactly(tagNumber, tagNumber + 1);
-  }
-
-  /** Its client omits the alarms before a gap in the sequences. */
-  @Test
-  void historyQueryOfRelease040HasNoGapAtAnEpoch() {
-    raiseAlarm(group);
-    group.rollbackMicros = group.advanceTime(1_234_567);
-    raiseAlarm(group);
-    raiseAlarm(group);
-    byte[] releasedRequest = HexFormat.of().parseHex("0108" + "00000001" + "0000000000000001");
-
-    GridQuery.ReadHistoryCounts query =
-        (GridQuery.ReadHistoryCounts) GridQuery.decode(releasedRequest);
-
-    assertThat(group.answerQuery(CONSOLE, query))
-        .map(HistoryEntry::sequence)
-        .containsExactly(1L, 2L, 3L);
-    assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadHistoryCounts(1, 3))).hasSize(1);
   }
 
   @Test

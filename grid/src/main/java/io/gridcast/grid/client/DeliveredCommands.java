@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,10 @@ public final class DeliveredCommands implements OutboxObserver {
 
   @Override
   public WithdrawalCheck createWithdrawalCheck(GroupClient client) {
-    return new RevocationCheck(client);
+    RevocationCheck check = new RevocationCheck(client);
+    // A revocation leaves a claimed command live, and only this runtime can return its own grant.
+    return event ->
+        hasUnusedGrant(event) ? CompletableFuture.completedFuture(false) : check.checkEvent(event);
   }
 
   @Override
@@ -69,6 +73,14 @@ public final class DeliveredCommands implements OutboxObserver {
     if (content instanceof GridEvent.CommandIssued issued) {
       addCurrentCommand(issued);
     }
+  }
+
+  /** Returns whether {@code event} has a grant that this runtime has neither used nor returned. */
+  private boolean hasUnusedGrant(Event event) {
+    StandingClaimHandle handle = standingClaim;
+    return handle != null
+        && decodeWithGrant(event) instanceof GridEvent.CommandGranted grant
+        && handle.isUnused(grant);
   }
 
   @Nullable StandingClaimHandle findStandingClaim() {

@@ -129,21 +129,10 @@ public final class GridClient {
   }
 
   public <R> CompletableFuture<Committed<R>> submitQuery(GridQuery<R> query) {
-    CompletableFuture<Result> answer = group.query(query.encode(), options);
-    if (query instanceof GridQuery.ReadHistory read) {
-      // A group of release 0.4.0 has only the other query, and its sequences are counts.
-      GridQuery<?> released =
-          new GridQuery.ReadHistoryCounts(read.substation(), read.fromSequence());
-      answer =
-          answer.exceptionallyCompose(
-              failure ->
-                  failure instanceof RejectedException rejection
-                          && rejection.getReason().startsWith("malformed message")
-                      ? group.query(released.encode(), options)
-                      : CompletableFuture.failedFuture(failure));
-    }
-    return answer.thenApply(
-        result -> new Committed<>(query.decodeResult(result.value()), result.position()));
+    return group
+        .query(query.encode(), options)
+        .thenApply(
+            result -> new Committed<>(query.decodeResult(result.value()), result.position()));
   }
 
   /** Publishes a value of one of this substation's points. */

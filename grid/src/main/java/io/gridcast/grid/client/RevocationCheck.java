@@ -1,10 +1,8 @@
 package io.gridcast.grid.client;
 
 import io.gridcast.base.BootClock;
-import io.gridcast.base.MalformedDataException;
 import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.GroupClient;
-import io.gridcast.client.RejectedException;
 import io.gridcast.client.RevokedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.WithdrawalCheck;
@@ -83,8 +81,6 @@ final class RevocationCheck implements WithdrawalCheck {
                 CommandRevocation found = findCommand(answer, issued);
                 // Later commands have evicted a missing one, so its console may be revoked.
                 isWithdrawn.complete(found == null || found.isRevoked());
-              } else if (isUnsupported(cause)) {
-                isWithdrawn.complete(false);
               } else if (cause instanceof ClientClosedException
                   || cause instanceof RevokedException) {
                 isWithdrawn.completeExceptionally(cause);
@@ -94,12 +90,6 @@ final class RevocationCheck implements WithdrawalCheck {
                     .execute(() -> queryGroup(event, issued, isWithdrawn));
               }
             });
-  }
-
-  /** Returns whether the group runs an application without the query, as release 0.4.0 does. */
-  private static boolean isUnsupported(@Nullable Throwable cause) {
-    return cause instanceof MalformedDataException
-        || (cause instanceof RejectedException rejection && !rejection.isTemporary());
   }
 
   private static @Nullable CommandRevocation findCommand(

@@ -1,9 +1,7 @@
 package io.gridcast.grid.client;
 
-import io.gridcast.base.Encodable;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.LocatedResult;
-import io.gridcast.client.RejectedException;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointFilter;
@@ -16,7 +14,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,32 +73,13 @@ final class SnapshotReader {
 
   /** Adds a page, and returns its remainder. */
   private @Nullable PointRange readPage(PointRange range) {
-    LocatedPage located = queryPage(Objects.requireNonNullElse(narrowRange(range), range));
-    Page<SnapshotPoint> page = located.page();
+    GridQuery.ScanSnapshot query =
+        new GridQuery.ScanSnapshot(Objects.requireNonNullElse(narrowRange(range), range), filter);
+    LocatedResult located = queryUntilAnswered(query.encode());
+    Page<SnapshotPoint> page = query.decodeResult(located.result().value());
     PointRange remainder = page.remainder() == null ? null : narrowRange(page.remainder());
     pages.add(new LocatedPage(new Page<>(page.entries(), remainder), located.nextSequence()));
     return remainder;
-  }
-
-  private LocatedPage queryPage(PointRange range) {
-    try {
-      return queryPage(new GridQuery.ScanSnapshot(range, filter), point -> point);
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof RejectedException)) {
-        throw e;
-      }
-      // The group may still run the application of release 0.4.0.
-      return queryPage(new GridQuery.ScanPoints(range, filter), SnapshotPoint::new);
-    }
-  }
-
-  private <T extends Encodable> LocatedPage queryPage(
-      GridQuery.RangeQuery<T> query, Function<T, SnapshotPoint> converter) {
-    LocatedResult located = queryUntilAnswered(query.encode());
-    Page<T> page = query.decodeResult(located.result().value());
-    return new LocatedPage(
-        new Page<>(page.entries().stream().map(converter).toList(), page.remainder()),
-        located.nextSequence());
   }
 
   /** Returns {@code range} from its first selected substation on, or null if it has none. */

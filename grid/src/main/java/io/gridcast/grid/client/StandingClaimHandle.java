@@ -95,9 +95,13 @@ public final class StandingClaimHandle {
             });
   }
 
+  synchronized boolean isUnused(GridEvent.CommandGranted grant) {
+    return tracker.isUnused(grant.claimId(), grant.grantMicros());
+  }
+
   /** Takes a grant before the outbox listener gets its command. */
   synchronized void recordDelivery(GridEvent.CommandGranted grant, Event event) {
-    if (tracker.isUnused(grant.claimId(), grant.grantMicros())) {
+    if (isUnused(grant)) {
       lastDelivery =
           new Delivery(
               grant, new MessagePosition(event.logIndex(), event.timestampMicros(), 0, 0, 0, 0));
