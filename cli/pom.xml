@@ -39,6 +39,10 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -77,6 +81,13 @@
     <dependency>
       <groupId>io.gridcast</groupId>
       <artifactId>gridcast-upgrade</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-gateway</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

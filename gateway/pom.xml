@@ -48,6 +48,16 @@
           <forkCount>${integration.forks}</forkCount>
         </configuration>
       </plugin>
+      <!-- The command's tests use this module's independent outstation. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+            <configuration><skip>false</skip></configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

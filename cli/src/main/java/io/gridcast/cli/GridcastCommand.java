@@ -7,6 +7,7 @@ import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.OutstationCommand;
+import io.gridcast.cli.grid.PointCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
 import io.gridcast.cli.grid.ServeCommand;
@@ -147,6 +148,7 @@ public final class GridcastCommand {
     subcommands.add(ReadCommand.class);
     subcommands.add(ControlCommand.class);
     subcommands.add(CancelCommand.class);
+    subcommands.add(PointCommand.class);
     subcommands.add(TagCommand.class);
     subcommands.add(AlarmCommand.class);
     subcommands.add(WatchCommand.class);

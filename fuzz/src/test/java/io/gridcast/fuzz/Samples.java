@@ -5,6 +5,8 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.IecType;
+import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
@@ -51,6 +53,7 @@ public final class Samples {
           Map.entry(long.class, 1L),
           Map.entry(Long.class, 1L),
           Map.entry(double.class, 1.0),
+          Map.entry(Double.class, 1.0),
           Map.entry(boolean.class, true),
           Map.entry(String.class, "text"),
           Map.entry(Digest.class, DIGEST),
@@ -67,6 +70,7 @@ public final class Samples {
               ReplicaFrame.Page.class,
               new ReplicaFrame.Page(
                   StreamId.ROLE, List.of(new ReplicaFrame.Skip(StreamId.ROLE, 1, 1, 2).encode()))),
+          Map.entry(PointDefinition.class, new PointDefinition(7, "Süd", IecType.M_ME_NC_1)),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(

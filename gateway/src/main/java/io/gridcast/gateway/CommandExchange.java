@@ -2,6 +2,7 @@ package io.gridcast.gateway;
 
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandBinding;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
@@ -216,7 +217,14 @@ final class CommandExchange {
   }
 
   private @Nullable PointId findFeedbackPoint() {
-    return settings.feedbackPoints().get(command.point().number());
+    if (command.type() == Command.Type.STEP) {
+      return null; // A step orders no position.
+    }
+    CommandBinding binding = command.binding();
+    if (binding == null || binding.feedbackAddress() == null) {
+      return settings.feedbackPoints().get(command.point().number());
+    }
+    return binding.feedbackRawValue() == null ? null : PointId.ofNumber(binding.feedbackAddress());
   }
 
   private void completeWith(Status status, String detail) {

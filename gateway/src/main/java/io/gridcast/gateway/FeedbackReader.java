@@ -1,9 +1,12 @@
 package io.gridcast.gateway;
 
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandBinding;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointType;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -71,9 +74,16 @@ final class FeedbackReader {
   }
 
   private boolean hasPosition(PointState state, Command command) {
-    return command.type() == Command.Type.SET_POINT
-        ? state.type().isMeasurement()
-            && (float) state.value() == context.settings().encoder().roundSetPoint(command.value())
-        : state.type().findSwitchState(state.value()) == command.state();
+    if (command.state() != null) {
+      return state.type().findSwitchState(state.value()) == command.state();
+    }
+    CommandBinding binding = command.binding();
+    if (binding == null) {
+      return state.type().isMeasurement()
+          && (float) state.value() == context.settings().encoder().roundSetPoint(command.value());
+    }
+    double expected = Objects.requireNonNullElse(binding.feedbackRawValue(), binding.rawValue());
+    return (state.type().isMeasurement() || state.type() == PointType.STEP_POSITION)
+        && (float) state.value() == (float) expected;
   }
 }

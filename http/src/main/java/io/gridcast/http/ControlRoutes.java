@@ -2,6 +2,7 @@ package io.gridcast.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.grid.client.PointListClient;
 import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.AlarmShelving;
@@ -131,7 +132,8 @@ final class ControlRoutes {
         body.hasNonNull("exact_name") && JsonFields.getBoolean(body, "exact_name");
     if (!isExactName
         && Values.isPointList(point)
-        && calls.callSubstation(substation, grid -> grid.readPoint(substation, point)).isEmpty()) {
+        && !calls.callSubstation(
+            substation, grid -> new PointListClient(grid).probePoint(substation, point))) {
       throw Values.createPointListRefusal(point, "exact_name=true");
     }
     TagSet.Receipt receipt =

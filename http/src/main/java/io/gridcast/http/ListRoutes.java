@@ -7,12 +7,14 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.base.Encodable;
 import io.gridcast.grid.client.FleetClient;
+import io.gridcast.grid.client.PointListClient;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.json.ControlRoomJson;
 import io.gridcast.json.GridJson;
 import io.gridcast.json.JsonText;
+import io.gridcast.json.PointListJson;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ final class ListRoutes {
       routes.add(new Route("GET", prefix + "/alarms", this::listAlarms, "unacknowledged"));
     }
     routes.add(new Route("GET", "/v1/substations/{substation}/history", this::listHistory));
+    routes.add(new Route("GET", "/v1/substations/{substation}/point-list", this::listDefinitions));
     routes.add(new Route("GET", "/v1/groups", this::listGroups));
     return routes;
   }
@@ -82,6 +85,19 @@ final class ListRoutes {
         .callSubstation(substation, grid -> grid.readHistory(substation))
         .forEach(entry -> GridJson.putHistoryEntry(entries.addObject(), entry));
     exchange.sendJson(json);
+  }
+
+  private void listDefinitions(Exchange exchange) throws IOException {
+    int substation = exchange.getSubstation();
+    PointListClient.Snapshot snapshot =
+        calls.callSubstation(
+            substation, grid -> new PointListClient(grid).readPointList(substation));
+    writeLists(
+        exchange,
+        Map.of(calls.getGroupClient(substation).getGroup(), snapshot.list().listDefinitions()),
+        Map.of(),
+        List.of(),
+        (json, point) -> PointListJson.putDefinition(json, snapshot, point));
   }
 
   private void listGroups(Exchange exchange) throws IOException {

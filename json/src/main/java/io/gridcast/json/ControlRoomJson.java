@@ -17,6 +17,7 @@ public final class ControlRoomJson {
 
   public static ObjectNode putTag(ObjectNode json, Tag tag) {
     GridJson.putPoint(json.put("substation", tag.substation()), tag.point());
+    PointListJson.putText(json, "name", tag.name());
     json.put("tag", tag.number()).put("reason", tag.reason());
     return putActor(json, tag.setBy()).put("time", Values.formatTime(tag.timestampMicros()));
   }
@@ -27,6 +28,7 @@ public final class ControlRoomJson {
     GridJson.putMeasurement(
         json, entry.point(), last.value(), last.quality(), last.sourceTimeMicros());
     GridJson.putPointType(json, last.type(), last.value());
+    PointListJson.putLabel(json, entry.label());
     json.put("time", Values.formatTime(last.timestampMicros())).put("occurrence", last.number());
     GridJson.putAlarmLabels(json, last.disconnectCause(), last.possibleRepeat());
     json.put("active", entry.isActive()).put("acknowledged", entry.isAcknowledged());

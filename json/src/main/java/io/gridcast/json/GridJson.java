@@ -3,6 +3,7 @@ package io.gridcast.json;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
@@ -16,6 +17,8 @@ import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointListPermission;
+import io.gridcast.grid.message.PointListStatus;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
@@ -38,6 +41,7 @@ public final class GridJson {
   public static ObjectNode putPointState(ObjectNode json, PointState state) {
     putMeasurement(json, state.point(), state.value(), state.quality(), state.sourceTimeMicros());
     putPointType(json, state.type(), state.value());
+    PointListJson.putLabel(json, state.label());
     return json.put("time", Values.formatTime(state.timestampMicros()))
         .put("version", state.version());
   }
@@ -64,6 +68,9 @@ public final class GridJson {
     }
     if (event instanceof GridEvent.OperatorAction action) {
       return putUpdate(json, action.update()).put("console", action.console());
+    }
+    if (event instanceof GridEvent.PointListChange change) {
+      return putUpdate(json, change.status()).put("sender", change.sender().toString());
     }
     if (event instanceof GridEvent.GatewayNotice) {
       return json.put("type", "gateway_notice");
@@ -104,6 +111,18 @@ public final class GridJson {
     if (update instanceof OperatorUpdate<?> action) {
       return ControlRoomJson.putUpdate(json, action);
     }
+    if (update instanceof PointListStatus status) {
+      return PointListJson.putStatus(json, status);
+    }
+    if (update instanceof PointListPermission permission) {
+      return json.put("type", "point_list_permission")
+          .put("console", permission.console())
+          .put("permitted", permission.isPermitted());
+    }
+    return putSubstationUpdate(json, update);
+  }
+
+  private static ObjectNode putSubstationUpdate(ObjectNode json, GridUpdate<?> update) {
     if (update instanceof CommandClaim claim) {
       return json.put("type", "claim").put("command", claim.commandNumber());
     }
@@ -132,8 +151,10 @@ public final class GridJson {
           .put("record", write.recordNumber())
           .put("bytes", write.data().length);
     }
-    return json.put("type", "record_deletion")
-        .put("record", ((RecordDeletion) update).recordNumber());
+    if (update instanceof RecordDeletion deletion) {
+      return json.put("type", "record_deletion").put("record", deletion.recordNumber());
+    }
+    throw new MalformedDataException("the grid application puts no such update in a stream");
   }
 
   /** Adds opaque bytes as text if they are UTF-8, and otherwise in Base64. */
@@ -159,6 +180,7 @@ public final class GridJson {
         update.quality(),
         update.sourceTimeMicros());
     putPointType(json, update.type(), update.value());
+    PointListJson.putLabel(json, update.label());
     Derivation derivation = update.derivation();
     if (derivation != null && derivation.evidence() != null) {
       json.put("evidence", Values.formatEnum(derivation.evidence()));
@@ -173,7 +195,10 @@ public final class GridJson {
     putPoint(json.put("type", "command").put("substation", command.substation()), command.point());
     json.put("action", Values.formatEnum(command.action()))
         .put("command_type", Values.formatEnum(command.type()));
-    if (command.state() == null) {
+    PointListJson.putBinding(json, command.binding());
+    if (command.type() == Command.Type.STEP) {
+      json.put("value", command.value() > 0 ? "raise" : "lower");
+    } else if (command.state() == null) {
       putNumber(json, "value", command.value());
     } else {
       json.put("value", Values.formatEnum(command.state()));

@@ -3,7 +3,10 @@ package io.gridcast.json;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.gridcast.grid.message.InputText;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointLabel;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.SwitchState;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -19,6 +22,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and formats the values that users type and read. */
 public final class Values {
@@ -232,5 +236,15 @@ public final class Values {
     String prefix =
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
     return "'" + prefix.replaceAll("[\\p{Cc}\\p{Cf}]", "?") + "'";
+  }
+
+  /** Formats a value that may be a listed point's, with its unit or as its switch's position. */
+  public static String formatValue(double value, PointType type, @Nullable PointLabel label) {
+    SwitchState state = label == null ? null : type.findSwitchState(value);
+    if (state != null) {
+      return formatEnum(state);
+    }
+    return formatNumber(value)
+        + (label == null || label.unit().isEmpty() ? "" : " " + label.unit());
   }
 }

@@ -65,12 +65,21 @@ public record StreamFilter(List<Condition> conditions) implements Encodable {
 
   /**
    * The first field that applies must start with one of {@code values}. It holds if none applies.
+   *
+   * @param aliasOffset unless 0, a value of more bytes than this may also start this far into the
+   *     field
    */
-  public record Condition(List<Field> fields, List<byte[]> values) implements Encodable {
+  public record Condition(List<Field> fields, List<byte[]> values, int aliasOffset)
+      implements Encodable {
+    public Condition(List<Field> fields, List<byte[]> values) {
+      this(fields, values, 0);
+    }
+
     public Condition {
       checkRange("fieldCount", fields.size(), 0, MAX_FIELDS);
       checkRange("valueCount", values.size(), 0, MAX_VALUES);
       values.forEach(value -> checkRange("valueBytes", value.length, 1, MAX_VALUE_BYTES));
+      checkRange("aliasOffset", aliasOffset, 0, MAX_VALUE_BYTES);
       fields = List.copyOf(fields);
       values = List.copyOf(values);
     }
@@ -79,6 +88,7 @@ public record StreamFilter(List<Condition> conditions) implements Encodable {
     public void writeTo(Encoder encoder) {
       encoder.putList(fields).putInt(values.size());
       values.forEach(encoder::putBytes);
+      encoder.putByte(aliasOffset);
     }
 
     private boolean acceptsEvent(Event event) {
@@ -101,7 +111,10 @@ public record StreamFilter(List<Condition> conditions) implements Encodable {
 
     private boolean hasValue(byte[] bytes, int offset) {
       for (byte[] value : values) {
-        if (startsWith(bytes, offset, value)) {
+        if (startsWith(bytes, offset, value)
+            || (aliasOffset > 0
+                && value.length > aliasOffset
+                && startsWith(bytes, offset + aliasOffset, value))) {
           return true;
         }
       }
@@ -111,7 +124,8 @@ public record StreamFilter(List<Condition> conditions) implements Encodable {
     private static Condition readFrom(Decoder decoder) {
       return new Condition(
           decoder.getList(MAX_FIELDS, Field::readFrom),
-          decoder.getList(MAX_VALUES, value -> value.getBytes(MAX_VALUE_BYTES)));
+          decoder.getList(MAX_VALUES, value -> value.getBytes(MAX_VALUE_BYTES)),
+          decoder.getByte());
     }
   }
 

@@ -6,11 +6,13 @@ import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.AlarmShelving;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointLabel;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.json.ControlRoomJson;
 import io.gridcast.json.Values;
 import java.io.IOException;
+import java.lang.annotation.Target;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,13 +155,28 @@ public final class AlarmCommand {
       status.add(Values.formatEnum(last.disconnectCause()));
     }
     last.quality().getFlags().forEach(flag -> status.add(Values.formatEnum(flag)));
+    PointLabel label = entry.label();
+    if (label != null && label.condition() != null && entry.isActive()) {
+      status.add(Values.formatEnum(label.condition()));
+    }
+    if (label != null && label.priority() != 0) {
+      status.add("priority=" + label.priority());
+    }
     SwitchState state = last.type().findSwitchState(last.value());
-    return List.of(
-        ClientId.ofSubstation(entry.substation()),
-        entry.point(),
-        "occurrence " + last.number(),
-        Values.formatTime(last.timestampMicros()),
-        state == null ? Values.formatNumber(last.value()) : Values.formatEnum(state),
-        String.join(",", status));
+    List<Object> columns =
+        new ArrayList<>(
+            List.of(
+                ClientId.ofSubstation(entry.substation()),
+                entry.point(),
+                "occurrence " + last.number(),
+                Values.formatTime(last.timestampMicros()),
+                state == null
+                    ? Values.formatValue(last.value(), last.type(), label)
+                    : Values.formatEnum(state),
+                String.join(",", status)));
+    if (label != null && entry.point().hasNumber()) {
+      columns.add(label.name());
+    }
+    return columns;
   }
 }

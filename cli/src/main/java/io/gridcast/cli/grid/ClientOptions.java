@@ -87,6 +87,21 @@ final class ClientOptions {
     return openConnection(bundle);
   }
 
+  /** Connects as --bundle or --console, or else as the administrator of --dir. */
+  Connection connectAsAdministrator() throws IOException {
+    return openConnection(
+        console == null && bundleFile == null && directory != null
+            ? Deployment.open(directory).getClientBundle(Provisioner.ADMINISTRATOR)
+            : loadBundle(getConsole()));
+  }
+
+  int requireSubstation() {
+    if (substation == null) {
+      throw new IllegalArgumentException("missing option: --substation S");
+    }
+    return substation;
+  }
+
   /** Returns a console's bundle, reduced to the group that --substation or --group names. */
   ClientBundle loadListBundle() throws IOException {
     ClientBundle bundle = loadBundle(getConsole());
@@ -224,7 +239,7 @@ final class ClientOptions {
   private void provisionTarget(Connection connection) throws IOException {
     if (substation == null
         || directory == null
-        || connection.getGroupClient().getClientId().role() != Role.CONSOLE
+        || connection.getGroupClient().getClientId().role() == Role.SUBSTATION
         || !Deployment.isDeployment(directory)) {
       return;
     }

@@ -1,6 +1,7 @@
 package io.gridcast.cli.grid;
 
 import io.gridcast.base.BootClock;
+import io.gridcast.client.RejectedException;
 import io.gridcast.grid.client.Committed;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
@@ -37,21 +38,22 @@ public final class ControlCommand extends GridSubcommand {
   @Parameters(
       index = "1",
       paramLabel = "VALUE",
-      description = "on or off; or a number, for a set point.")
+      description = "on or off; raise or lower, for a step; or a number, for a set point.")
   private String value = "";
 
   @Option(
       names = "--type",
       paramLabel = "TYPE",
       description =
-          "single, double or set-point. Default: single for on and off, otherwise set-point.")
+          "single, double, step or set-point. A point list decides it. Default: single for on and off.")
   private @Nullable String type;
 
   @Option(
       names = "--action",
       paramLabel = "ACTION",
-      description = "direct-operate, select, operate or cancel. Default: ${DEFAULT-VALUE}.")
-  private String action = "direct-operate";
+      description =
+          "direct-operate, select, operate or cancel. Default: direct-operate, or select and operate if the point list requires that.")
+  private @Nullable String action;
 
   @Option(
       names = "--select-before-operate",
@@ -74,18 +76,36 @@ public final class ControlCommand extends GridSubcommand {
     IntFunction<Command> commandFactory = parseArguments();
     try (Connection connection = client.connectAsConsole()) {
       Command command = commandFactory.apply(client.getSubstation(connection));
+      if (!selectBeforeOperate) {
+        try {
+          return sendCommand(connection, command) ? 0 : EXIT_NEGATIVE;
+        } catch (IOException e) {
+          if (action != null || !requiresSelect(e)) {
+            throw e;
+          }
+          selectBeforeOperate = true;
+        }
+      }
       boolean succeeded =
-          selectBeforeOperate
-              ? sendCommand(connection, command.withAction(Command.Action.SELECT))
-                  && sendCommand(connection, command.withAction(Command.Action.OPERATE))
-              : sendCommand(connection, command);
+          sendCommand(connection, command.withAction(Command.Action.SELECT))
+              && sendCommand(connection, command.withAction(Command.Action.OPERATE));
       return succeeded ? 0 : EXIT_NEGATIVE;
     }
   }
 
+  private static boolean requiresSelect(IOException failure) {
+    return failure.getCause() instanceof CompletionException completion
+        && completion.getCause() instanceof RejectedException rejection
+        && rejection.getReason().startsWith("point=")
+        && rejection.getReason().endsWith(Command.SELECT_REQUIRED_REASON);
+  }
+
   /** Validates the arguments, and returns the command as a function of its substation. */
   private IntFunction<Command> parseArguments() {
-    Command.Action parsedAction = Values.parseEnum("--action", action, Command.Action.values());
+    Command.Action parsedAction =
+        action == null
+            ? Command.Action.DIRECT_OPERATE
+            : Values.parseEnum("--action", action, Command.Action.values());
     if (selectBeforeOperate && parsedAction != Command.Action.DIRECT_OPERATE) {
       throw new IllegalArgumentException(
           "--select-before-operate cannot be combined with --action");

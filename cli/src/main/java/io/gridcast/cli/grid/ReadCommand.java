@@ -109,9 +109,14 @@ public final class ReadCommand extends GridSubcommand {
     String flags = formatFlags(state);
     return state.point()
         + "\t"
-        + Values.formatNumber(state.value())
+        + formatValue(state)
         + "\t"
-        + (flags.isEmpty() ? "good" : flags);
+        + (flags.isEmpty() ? "good" : flags)
+        + (state.label() == null ? "" : "\t" + Values.formatText(state.label().name()));
+  }
+
+  private static String formatValue(PointState state) {
+    return Values.formatText(Values.formatValue(state.value(), state.type(), state.label()));
   }
 
   private static String formatFlags(PointState state) {
@@ -150,7 +155,7 @@ public final class ReadCommand extends GridSubcommand {
         getOutput().print(formatRow(state) + "\n");
       } else {
         String flags = formatFlags(state);
-        getOutput().println(Values.formatNumber(state.value()));
+        getOutput().println(formatValue(state));
         if (!flags.isEmpty()) {
           printNotice("the value has quality=" + flags);
         }

@@ -2,7 +2,9 @@ package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.api.ClientId;
+import io.gridcast.grid.client.PointListClient;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.ListedPoint;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
@@ -10,7 +12,10 @@ import io.gridcast.grid.message.TagSet;
 import io.gridcast.json.ControlRoomJson;
 import io.gridcast.json.Values;
 import java.io.IOException;
+import java.lang.annotation.Target;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -18,7 +23,8 @@ import picocli.CommandLine.Option;
 /** Sets, clears and lists tags. */
 @CommandLine.Command(
     name = "tag",
-    description = "Set, clear or list tags. A tagged point refuses every command.",
+    description =
+        "Set, clear or list tags. A tag blocks the commands that address or move its point.",
     subcommands = {TagCommand.SetTag.class, TagCommand.ClearTag.class, TagCommand.ListTags.class})
 public final class TagCommand {
   private TagCommand() {}
@@ -26,7 +32,7 @@ public final class TagCommand {
   @CommandLine.Command(
       name = "set",
       description = {
-        "Add a tag to the point that commands address, and stop its waiting commands.",
+        "Add a tag to a point, and stop its waiting commands. Without a point list, tag the point that commands address.",
         "Exit 1 if the tag is set, but a claimed command may still move the equipment."
       })
   static final class SetTag extends PointActionCommand {
@@ -46,10 +52,9 @@ public final class TagCommand {
     int runAction(Connection connection, Target target) throws IOException {
       if (!isExactName
           && Values.isPointList(target.point())
-          && connection
-              .awaitResult(
-                  connection.getGridClient().readPoint(target.substation(), target.point()))
-              .isEmpty()) {
+          && !connection.awaitResult(
+              new PointListClient(connection.getGridClient())
+                  .probePoint(target.substation(), target.point()))) {
         throw Values.createPointListRefusal(target.point(), "--exact-name");
       }
       TagSet.Receipt receipt =
@@ -76,7 +81,25 @@ public final class TagCommand {
                     + number
                     + " is already claimed, or its claim may be lost, and may still move the equipment");
       }
+      printBlockedCommands(connection, target);
       return receipt.claimedCount() == 0 ? 0 : EXIT_NEGATIVE;
+    }
+
+    /** The tag is set, so a failure of this read is no failure of the command. */
+    private void printBlockedCommands(Connection connection, Target target) {
+      Optional<ListedPoint> listed =
+          new PointListClient(connection.getGridClient())
+              .readListedPoint(target.substation(), target.point())
+              .exceptionally(failure -> Optional.empty())
+              .join();
+      if (listed.isEmpty() || listed.get().definition().type().isCommand()) {
+        return;
+      }
+      if (listed.get().commandAddresses().isEmpty()) {
+        printNotice("the tag blocks nothing: no listed command has this point as its feedback");
+      } else {
+        getOutput().println("it blocks commands=" + listed.get().commandAddresses());
+      }
     }
   }
 
@@ -133,13 +156,19 @@ public final class TagCommand {
 
     @Override
     List<Object> listColumns(Tag tag) {
-      return List.of(
-          ClientId.ofSubstation(tag.substation()),
-          tag.point(),
-          "tag " + tag.number(),
-          Values.formatTime(tag.timestampMicros()),
-          tag.setBy(),
-          tag.reason());
+      List<Object> columns =
+          new ArrayList<>(
+              List.of(
+                  ClientId.ofSubstation(tag.substation()),
+                  tag.point(),
+                  "tag " + tag.number(),
+                  Values.formatTime(tag.timestampMicros()),
+                  tag.setBy(),
+                  tag.reason()));
+      if (!tag.name().isEmpty()) {
+        columns.add(tag.name());
+      }
+      return columns;
     }
   }
 }

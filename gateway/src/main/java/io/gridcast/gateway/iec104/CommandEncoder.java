@@ -1,6 +1,8 @@
 package io.gridcast.gateway.iec104;
 
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandBinding;
+import io.gridcast.grid.message.IecType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -16,6 +18,8 @@ public record CommandEncoder(
     int commonAddress, SetPointFormat setPointFormat, boolean timeTagged, ZoneId zone) {
   private static final int TYPE_SINGLE_COMMAND = 45;
   private static final int TYPE_DOUBLE_COMMAND = 46;
+  private static final int TYPE_STEP_COMMAND = 47;
+  private static final int PULSE_SHIFT = 2;
   private static final int TIME_TAGGED_TYPE_OFFSET = 13;
   static final int SELECT_BIT = 0x80;
   private static final int MAX_OBJECT_BYTES = Asdu.ADDRESS_BYTES + 5 + TimeTag.BYTES;
@@ -40,7 +44,7 @@ public record CommandEncoder(
   }
 
   /**
-   * Encodes {@code command}.
+   * Encodes {@code command}. Its binding decides the format, the raw value and the pulse.
    *
    * @throws IllegalArgumentException if IEC 104 cannot represent its point or value
    */
@@ -52,6 +56,8 @@ public record CommandEncoder(
     }
     boolean cancel = command.action() == Command.Action.CANCEL;
     int qualifier = cancel || command.action() == Command.Action.SELECT ? SELECT_BIT : 0;
+    CommandBinding binding = command.binding();
+    qualifier |= binding == null ? 0 : binding.pulse().ordinal() << PULSE_SHIFT;
     ByteBuffer object = ByteBuffer.allocate(MAX_OBJECT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     object.putShort((short) address).put((byte) (address >> 16));
     int typeId =
@@ -64,13 +70,18 @@ public record CommandEncoder(
             qualifier |= (int) command.value() + 1; // 1 is off and 2 is on.
             yield TYPE_DOUBLE_COMMAND;
           }
+          case STEP -> {
+            qualifier |= command.value() > 0 ? 2 : 1; // 1 is lower and 2 is higher.
+            yield TYPE_STEP_COMMAND;
+          }
           case SET_POINT -> {
-            writeSetPoint(object, command.value());
-            yield setPointFormat.typeId;
+            SetPointFormat format = binding == null ? setPointFormat : getFormat(binding.type());
+            writeSetPoint(object, format, binding == null ? command.value() : binding.rawValue());
+            yield format.typeId;
           }
         };
     object.put((byte) qualifier);
-    if (timeTagged) {
+    if (timeTagged || (binding != null && binding.type().isTimeTaggedCommand())) {
       TimeTag.writeTime(object, timeTag, zone);
       typeId += TIME_TAGGED_TYPE_OFFSET;
     }
@@ -97,22 +108,28 @@ public record CommandEncoder(
             : value);
   }
 
-  private void writeSetPoint(ByteBuffer object, double value) {
+  private static SetPointFormat getFormat(IecType type) {
+    return switch (type.getPointType()) {
+      case NORMALIZED -> SetPointFormat.NORMALIZED;
+      case SCALED -> SetPointFormat.SCALED;
+      default -> SetPointFormat.FLOAT;
+    };
+  }
+
+  private static void writeSetPoint(ByteBuffer object, SetPointFormat format, double value) {
     boolean representable;
-    if (setPointFormat == SetPointFormat.FLOAT) {
+    if (format == SetPointFormat.FLOAT) {
       object.putFloat((float) value);
       representable = Float.isFinite((float) value);
     } else {
       double raw =
-          setPointFormat == SetPointFormat.SCALED
-              ? value
-              : Math.rint(value * MonitorType.NORMALIZED_SCALE);
+          format == SetPointFormat.SCALED ? value : Math.rint(value * MonitorType.NORMALIZED_SCALE);
       object.putShort((short) raw);
       representable = (short) raw == raw;
     }
     if (!representable) {
       throw new IllegalArgumentException(
-          "value=" + value + " does not fit setPointFormat=" + setPointFormat);
+          "value=" + value + " does not fit setPointFormat=" + format);
     }
   }
 }

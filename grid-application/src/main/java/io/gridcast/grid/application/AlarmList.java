@@ -16,6 +16,7 @@ import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,13 @@ final class AlarmList {
     }
     long number = Numbering.createNextNumber(row.entry().lastOccurrence().number(), transaction);
     writeRow(row.addOccurrence(alarm, number, timestampMicros, change), transaction);
+  }
+
+  static void addOverflow(GridEvent.Alarm alarm, long timestampMicros, Transaction transaction) {
+    AlarmRow row = readRow(alarm.substation(), AlarmEntry.OVERFLOW_POINT, transaction);
+    long number = Numbering.createNextNumber(row.entry().lastOccurrence().number(), transaction);
+    writeRow(
+        row.addOccurrence(alarm, number, timestampMicros, AlarmRow.PointChange.NONE), transaction);
   }
 
   /** Keeps an entry active past {@code point}, which raised no alarm and may be a replay too. */
@@ -107,7 +115,7 @@ final class AlarmList {
       row = row.withEntry(entry.withAcknowledgement(update.occurrenceNumber(), actor));
       writeRow(row, transaction);
     }
-    return row.readEntry(message, transaction::get);
+    return readEntry(row, message, transaction);
   }
 
   static AlarmEntry shelveAlarm(
@@ -127,18 +135,30 @@ final class AlarmList {
     }
     row = row.withEntry(row.entry().withShelving(shelving));
     writeRow(row, transaction);
-    return row.readEntry(message, transaction::get);
+    return readEntry(row, message, transaction);
   }
 
   static byte @Nullable [] readAlarm(
       GridQuery.ReadAlarm query, Message message, StateReader state) {
-    AlarmRow row = readRow(query.substation(), query.point(), state);
-    return hasOccurrence(row) ? row.readEntry(message, state::get).encode() : null;
+    int substation = query.substation();
+    PointId point =
+        resolvePoint(substation, query.point(), ListedPoints.readActive(state, substation), state);
+    AlarmRow row = readRow(substation, point, state);
+    return hasOccurrence(row) ? readEntry(row, message, state).encode() : null;
+  }
+
+  /** An entry from before the list keeps its name until it is acknowledged. */
+  static PointId resolvePoint(int substation, PointId point, ListedPoints list, StateReader state) {
+    PointId address = list.resolvePoint(point);
+    return address.equals(point) || readRow(substation, point, state).entry().isAcknowledged()
+        ? address
+        : point;
   }
 
   static Page<AlarmEntry> listAlarms(
       GridQuery.ListAlarms query, Message message, StateReader state) {
     PointCursor points = new PointCursor(state);
+    IntFunction<ListedPoints> lists = ListedPoints.createCursor(state);
     return Pages.readPage(
         Table.ALARM_ENTRIES,
         query.range(),
@@ -151,9 +171,16 @@ final class AlarmList {
           }
           AlarmEntry entry = row.readEntry(message, points::readRow);
           return entry.isActive() || !entry.isAcknowledged() || entry.isShelved()
-              ? List.of(entry)
+              ? List.of(PointLabels.labelEntry(entry, row, lists.apply(entry.substation())))
               : List.of();
         });
+  }
+
+  private static AlarmEntry readEntry(AlarmRow row, Message message, StateReader state) {
+    return PointLabels.labelEntry(
+        row.readEntry(message, state::get),
+        row,
+        ListedPoints.readActive(state, row.entry().substation()));
   }
 
   private static AlarmRow requireRow(OperatorUpdate<?> update, StateReader state) {
@@ -165,16 +192,16 @@ final class AlarmList {
     return row;
   }
 
-  private static boolean hasOccurrence(AlarmRow row) {
+  static boolean hasOccurrence(AlarmRow row) {
     return row.entry().lastOccurrence().number() != 0;
   }
 
-  private static AlarmRow readRow(int substation, PointId point, StateReader state) {
+  static AlarmRow readRow(int substation, PointId point, StateReader state) {
     byte[] stored = state.get(AlarmRow.createKey(substation, point));
     return stored == null ? AlarmRow.createEmpty(substation, point) : AlarmRow.decode(stored);
   }
 
-  private static void writeRow(AlarmRow row, Transaction transaction) {
+  static void writeRow(AlarmRow row, Transaction transaction) {
     transaction.put(
         AlarmRow.createKey(row.entry().substation(), row.entry().point()), row.encode());
   }

@@ -4,6 +4,7 @@ import io.gridcast.api.Message;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.AlarmCondition;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
@@ -24,9 +25,16 @@ import org.jspecify.annotations.Nullable;
  * @param staleVersion the point's version if it may not have the newest value, and otherwise 0
  * @param isValueCertain whether the entry's value had a certain order, and only the point's later
  *     ones may be replays. It is stored as the sign of {@code staleVersion}.
+ * @param verdict set if a point list or an extension decides whether the entry is active
  */
-public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCertain)
+public record AlarmRow(
+    AlarmEntry entry, long staleVersion, boolean isValueCertain, @Nullable Verdict verdict)
     implements Encodable {
+  /** {@code priority} is that of an extension's alarm. A listed point has its own. */
+  record Verdict(AlarmCondition condition, int priority) {
+    static final Verdict NORMAL = new Verdict(AlarmCondition.NORMAL, 0);
+  }
+
   /**
    * What an alarm's value has done to its point.
    *
@@ -41,6 +49,10 @@ public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCerta
 
   AlarmRow(AlarmEntry entry, long staleVersion) {
     this(entry, staleVersion, false);
+  }
+
+  private AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCertain) {
+    this(entry, staleVersion, isValueCertain, null);
   }
 
   /** Returns a row without an occurrence, which is as large as one with it. */
@@ -60,12 +72,28 @@ public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCerta
         decoder -> {
           AlarmEntry entry = AlarmEntry.readFrom(decoder);
           long signedVersion = decoder.getLong();
-          return new AlarmRow(entry, Math.abs(signedVersion), signedVersion < 0);
+          return new AlarmRow(
+              entry,
+              Math.abs(signedVersion),
+              signedVersion < 0,
+              decoder.getRemaining() == 0
+                  ? null
+                  : new Verdict(decoder.getEnum(AlarmCondition.values()), decoder.getByte()));
         });
   }
 
   AlarmRow withEntry(AlarmEntry newEntry) {
-    return new AlarmRow(newEntry, staleVersion, isValueCertain);
+    return new AlarmRow(newEntry, staleVersion, isValueCertain, verdict);
+  }
+
+  AlarmRow withVerdict(Verdict newVerdict) {
+    boolean isActive = newVerdict.condition != AlarmCondition.NORMAL;
+    return new AlarmRow(
+        entry.withOccurrence(entry.lastOccurrence(), isActive), 0, false, newVerdict);
+  }
+
+  AlarmCondition getCondition() {
+    return verdict == null ? AlarmCondition.NORMAL : verdict.condition;
   }
 
   /** Returns the row after {@code point}, which raised no alarm and may be a replay. */
@@ -102,13 +130,7 @@ public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCerta
             && previous != null
             && last.value() == previous.value()
             && (wasActive || !isAbnormal);
-    PointUpdate shown =
-        keepsValue
-            ? new PointUpdate(update.point(), last.value())
-                .withType(last.type())
-                .withQuality(last.quality())
-                .withSourceTime(last.sourceTimeMicros())
-            : update;
+    PointUpdate shown = keepsValue ? createUpdate(update.point(), last) : update;
     AlarmEntry.Occurrence occurrence =
         new AlarmEntry.Occurrence(
             number,
@@ -129,9 +151,19 @@ public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCerta
         : withEntry(entry.withOccurrence(occurrence, wasActive));
   }
 
+  static PointUpdate createUpdate(PointId point, AlarmEntry.Occurrence occurrence) {
+    return new PointUpdate(point, occurrence.value())
+        .withType(occurrence.type())
+        .withQuality(occurrence.quality())
+        .withSourceTime(occurrence.sourceTimeMicros());
+  }
+
   @Override
   public void writeTo(Encoder encoder) {
     encoder.put(entry).putLong(isValueCertain ? -staleVersion : staleVersion);
+    if (verdict != null) {
+      encoder.putEnum(verdict.condition).putByte(verdict.priority);
+    }
   }
 
   /** An outage of unknown length ends a shelving. */
@@ -151,14 +183,14 @@ public record AlarmRow(AlarmEntry entry, long staleVersion, boolean isValueCerta
 
   private boolean isActive(Function<byte[], byte @Nullable []> pointReader) {
     byte[] stored =
-        hasPoint()
+        hasPoint() && verdict == null
             ? pointReader.apply(Table.POINTS.createKey(entry.substation(), entry.point()))
             : null;
     return isActiveAt(stored == null ? null : PointState.readFrom(new Decoder(stored)));
   }
 
   private boolean isActiveAt(@Nullable PointState point) {
-    if (point == null) {
+    if (point == null || verdict != null) {
       return entry.isActive();
     }
     if (point.version() == staleVersion) { // Either value may be the newer one.

@@ -4,15 +4,21 @@ import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Actor;
+import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.TagSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops waiting commands by storing a refusal in each, which its claim turns into the result. The
@@ -28,9 +34,15 @@ final class CommandRefusals {
 
   private CommandRefusals() {}
 
-  static TagSet.Receipt refusePoint(
-      TagSet update, long tagNumber, String refusal, Message message, Transaction transaction) {
-    int substation = update.substation();
+  /** Stops the commands that address or move one of the points of {@code refusals}. */
+  static TagSet.Receipt refusePoints(
+      int substation,
+      Map<PointId, String> refusals,
+      ListedPoints list,
+      long tagNumber,
+      Message message,
+      Transaction transaction) {
+    Function<Command, @Nullable String> refusalFinder = createRefusalFinder(refusals, list);
     int refusedCount = 0;
     StandingClaimRow standing = new StandingClaimRow(transaction, substation, message);
     List<GridEvent.CommandIssued> claimed = new ArrayList<>();
@@ -41,7 +53,11 @@ final class CommandRefusals {
             Table.COMMANDS.createKey(substation),
             Quotas.RETAINED_COMMANDS_PER_SUBSTATION)) {
       CommandState state = GridFormat.decode(row, CommandState::readFrom);
-      if (!state.issued().command().point().equals(update.point())) {
+      String refusal =
+          state.result() == null || mayStillOperate(state, message)
+              ? refusalFinder.apply(state.issued().command())
+              : null;
+      if (refusal == null) {
         continue;
       }
       if (mayStillOperate(state, message)) {
@@ -53,7 +69,7 @@ final class CommandRefusals {
       }
     }
     Selections selections = new Selections(transaction, substation, message);
-    selections.releaseSelection(update.point());
+    selections.releaseSelections(command -> refusalFinder.apply(command) != null);
     selections.save();
     int claimedCount = claimed.size();
     int firstIndex = Math.max(0, claimedCount - TagSet.Receipt.MAX_LISTED_COMMANDS);
@@ -104,6 +120,22 @@ final class CommandRefusals {
     selections.releaseSelection(number);
     selections.save();
     return storeRefusal(state, refusal, transaction);
+  }
+
+  /**
+   * A command from before the list may have a name, and one from an earlier list another feedback.
+   */
+  private static Function<Command, @Nullable String> createRefusalFinder(
+      Map<PointId, String> refusals, ListedPoints list) {
+    Map<PointId, PointId> addresses = new HashMap<>();
+    return command -> {
+      String refusal = refusals.get(addresses.computeIfAbsent(command.point(), list::resolvePoint));
+      Integer feedbackAddress =
+          command.binding() == null ? null : command.binding().feedbackAddress();
+      return refusal != null || feedbackAddress == null
+          ? refusal
+          : refusals.get(PointId.ofNumber(feedbackAddress));
+    };
   }
 
   private static boolean mayStillOperate(CommandState state, Message message) {

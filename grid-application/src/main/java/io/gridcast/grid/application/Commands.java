@@ -27,14 +27,14 @@ final class Commands {
 
   private Commands() {}
 
-  static Command.Receipt applyCommand(
-      int console, Message message, Command command, CommandHooks hooks, Transaction transaction) {
-    ClientId recipient = ClientId.ofSubstation(command.substation());
-    SubstationMarkers.requireSubstation(transaction, command.substation());
+  static GridEvent.CommandIssued applyCommand(
+      int console, Message message, Command request, CommandHooks hooks, Transaction transaction) {
+    ClientId recipient = ClientId.ofSubstation(request.substation());
+    SubstationMarkers.requireSubstation(transaction, request.substation());
     if (transaction.getEnrollment(recipient) == Enrollment.REVOKED) {
       throw new RejectedMessageException(recipient + " is revoked, and has no new bundle");
     }
-    Tags.requireUntagged(command, transaction);
+    Command command = CommandBinder.bindCommand(request, transaction);
     long timestampMicros = message.timestampMicros();
     long expiryMicros = command.computeExpiry(timestampMicros);
     if (expiryMicros <= timestampMicros) {
@@ -84,7 +84,7 @@ final class Commands {
     account.appendCommand(new CommandState(retained, grant != null, null));
     account.appendHistory(timestampMicros, retained);
     account.save();
-    return new Command.Receipt(commandNumber, expiryMicros);
+    return issued;
   }
 
   static CommandClaim.Receipt applyClaim(

@@ -14,6 +14,8 @@ import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.KeyedCommand;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointLabel;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.DeferringStateMachine;
 import java.util.ArrayList;
@@ -82,7 +84,9 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
     GridUpdate<?> update = GridUpdate.decode(message.payload());
     boolean mayGrowState = !(update instanceof ConnectionAppend append) || append.mayGrowState();
     List<GridUpdate<?>> updates = decodeUpdates(payloads);
-    updates.add(update);
+    if (!(update instanceof PointUpdate) || updates.isEmpty()) { // Otherwise it has been labelled.
+      updates.add(update);
+    }
     queueUpdates(updates, mayGrowState, message, transaction);
     return result;
   }
@@ -95,7 +99,8 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
   public byte[] applyRejectedUpdate(Message message, String reason, Transaction transaction) {
     GridUpdate<?> update = GridUpdate.decode(message.payload());
     if (!(update instanceof CommandClaim
-        || (update instanceof KeyedCommand keyed && hooks.validatesCommand(keyed.command())))) {
+        || (update instanceof KeyedCommand keyed
+            && hooks.validatesCommand(CommandBinder.bindCommand(keyed.command(), transaction))))) {
       throw new RejectedMessageException(reason);
     }
     return new GridStateMachine(hooks.withFailure(reason)).applyUpdate(message, transaction);
@@ -148,6 +153,12 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
     return sender.role() == Role.SUBSTATION && manifest.watchesSubstation(sender.index());
   }
 
+  private boolean watchesUpdate(int substation, PointUpdate update) {
+    PointLabel label = update.label();
+    return manifest.watchesPoint(substation, update.point())
+        || (label != null && manifest.watchesPoint(substation, new PointId(-1, label.name())));
+  }
+
   private static List<GridUpdate<?>> decodeUpdates(List<byte[]> payloads) {
     List<GridUpdate<?>> updates = new ArrayList<>();
     for (byte[] payload : payloads) {
@@ -161,8 +172,7 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
     int substation = message.sender().index();
     ExtensionInbox inbox = null;
     for (GridUpdate<?> update : updates) {
-      if (!(update instanceof PointUpdate point
-          && manifest.watchesPoint(substation, point.point()))) {
+      if (!(update instanceof PointUpdate point && watchesUpdate(substation, point))) {
         continue;
       }
       if (!mayGrowState) {

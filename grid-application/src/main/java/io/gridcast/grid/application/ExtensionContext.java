@@ -6,9 +6,14 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.extension.GridContext;
+import io.gridcast.grid.message.AlarmCondition;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointDefinition;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An extension's changes in one call. {@link #save} completes them. */
 final class ExtensionContext extends ExtensionView implements GridContext {
@@ -29,9 +34,21 @@ final class ExtensionContext extends ExtensionView implements GridContext {
   public Command.Receipt sendCommand(Command command) {
     Command named = command.withOperator(hooks.getName());
     int console = GridEvent.CommandIssued.EXTENSION_CONSOLE;
-    Command.Receipt receipt = Commands.applyCommand(console, message, named, hooks, transaction);
-    transaction.appendStreamUpdate(named.encode());
-    return receipt.withChecksumOf(console, named);
+    GridEvent.CommandIssued issued =
+        Commands.applyCommand(console, message, named, hooks, transaction);
+    transaction.appendStreamUpdate(issued.command().encode());
+    return new Command.Receipt(
+        issued.commandNumber(), issued.expiryMicros(), issued.computeChecksum());
+  }
+
+  @Override
+  public void raiseAlarm(int substation, String name, double value, int priority) {
+    changeAlarm(substation, name, value, new AlarmRow.Verdict(AlarmCondition.ABNORMAL, priority));
+  }
+
+  @Override
+  public void clearAlarm(int substation, String name, double value) {
+    changeAlarm(substation, name, value, null);
   }
 
   @Override
@@ -67,6 +84,18 @@ final class ExtensionContext extends ExtensionView implements GridContext {
 
   void save() {
     inboxes.forEach((substation, inbox) -> inbox.save());
+  }
+
+  private void changeAlarm(
+      int substation, String name, double value, AlarmRow.@Nullable Verdict verdict) {
+    requireSubstation(substation);
+    PointId point = new PointId(-1, PointDefinition.EXTENSION_PREFIX + name);
+    if (AlarmRow.isReservedPoint(point)) {
+      throw new IllegalArgumentException("name=" + name + " is reserved for the group's alarm");
+    }
+    Alarms alarms = new Alarms(transaction, substation, message, true);
+    alarms.changeExtensionAlarm(new PointUpdate(point, value).withAlarm(true), verdict);
+    alarms.saveAccount();
   }
 
   private void updateUsage(byte[] rowKey, long rowBytes) {

@@ -11,8 +11,10 @@ import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.extension.GridExtension;
 import io.gridcast.grid.extension.GridView;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandBinding;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
 import org.jspecify.annotations.Nullable;
 
 /** Has the extension validate the commands that its manifest selects, and queues their results. */
@@ -53,8 +55,14 @@ final class ExtensionHooks implements CommandHooks {
 
   @Override
   public boolean validatesCommand(Command command) {
-    return command.action() != Command.Action.CANCEL
-        && manifest.validatesPoint(command.substation(), command.point());
+    return command.action() != Command.Action.CANCEL && selectsCommand(command);
+  }
+
+  private boolean selectsCommand(Command command) {
+    CommandBinding binding = command.binding();
+    return manifest.validatesPoint(command.substation(), command.point())
+        || (binding != null
+            && manifest.validatesPoint(command.substation(), new PointId(-1, binding.name())));
   }
 
   @Override
@@ -79,8 +87,7 @@ final class ExtensionHooks implements CommandHooks {
   public void onResult(
       GridEvent.CommandCompleted completed, Message message, Transaction transaction) {
     Command command = completed.issued().command();
-    if (completed.issued().isFromExtension()
-        || manifest.validatesPoint(command.substation(), command.point())) {
+    if (completed.issued().isFromExtension() || selectsCommand(command)) {
       ExtensionInbox inbox = new ExtensionInbox(transaction, command.substation(), message);
       inbox.addEvent(ExtensionInbox.EventKind.RESULT, completed);
       inbox.save();

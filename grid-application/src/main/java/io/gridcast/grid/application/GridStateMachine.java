@@ -21,7 +21,10 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.KeyedCommand;
+import io.gridcast.grid.message.ListedPoint;
 import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.PointListPermission;
+import io.gridcast.grid.message.PointListUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
@@ -62,21 +65,42 @@ public final class GridStateMachine implements StateMachine {
     }
     if (!(update instanceof RecordWrite
         || update instanceof RecordBatch
+        || update instanceof PointListUpdate.Stage
         || update instanceof PointUpdate)) {
-      transaction.markEssential(); // A full group refuses only records and new points.
+      transaction.markEssential(); // A full group refuses only records, new points and lists.
     }
     if (update instanceof Command command) {
       int console = requireRole(message, Role.CONSOLE, "send a command");
       if (console == GridEvent.CommandIssued.EXTENSION_CONSOLE) {
         throw new RejectedMessageException("console=" + console + " is reserved for extensions");
       }
-      return Commands.applyCommand(console, message, command, hooks, transaction).encode();
+      GridEvent.CommandIssued issued =
+          Commands.applyCommand(console, message, command, hooks, transaction);
+      boolean isBound = issued.command().binding() != null;
+      if (isBound || command.binding() != null) {
+        transaction.setStreamPayload(issued.command().encode());
+      }
+      return new Command.Receipt(
+              issued.commandNumber(), issued.expiryMicros(), isBound ? issued.computeChecksum() : 0)
+          .encode();
+    }
+    if (update instanceof PointListUpdate step) {
+      return PointLists.applyUpdate(message, step, transaction).encode();
+    }
+    if (update instanceof PointListPermission permission) {
+      requireRole(message, Role.ADMINISTRATOR, "permit changes of point lists");
+      return PointLists.applyPermission(message, permission, transaction);
     }
     if (update instanceof OperatorUpdate<?> action) {
       int console = requireRole(message, Role.CONSOLE, "change tags, alarm entries or commands");
       return OperatorActions.applyUpdate(console, message, action, transaction).encode();
     }
-    // No other update names a substation: it applies to its authenticated sender's own state.
+    return applySubstationUpdate(message, update, transaction);
+  }
+
+  /** These name no substation: each applies to its authenticated sender's own state. */
+  private byte[] applySubstationUpdate(
+      Message message, GridUpdate<?> update, Transaction transaction) {
     int substation = requireRole(message, Role.SUBSTATION, "write points, results or records");
     if (update instanceof PointUpdate pointUpdate) {
       return Telemetry.applyUpdate(substation, message, pointUpdate, transaction).encode();
@@ -140,6 +164,18 @@ public final class GridStateMachine implements StateMachine {
           .readSnapshotPage(scan.range())
           .encode();
     }
+    if (query instanceof GridQuery.ReadPointList read) {
+      return PointLists.readPage(read, state).encode();
+    }
+    if (query instanceof GridQuery.ReadPointDefinition read) {
+      ListedPoint listed = ListedPoints.readActive(state, substation).findPoint(read.point());
+      return GridResults.encodeOptional(listed == null ? null : listed.encode());
+    }
+    return answerControlQuery(message, query, state);
+  }
+
+  private static byte[] answerControlQuery(Message message, GridQuery<?> query, StateReader state) {
+    int substation = query.substation();
     if (query instanceof GridQuery.ReadFeedback read) {
       return GridResults.encodeOptional(Telemetry.readFeedback(read, message, state));
     }

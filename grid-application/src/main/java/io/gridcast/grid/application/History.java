@@ -145,6 +145,9 @@ final class History implements Encodable {
   }
 
   private ClientId getWriter(GridEvent event) {
+    if (event instanceof GridEvent.PointListChange change) {
+      return change.sender();
+    }
     if (event instanceof GridEvent.OperatorAction action) {
       return ClientId.ofConsole(action.console());
     }
@@ -156,6 +159,9 @@ final class History implements Encodable {
   private static @Nullable Kind findKind(GridEvent event) {
     if (event instanceof GridEvent.Alarm) {
       return null;
+    }
+    if (event instanceof GridEvent.PointListChange) {
+      return Kind.TAG;
     }
     if (!(event instanceof GridEvent.OperatorAction action)
         || action.update() instanceof CommandCancellation) {

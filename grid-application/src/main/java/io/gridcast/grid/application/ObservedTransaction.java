@@ -85,6 +85,7 @@ record ObservedTransaction(Transaction delegate, Consumer<byte[]> observer) impl
   @Override
   public void setStreamPayload(byte[] payload) {
     delegate.setStreamPayload(payload);
+    observer.accept(payload);
   }
 
   @Override

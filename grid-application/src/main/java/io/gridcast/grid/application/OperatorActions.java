@@ -1,14 +1,17 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.Message;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.Actor;
 import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmShelving;
 import io.gridcast.grid.message.CommandCancellation;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
@@ -18,8 +21,13 @@ final class OperatorActions {
   private OperatorActions() {}
 
   static Encodable applyUpdate(
-      int console, Message message, OperatorUpdate<?> update, Transaction transaction) {
-    SubstationMarkers.requireSubstation(transaction, update.substation());
+      int console, Message message, OperatorUpdate<?> request, Transaction transaction) {
+    SubstationMarkers.requireSubstation(transaction, request.substation());
+    ListedPoints list = ListedPoints.readActive(transaction, request.substation());
+    OperatorUpdate<?> update = request.withPoint(resolvePoint(request, list, transaction));
+    if (!update.point().equals(request.point())) {
+      transaction.setStreamPayload(update.encode());
+    }
     SubstationAccount account = new SubstationAccount(transaction, update.substation());
     if (!account.isStored()) {
       Commands.countUnseenSubstation(console, transaction);
@@ -28,7 +36,7 @@ final class OperatorActions {
     OperatorUpdate<?> recorded = update;
     Encodable result;
     if (update instanceof TagSet set) {
-      result = Tags.setTag(actor, message, set, account, transaction);
+      result = Tags.setTag(actor, message, set, list, account, transaction);
     } else if (update instanceof TagClear clear) {
       Tag tag = Tags.clearTag(clear, account, transaction);
       recorded = new TagClear(tag, clear.operator()); // With both the number and the reason.
@@ -45,5 +53,21 @@ final class OperatorActions {
         message.timestampMicros(), new GridEvent.OperatorAction(console, recorded));
     account.save();
     return result;
+  }
+
+  /** A command or an alarm from before the list keeps its name. */
+  private static PointId resolvePoint(
+      OperatorUpdate<?> update, ListedPoints list, StateReader state) {
+    if (!list.isPresent() || update instanceof TagSet || update instanceof TagClear) {
+      return list.resolvePoint(update.point());
+    }
+    if (update instanceof CommandCancellation cancellation) {
+      CommandState command =
+          Commands.findCommand(update.substation(), cancellation.commandNumber(), state);
+      boolean hasPoint =
+          command != null && command.issued().command().point().equals(update.point());
+      return hasPoint ? update.point() : list.resolvePoint(update.point());
+    }
+    return AlarmList.resolvePoint(update.substation(), update.point(), list, state);
   }
 }

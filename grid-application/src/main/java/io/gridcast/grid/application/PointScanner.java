@@ -7,11 +7,13 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.SnapshotPoint;
 import io.gridcast.grid.message.SubstationPoint;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link GridQuery.ScanPoints} or {@link GridQuery.ScanSnapshot}. */
@@ -19,6 +21,8 @@ final class PointScanner {
   private final PointFilter filter;
   private final Message message;
   private final StateReader state;
+  private final IntFunction<ListedPoints> lists;
+  private final boolean hasNames;
   private @Nullable GatewayLease lease;
   private int leaseSubstation;
 
@@ -26,6 +30,8 @@ final class PointScanner {
     this.filter = filter;
     this.message = message;
     this.state = state;
+    lists = ListedPoints.createCursor(state);
+    hasNames = filter.points().stream().anyMatch(point -> !point.hasNumber());
   }
 
   Page<SubstationPoint> readPage(PointRange range) {
@@ -44,8 +50,15 @@ final class PointScanner {
     key.getByte();
     int substation = key.getInt();
     PointRow row = PointRow.decode(stored.getValue());
-    return filter.acceptsPoint(substation, row.state().point())
-        ? List.of(converter.apply(substation, row))
+    if (!hasNames && !filter.acceptsPoint(substation, row.state().point())) {
+      return List.of();
+    }
+    PointState labelled = PointLabels.labelState(row.state(), lists.apply(substation));
+    return filter.acceptsState(substation, labelled)
+        ? List.of(
+            converter.apply(
+                substation,
+                new PointRow(labelled, row.source(), row.isTypeConfirmed(), row.history())))
         : List.of();
   }
 

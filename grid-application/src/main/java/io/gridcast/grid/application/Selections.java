@@ -52,8 +52,8 @@ final class Selections {
     removeSelections(selection -> selection.commandNumber() == commandNumber);
   }
 
-  void releaseSelection(PointId point) {
-    removeSelections(selection -> selection.command().point().equals(point));
+  void releaseSelections(Predicate<Command> filter) {
+    removeSelections(selection -> filter.test(selection.command()));
   }
 
   /** An empty row stays, since its key is in the usage of a console that it does not name. */

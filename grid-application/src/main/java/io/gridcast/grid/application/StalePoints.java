@@ -6,6 +6,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +52,12 @@ final class StalePoints {
       runningInvalidationCount = lease.getInvalidationCount();
     }
     List<byte[]> rows = Telemetry.scanRows(substation, lastScannedPoint, transaction);
+    ListedPoints list = ListedPoints.readActive(transaction, substation);
     for (byte[] stored : rows) {
       PointRow row = PointRow.decode(stored);
       lastScannedPoint = row.state().point();
       if (row.source() == PointRow.Source.VERIFIED_READING && !row.isCoveredBy(lease)) {
-        publishPoint(row, transaction);
+        publishPoint(row, list.findDefinition(row.state().point()), transaction);
       }
     }
     if (rows.size() < GridQuery.ListPoints.PAGE_SIZE) {
@@ -70,10 +72,12 @@ final class StalePoints {
     transaction.put(Table.STALE_POINT_CURSORS.createKey(substation), encoder.toBytes());
   }
 
-  private void publishPoint(PointRow row, Transaction transaction) {
+  private void publishPoint(
+      PointRow row, @Nullable PointDefinition definition, Transaction transaction) {
     transaction.put(
         Table.POINTS.createKey(substation, row.state().point()),
         row.withSource(PointRow.Source.UNVERIFIED_READING).encode());
-    transaction.appendStreamUpdate(row.createNotTopicalUpdate().encode());
+    transaction.appendStreamUpdate(
+        PointLabels.labelUpdate(row.createNotTopicalUpdate(), definition, null).encode());
   }
 }

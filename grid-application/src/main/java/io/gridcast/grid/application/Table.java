@@ -35,7 +35,11 @@ enum Table {
   EXTENSION_VALUES,
   EXTENSION_INBOXES,
   EXTENSION_EVENTS,
-  STANDING_CLAIMS;
+  STANDING_CLAIMS,
+  POINT_LISTS,
+  POINT_DEFINITIONS,
+  POINT_NAMES,
+  POINT_LIST_EDITORS;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();

@@ -8,9 +8,8 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.Actor;
-import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridFormat;
-import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.ListedPoint;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointRange;
@@ -18,8 +17,13 @@ import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The tags of points. A point's tags share a row, so that a command checks them with one get. */
 final class Tags {
@@ -28,10 +32,15 @@ final class Tags {
   private Tags() {}
 
   /**
-   * Rejects a command to a tagged point. The point's name is left out, so that no reason is cut.
+   * Rejects a command if its point or its feedback is tagged. No name is given, so that no reason
+   * is cut.
    */
-  static void requireUntagged(Command command, StateReader state) {
-    List<Tag> tags = readTags(command.substation(), command.point(), state);
+  static void requireUntagged(
+      int substation, PointId point, @Nullable Integer feedbackAddress, StateReader state) {
+    List<Tag> tags = new ArrayList<>(readTags(substation, point, state));
+    if (feedbackAddress != null) {
+      tags.addAll(readTags(substation, PointId.ofNumber(feedbackAddress), state));
+    }
     if (!tags.isEmpty()) {
       throw new RejectedMessageException(REFUSAL_PREFIX + describeTags(tags));
     }
@@ -41,8 +50,10 @@ final class Tags {
       Actor actor,
       Message message,
       TagSet update,
+      ListedPoints list,
       SubstationAccount account,
       Transaction transaction) {
+    ListedPoint listed = list.requirePoint(update.point());
     List<Tag> tags = new ArrayList<>(readTags(update.substation(), update.point(), transaction));
     if (tags.size() >= Quotas.MAX_TAGS_PER_POINT) {
       throw new RejectedMessageException(
@@ -58,9 +69,64 @@ final class Tags {
             update.reason(),
             actor,
             message.timestampMicros()));
-    writeTags(update, tags, transaction);
-    return CommandRefusals.refusePoint(
-        update, number, REFUSAL_PREFIX + update.reason(), message, transaction);
+    writeTags(update.substation(), update.point(), tags, transaction);
+    Map<PointId, String> refusals = new HashMap<>();
+    addRefusals(refusals, update.point(), listed, update.reason());
+    return CommandRefusals.refusePoints(
+        update.substation(), refusals, list, number, message, transaction);
+  }
+
+  /**
+   * Rejects the message unless each tag protects the same equipment under {@code next}. A tag on
+   * one of its names moves to the address.
+   */
+  static void transferTags(
+      int substation,
+      ListedPoints previous,
+      ListedPoints next,
+      Message message,
+      Transaction transaction) {
+    Map<PointId, String> refusals = new HashMap<>();
+    for (byte[] row :
+        Table.TAGS.scanValues(
+            transaction,
+            substation,
+            Table.TAGS.createKey(substation),
+            Quotas.MAX_TAGS_PER_SUBSTATION)) {
+      List<Tag> tags = decodeRow(row);
+      PointId point = tags.get(0).point();
+      ListedPoint listed = next.findPoint(point);
+      String conflict = ListedPoint.findTagConflict(point, previous.findPoint(point), listed);
+      if (listed == null || !conflict.isEmpty()) {
+        throw new RejectedMessageException(conflict);
+      }
+      PointId address = listed.definition().getPoint();
+      if (!point.hasNumber()) {
+        List<Tag> merged = new ArrayList<>(readTags(substation, address, transaction));
+        tags.forEach(tag -> merged.add(tag.withPoint(address, "")));
+        if (merged.size() > Quotas.MAX_TAGS_PER_POINT) {
+          throw new RejectedMessageException(
+              "point=" + address + " would exceed its quota of tags with those of " + point);
+        }
+        merged.sort(Comparator.comparingLong(Tag::number));
+        writeTags(substation, point, List.of(), transaction);
+        writeTags(substation, address, merged, transaction);
+      }
+      addRefusals(refusals, address, listed, tags.get(0).reason());
+    }
+    if (!refusals.isEmpty()) { // A tag may now block a command that is already waiting.
+      CommandRefusals.refusePoints(substation, refusals, next, 0, message, transaction);
+    }
+  }
+
+  private static void addRefusals(
+      Map<PointId, String> refusals, PointId tagged, @Nullable ListedPoint listed, String reason) {
+    refusals.put(tagged, REFUSAL_PREFIX + reason);
+    if (listed != null) {
+      listed
+          .commandAddresses()
+          .forEach(address -> refusals.put(PointId.ofNumber(address), REFUSAL_PREFIX + reason));
+    }
   }
 
   static Tag clearTag(TagClear update, SubstationAccount account, Transaction transaction) {
@@ -83,13 +149,26 @@ final class Tags {
     Tag tag = matches.get(0);
     tags.remove(tag);
     account.addTags(-1);
-    writeTags(update, tags, transaction);
+    writeTags(update.substation(), update.point(), tags, transaction);
     transaction.creditUsage(ClientId.ofConsole(tag.setBy().console()), tag.encode().length);
     return tag;
   }
 
   static Page<Tag> listTags(PointRange range, StateReader state) {
-    return Pages.readPage(Table.TAGS, range, state, Tags::decodeRow);
+    IntFunction<ListedPoints> lists = ListedPoints.createCursor(state);
+    return Pages.readPage(
+        Table.TAGS,
+        range,
+        state,
+        stored -> {
+          List<Tag> tags = decodeRow(stored);
+          ListedPoint listed = lists.apply(tags.get(0).substation()).findPoint(tags.get(0).point());
+          return listed == null
+              ? tags
+              : tags.stream()
+                  .map(tag -> tag.withPoint(tag.point(), listed.definition().name()))
+                  .toList();
+        });
   }
 
   private static String describeTags(List<Tag> tags) {
@@ -108,8 +187,9 @@ final class Tags {
         .getList(Quotas.MAX_TAGS_PER_POINT, Tag::readFrom);
   }
 
-  private static void writeTags(OperatorUpdate<?> update, List<Tag> tags, Transaction transaction) {
-    byte[] key = Table.TAGS.createKey(update.substation(), update.point());
+  private static void writeTags(
+      int substation, PointId point, List<Tag> tags, Transaction transaction) {
+    byte[] key = Table.TAGS.createKey(substation, point);
     if (tags.isEmpty()) {
       transaction.delete(key);
     } else {

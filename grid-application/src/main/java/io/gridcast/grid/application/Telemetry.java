@@ -5,6 +5,7 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
@@ -18,12 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class Telemetry {
   private Telemetry() {}
 
-  /** Costs one get and one put, except for a new point or an alarm. */
+  /** Without a point list it costs two gets and one put, except for a new point or an alarm. */
   static PointUpdate.Receipt applyUpdate(
-      int substation, Message message, PointUpdate update, Transaction transaction) {
-    if (update.derivation() != null) {
+      int substation, Message message, PointUpdate request, Transaction transaction) {
+    if (request.derivation() != null || request.label() != null) {
       throw new RejectedMessageException(
-          "point=" + update.point() + " has a derivation, which only the group may set");
+          "point="
+              + request.point()
+              + " has a derivation or a label, which only the group may set");
+    }
+    ListedPoints list = ListedPoints.readActive(transaction, substation);
+    PointUpdate update =
+        list.isPresent() ? request.withPoint(list.resolvePoint(request.point())) : request;
+    PointDefinition definition = list.findDefinition(update.point());
+    if (definition == null && !update.point().equals(request.point())) {
+      throw new RejectedMessageException(
+          "point=" + request.point() + " is a command, which has no value");
     }
     if (AlarmRow.isReservedPoint(update.point())) {
       throw new RejectedMessageException(
@@ -34,17 +45,26 @@ final class Telemetry {
     PointState next = PointRow.createState(previous, update, message.timestampMicros());
     ReadingHistory history = previous == null ? ReadingHistory.EMPTY : previous.history();
     transaction.put(key, new PointRow(next, PointRow.Source.PUBLISHER, false, history).encode());
-    if (previous == null || update.alarm()) {
-      Alarms alarms = new Alarms(transaction, substation, message, true);
-      if (previous == null) {
-        alarms.getAccount().addPoint();
-      }
-      if (update.alarm()) {
-        alarms.raisePointAlarm(update, next.version(), AlarmRow.PointChange.NONE);
-      }
-      alarms.saveAccount();
+    Alarms alarms = new Alarms(transaction, substation, message, true);
+    if (previous == null) {
+      alarms.getAccount().addPoint();
     }
-    if (previous != null || update.alarm()) {
+    PointUpdate published;
+    if (definition != null && definition.isMonitored()) {
+      ConditionCheck check =
+          alarms.checkValue(definition, update, ConditionCheck.Order.NEWEST, false);
+      published = alarms.applyCheck(check, update, next);
+    } else {
+      published = PointLabels.labelUpdate(update, definition, null);
+      if (update.alarm()) {
+        alarms.raisePointAlarm(update, definition, next.version(), AlarmRow.PointChange.NONE);
+      }
+    }
+    alarms.saveAccount();
+    if (definition != null) {
+      transaction.setStreamPayload(published.encode());
+    }
+    if (previous != null || published.alarm()) {
       transaction.markEssential();
     }
     return new PointUpdate.Receipt(
@@ -55,14 +75,20 @@ final class Telemetry {
   }
 
   static List<byte[]> readPoint(GridQuery.ReadPoint query, Message message, StateReader state) {
-    byte[] row = state.get(Table.POINTS.createKey(query.substation(), query.point()));
-    return row == null ? List.of() : encodeStates(List.of(row), query.substation(), message, state);
+    int substation = query.substation();
+    ListedPoints list = ListedPoints.readActive(state, substation);
+    byte[] row = state.get(Table.POINTS.createKey(substation, list.resolvePoint(query.point())));
+    return row == null ? List.of() : encodeStates(List.of(row), substation, list, message, state);
   }
 
   static List<byte[]> listPoints(GridQuery.ListPoints query, Message message, StateReader state) {
     int substation = query.substation();
     return encodeStates(
-        scanRows(substation, query.afterPoint(), state), substation, message, state);
+        scanRows(substation, query.afterPoint(), state),
+        substation,
+        ListedPoints.readActive(state, substation),
+        message,
+        state);
   }
 
   static byte @Nullable [] readFeedback(
@@ -90,19 +116,19 @@ final class Telemetry {
   }
 
   private static List<byte[]> encodeStates(
-      List<byte[]> rows, int substation, Message message, StateReader state) {
+      List<byte[]> rows, int substation, ListedPoints list, Message message, StateReader state) {
     List<byte[]> states = new ArrayList<>(rows.size());
     GatewayLease lease = null;
     for (byte[] stored : rows) {
       PointRow row = PointRow.decode(stored);
       if (row.history().readings().isEmpty()) {
-        states.add(stored);
+        states.add(list.isPresent() ? PointLabels.labelState(row.state(), list).encode() : stored);
         continue;
       }
       if (lease == null) {
         lease = new GatewayLease(state, substation, message);
       }
-      states.add(row.getState(lease).encode());
+      states.add(PointLabels.labelState(row.getState(lease), list).encode());
     }
     return states;
   }

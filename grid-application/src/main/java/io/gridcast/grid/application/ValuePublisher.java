@@ -8,6 +8,7 @@ import io.gridcast.grid.message.Derivation;
 import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateUpdate;
+import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
@@ -30,6 +31,7 @@ final class ValuePublisher {
   private final boolean isConnectionRetained;
   private final boolean mayGrowState;
   private final PointMapper mapper;
+  private @Nullable ListedPoints list;
   private final List<ConnectionAppend.Notice> notices = new ArrayList<>();
 
   ValuePublisher(
@@ -62,12 +64,16 @@ final class ValuePublisher {
         values.evidence() == Evidence.INTERROGATION
             && connection.hasInterrogationEnded()
             && connection.isSettled();
+    list = list != null ? list : ListedPoints.readActive(transaction, substation);
     for (PointUpdate object : values.objects()) {
       PointMapper.Target target =
           mapper.mapObject(object, connectionId, hasCurrentType, isReinterrogated);
+      PointDefinition definition = list.findDefinition(target.point());
+      // With the flag, the deriver says whether an alarm of this value may be a repeat.
+      PointUpdate flagged = isMonitored(definition) ? object.withAlarm(true) : object;
       Observation observation =
           new Observation(
-              object.withPoint(target.point()),
+              flagged.withPoint(target.point()),
               values.evidence(),
               values.hasTimeTag(),
               connectionId,
@@ -76,24 +82,27 @@ final class ValuePublisher {
               isLate,
               hasCurrentType,
               timestampMicros);
-      publishObservation(target, observation);
+      publishObservation(target, definition, observation);
     }
   }
 
-  private void publishObservation(PointMapper.Target target, Observation observation) {
+  private void publishObservation(
+      PointMapper.Target target, @Nullable PointDefinition definition, Observation observation) {
     PointRow previous = target.row();
     if (!isConnectionRetained) { // Its position among the point's readings is unknown.
-      publishUnstoredValue(previous, observation);
+      publishUnstoredValue(previous, definition, observation);
       return;
     }
     PointDeriver.Outcome outcome = PointDeriver.derivePoint(previous, observation);
-    if (previous != null && needsCorrectingAlarm(previous, observation.object(), outcome)) {
+    if (previous != null
+        && !isMonitored(definition)
+        && needsCorrectingAlarm(previous, observation.object(), outcome)) {
       outcome = outcome.withLabelledAlarm();
     }
     PointRow row = fitRow(previous, outcome.row());
     if (row == null) {
       addNotice(ConnectionAppend.Notice.Kind.NOT_STORED, target.point());
-      publishUnstoredValue(previous, observation);
+      publishUnstoredValue(previous, definition, observation);
       return;
     }
     transaction.put(target.key(), row.encode());
@@ -101,6 +110,57 @@ final class ValuePublisher {
       deletePoint(target.replacedRow());
     }
     addNotices(previous, observation);
+    PointUpdate update;
+    if (definition != null && definition.isMonitored()) {
+      ConditionCheck.Order certainOrder =
+          outcome.changesState() ? ConditionCheck.Order.NEWEST : ConditionCheck.Order.OUTDATED;
+      ConditionCheck.Order order =
+          outcome.isOrderUncertain() ? ConditionCheck.Order.UNCERTAIN : certainOrder;
+      update =
+          checkCondition(definition, observation, order, outcome.possibleRepeat(), row.state());
+    } else {
+      update = raiseRequestedAlarm(previous, definition, observation, outcome, row.state());
+    }
+    if (!outcome.changesState()) {
+      transaction.appendStreamUpdate(new LateUpdate(update).encode());
+      if (previous != null && previous.source() != row.source()) {
+        transaction.appendStreamUpdate(
+            PointLabels.labelUpdate(row.createNotTopicalUpdate(), definition, null).encode());
+      }
+    } else if (row.source() == PointRow.Source.VERIFIED_READING) {
+      transaction.appendStreamUpdate(update.encode());
+    } else {
+      transaction.appendStreamUpdate(markNotTopical(update).encode());
+    }
+  }
+
+  private static boolean isMonitored(@Nullable PointDefinition definition) {
+    return definition != null && definition.isMonitored();
+  }
+
+  private PointUpdate checkCondition(
+      PointDefinition definition,
+      Observation observation,
+      ConditionCheck.Order order,
+      boolean possibleRepeat,
+      @Nullable PointState stored) {
+    ConditionCheck check =
+        alarms.checkValue(
+            definition,
+            observation.object().withAlarm(false),
+            order,
+            observation.evidence() == Evidence.REPORT);
+    return alarms.applyCheck(
+        check, createUpdate(observation, false, possibleRepeat && check.hasEvent()), stored);
+  }
+
+  /** Applies the gateway's own choice of alarm addresses, and returns the update for the stream. */
+  private PointUpdate raiseRequestedAlarm(
+      @Nullable PointRow previous,
+      @Nullable PointDefinition definition,
+      Observation observation,
+      PointDeriver.Outcome outcome,
+      PointState stored) {
     PointUpdate update = createUpdate(observation, outcome.raisesAlarm(), outcome.possibleRepeat());
     AlarmRow.PointChange change =
         new AlarmRow.PointChange(
@@ -108,20 +168,11 @@ final class ValuePublisher {
             outcome.changesState(),
             outcome.isOrderUncertain());
     if (update.alarm()) {
-      alarms.raisePointAlarm(update, row.state().version(), change);
+      alarms.raisePointAlarm(update, definition, stored.version(), change);
     } else if (observation.object().alarm() && outcome.isOrderUncertain()) {
-      AlarmList.extendUncertainty(substation, change, row.state(), transaction);
+      AlarmList.extendUncertainty(substation, change, stored, transaction);
     }
-    if (!outcome.changesState()) {
-      transaction.appendStreamUpdate(new LateUpdate(update).encode());
-      if (previous != null && previous.source() != row.source()) {
-        transaction.appendStreamUpdate(row.createNotTopicalUpdate().encode());
-      }
-    } else if (row.source() == PointRow.Source.VERIFIED_READING) {
-      transaction.appendStreamUpdate(update.encode());
-    } else {
-      transaction.appendStreamUpdate(markNotTopical(update).encode());
-    }
+    return PointLabels.labelUpdate(update, definition, null);
   }
 
   /**
@@ -148,15 +199,22 @@ final class ValuePublisher {
   }
 
   /** Nothing shows that the value is unchanged, so at an alarm address it is a labelled alarm. */
-  private void publishUnstoredValue(@Nullable PointRow row, Observation observation) {
+  private void publishUnstoredValue(
+      @Nullable PointRow row, @Nullable PointDefinition definition, Observation observation) {
     boolean raisesAlarm = observation.object().alarm();
+    PointState state = row == null ? null : row.state();
     PointUpdate update = createUpdate(observation, raisesAlarm, raisesAlarm);
-    if (raisesAlarm) {
-      PointState state = row == null ? null : row.state();
-      alarms.raisePointAlarm(
-          update,
-          state == null ? 0 : state.version(),
-          new AlarmRow.PointChange(state, false, true));
+    if (definition != null && definition.isMonitored()) {
+      update = checkCondition(definition, observation, ConditionCheck.Order.UNCERTAIN, true, state);
+    } else {
+      if (raisesAlarm) {
+        alarms.raisePointAlarm(
+            update,
+            definition,
+            state == null ? 0 : state.version(),
+            new AlarmRow.PointChange(state, false, true));
+      }
+      update = PointLabels.labelUpdate(update, definition, null);
     }
     GridUpdate<?> published = row == null ? markNotTopical(update) : new LateUpdate(update);
     transaction.appendStreamUpdate(published.encode());

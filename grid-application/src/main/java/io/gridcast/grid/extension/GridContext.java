@@ -20,6 +20,24 @@ public interface GridContext extends GridView {
    */
   Command.Receipt sendCommand(Command command);
 
+  /**
+   * Raises the alarm {@code extension/NAME} of {@code substation}, unless it is active already.
+   * Each name counts towards the substation's points.
+   *
+   * @param value what the entry shows
+   * @param priority from 1, the most urgent, to 255; 0 for none
+   */
+  default void raiseAlarm(int substation, String name, double value, int priority) {
+    throw new UnsupportedOperationException("this GridContext does not implement raiseAlarm");
+  }
+
+  /**
+   * Ends an alarm of {@link #raiseAlarm} if it is active. The consoles' event has {@code value}.
+   */
+  default void clearAlarm(int substation, String name, double value) {
+    throw new UnsupportedOperationException("this GridContext does not implement clearAlarm");
+  }
+
   void writeValue(String key, byte[] value);
 
   void deleteValue(String key);

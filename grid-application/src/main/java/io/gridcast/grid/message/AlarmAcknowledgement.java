@@ -40,6 +40,12 @@ public record AlarmAcknowledgement(
     GridFormat.putShortText(encoder.putLong(occurrenceNumber).putLong(occurrenceMicros), operator);
   }
 
+  @Override
+  public AlarmAcknowledgement withPoint(PointId newPoint) {
+    return new AlarmAcknowledgement(
+        substation, newPoint, occurrenceNumber, occurrenceMicros, operator);
+  }
+
   static AlarmAcknowledgement readBody(Decoder decoder) {
     return new AlarmAcknowledgement(
         GridFormat.getIndex(decoder),

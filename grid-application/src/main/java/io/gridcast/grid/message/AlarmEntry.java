@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param acknowledgedOccurrence the number of the last acknowledged occurrence, or 0
  * @param acknowledgedBy who acknowledged that one, or null
  * @param shelving null unless the entry is shelved
+ * @param label set in an answer if the point is listed, or the alarm is an extension's
  */
 public record AlarmEntry(
     int substation,
@@ -20,10 +21,14 @@ public record AlarmEntry(
     boolean isActive,
     long acknowledgedOccurrence,
     @Nullable Actor acknowledgedBy,
-    @Nullable Shelving shelving)
+    @Nullable Shelving shelving,
+    @Nullable PointLabel label)
     implements Encodable {
   /** The point of the entry that counts a substation's alarms which had no room for their own. */
   public static final PointId OVERFLOW_POINT = new PointId(-1, "alarms/overflow");
+
+  /** The encoding that ends with a label. It is never stored. */
+  private static final int LABELLED_FORMAT_VERSION = 2;
 
   /**
    * One alarm. Its encoding has a fixed length, so that replacing it works in a full group.
@@ -74,6 +79,26 @@ public record AlarmEntry(
   /** The period, in agreed time, for which the list of unacknowledged alarms omits the entry. */
   public record Shelving(Actor shelvedBy, long startMicros, long endMicros) {}
 
+  /** Creates an entry with no label. */
+  public AlarmEntry(
+      int substation,
+      PointId point,
+      Occurrence lastOccurrence,
+      boolean isActive,
+      long acknowledgedOccurrence,
+      @Nullable Actor acknowledgedBy,
+      @Nullable Shelving shelving) {
+    this(
+        substation,
+        point,
+        lastOccurrence,
+        isActive,
+        acknowledgedOccurrence,
+        acknowledgedBy,
+        shelving,
+        null);
+  }
+
   /** Returns whether the last occurrence is acknowledged. */
   public boolean isAcknowledged() {
     return acknowledgedOccurrence >= lastOccurrence.number();
@@ -91,12 +116,13 @@ public record AlarmEntry(
         newIsActive,
         acknowledgedOccurrence,
         acknowledgedBy,
-        shelving);
+        shelving,
+        label);
   }
 
   public AlarmEntry withAcknowledgement(long occurrenceNumber, Actor actor) {
     return new AlarmEntry(
-        substation, point, lastOccurrence, isActive, occurrenceNumber, actor, shelving);
+        substation, point, lastOccurrence, isActive, occurrenceNumber, actor, shelving, label);
   }
 
   public AlarmEntry withShelving(@Nullable Shelving newShelving) {
@@ -107,12 +133,39 @@ public record AlarmEntry(
         isActive,
         acknowledgedOccurrence,
         acknowledgedBy,
-        newShelving);
+        newShelving,
+        label);
+  }
+
+  public AlarmEntry withLabel(double scaledValue, PointType listedType, PointLabel newLabel) {
+    Occurrence last = lastOccurrence;
+    Occurrence scaled =
+        new Occurrence(
+            last.number,
+            last.timestampMicros,
+            scaledValue,
+            listedType,
+            last.quality,
+            last.sourceTimeMicros,
+            last.possibleRepeat,
+            last.disconnectCause);
+    return new AlarmEntry(
+        substation,
+        point,
+        scaled,
+        isActive,
+        acknowledgedOccurrence,
+        acknowledgedBy,
+        shelving,
+        newLabel);
   }
 
   public static AlarmEntry readFrom(Decoder decoder) {
+    int formatVersion = decoder.getByte();
+    GridFormat.checkRange(
+        "formatVersion", formatVersion, GridFormat.VERSION, LABELLED_FORMAT_VERSION);
     return new AlarmEntry(
-        GridFormat.getIndex(GridFormat.checkVersion(decoder)),
+        GridFormat.getIndex(decoder),
         PointId.readFrom(decoder),
         Occurrence.readFrom(decoder),
         decoder.getBoolean(),
@@ -120,17 +173,22 @@ public record AlarmEntry(
         decoder.getBoolean() ? Actor.readFrom(decoder) : null,
         decoder.getBoolean()
             ? new Shelving(Actor.readFrom(decoder), decoder.getCounter(), decoder.getCounter())
-            : null);
+            : null,
+        formatVersion == LABELLED_FORMAT_VERSION ? PointLabel.readFrom(decoder) : null);
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    GridFormat.putVersion(encoder).putInt(substation).put(point).put(lastOccurrence);
+    encoder.putByte(label == null ? GridFormat.VERSION : LABELLED_FORMAT_VERSION);
+    encoder.putInt(substation).put(point).put(lastOccurrence);
     encoder.putBoolean(isActive).putLong(acknowledgedOccurrence);
     GridFormat.putOptional(encoder, acknowledgedBy);
     encoder.putBoolean(shelving != null);
     if (shelving != null) {
       encoder.put(shelving.shelvedBy).putLong(shelving.startMicros).putLong(shelving.endMicros);
+    }
+    if (label != null) {
+      encoder.put(label);
     }
   }
 }

@@ -30,6 +30,11 @@ public record AlarmShelving(int substation, PointId point, int durationMillis, S
     GridFormat.putShortText(encoder.putInt(durationMillis), operator);
   }
 
+  @Override
+  public AlarmShelving withPoint(PointId newPoint) {
+    return new AlarmShelving(substation, newPoint, durationMillis, operator);
+  }
+
   static AlarmShelving readBody(Decoder decoder) {
     return new AlarmShelving(
         GridFormat.getIndex(decoder),

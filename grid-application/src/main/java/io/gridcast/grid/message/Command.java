@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * A console's command to a substation. A single or double command to a numbered point, with no
  * deadline and no attachment, encodes to 16 bytes.
  *
- * @param state the position that a single or double command orders; null for a set point
+ * @param state the position that a single or double command orders; null for a set point or a step
  * @param value a set point's finite number. It is 0 for {@code OFF} and 1 for {@code ON}, which
- *     differs from the value of a double point: compare positions by {@code state}.
+ *     differs from the value of a double point: compare positions by {@code state}. A step has 1 to
+ *     raise, and -1 to lower.
  * @param lifetimeMillis how long after its commit the command, and a selection, stays valid
  * @param deadlineMicros an agreed time at which it expires if that is earlier, or 0 for none
  * @param attachment opaque bytes that are delivered with the command
  * @param operator the name that the history records, or empty
+ * @param binding set by the group if the substation has a point list; otherwise null
  */
 public record Command(
     int substation,
@@ -28,14 +30,21 @@ public record Command(
     int lifetimeMillis,
     long deadlineMicros,
     byte[] attachment,
-    String operator)
+    String operator,
+    @Nullable CommandBinding binding)
     implements GridUpdate<Command.Receipt> {
   public static final int DEFAULT_LIFETIME_MILLIS = 10_000;
   public static final int MAX_LIFETIME_MILLIS = 600_000;
+
+  /** The reason for rejecting a direct operate ends with this if its point needs a selection. */
+  public static final String SELECT_REQUIRED_REASON =
+      "requires a selection: send select, and then operate";
+
   private static final Action[] ACTIONS = Action.values();
   private static final Type[] TYPES = Type.values();
   private static final int DEADLINE_FLAG = 0x10;
   private static final int OPERATOR_FLAG = 0x20;
+  private static final int BINDING_FLAG = 0x40;
 
   /** The step of the control sequence. */
   public enum Action {
@@ -53,7 +62,9 @@ public record Command(
   public enum Type {
     SINGLE,
     DOUBLE,
-    SET_POINT
+    SET_POINT,
+    /** One step of a tap changer. */
+    STEP
   }
 
   /**
@@ -62,8 +73,8 @@ public record Command(
    * @param commandNumber increases with each accepted command to the substation. Its remainder by
    *     1,000,000 counts them. It jumps at a restore and at each new epoch, and begins with such a
    *     jump in an added group.
-   * @param checksum the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0. It is not
-   *     encoded: the sender adds it.
+   * @param checksum the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0. The sender
+   *     adds it, unless the group has bound the command to a point list.
    */
   public record Receipt(long commandNumber, long expiryMicros, long checksum) implements Encodable {
     /** Creates a receipt without a checksum, as the group returns it. */
@@ -71,8 +82,13 @@ public record Command(
       this(commandNumber, expiryMicros, 0);
     }
 
-    /** Returns this receipt with the checksum of {@code command}, which {@code console} sent. */
+    /**
+     * Returns this receipt with its checksum, or else that of {@code console}'s {@code command}.
+     */
     public Receipt withChecksumOf(int console, Command command) {
+      if (checksum != 0) {
+        return this;
+      }
       GridEvent.CommandIssued issued =
           new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command);
       return new Receipt(commandNumber, expiryMicros, issued.computeChecksum());
@@ -91,17 +107,27 @@ public record Command(
     @Override
     public void writeTo(Encoder encoder) {
       GridFormat.putVersion(encoder).putLong(commandNumber).putLong(expiryMicros);
+      GridFormat.putChecksum(encoder, checksum);
     }
 
     static Receipt readFrom(Decoder decoder) {
-      return new Receipt(GridFormat.checkVersion(decoder).getCounter(), decoder.getCounter());
+      return new Receipt(
+          GridFormat.checkVersion(decoder).getCounter(),
+          decoder.getCounter(),
+          GridFormat.getChecksum(decoder));
     }
   }
 
   public Command {
     GridFormat.checkIndex("substation", substation);
     GridFormat.checkFinite(value);
-    if (type == Type.SET_POINT ? state != null : (state == null || value != encodeState(state))) {
+    boolean isValid =
+        switch (type) {
+          case SINGLE, DOUBLE -> state != null && value == encodeState(state);
+          case SET_POINT -> state == null;
+          case STEP -> state == null && Math.abs(value) == 1;
+        };
+    if (!isValid) {
       throw new IllegalArgumentException(
           "state=" + state + " does not match type=" + type + " and its value");
     }
@@ -111,6 +137,32 @@ public record Command(
     if (!operator.isEmpty()) {
       Actor.checkOperator(operator);
     }
+  }
+
+  /** Creates a command without a binding. */
+  public Command(
+      int substation,
+      PointId point,
+      Action action,
+      Type type,
+      @Nullable SwitchState state,
+      double value,
+      int lifetimeMillis,
+      long deadlineMicros,
+      byte[] attachment,
+      String operator) {
+    this(
+        substation,
+        point,
+        action,
+        type,
+        state,
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        attachment,
+        operator,
+        null);
   }
 
   /** Creates a command without an operator's name. */
@@ -194,7 +246,8 @@ public record Command(
         lifetimeMillis,
         deadlineMicros,
         attachment,
-        operator);
+        operator,
+        binding);
   }
 
   public Command withLifetime(int newLifetimeMillis) {
@@ -208,7 +261,8 @@ public record Command(
         newLifetimeMillis,
         deadlineMicros,
         attachment,
-        operator);
+        operator,
+        binding);
   }
 
   public Command withDeadline(long newDeadlineMicros) {
@@ -222,7 +276,8 @@ public record Command(
         lifetimeMillis,
         newDeadlineMicros,
         attachment,
-        operator);
+        operator,
+        binding);
   }
 
   public Command withOperator(String newOperator) {
@@ -236,7 +291,23 @@ public record Command(
         lifetimeMillis,
         deadlineMicros,
         attachment,
-        newOperator);
+        newOperator,
+        binding);
+  }
+
+  public Command withBinding(PointId newPoint, Type newType, @Nullable CommandBinding newBinding) {
+    return new Command(
+        substation,
+        newPoint,
+        action,
+        newType,
+        state,
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        attachment,
+        operator,
+        newBinding);
   }
 
   /** Each byte of {@code newAttachment} adds exactly one byte to the encoding. */
@@ -251,7 +322,8 @@ public record Command(
         lifetimeMillis,
         deadlineMicros,
         newAttachment,
-        operator);
+        operator,
+        binding);
   }
 
   /** Returns the time at which the command expires if it commits at {@code timestampMicros}. */
@@ -271,9 +343,13 @@ public record Command(
         action.ordinal()
             | type.ordinal() << 2
             | (deadlineMicros != 0 ? DEADLINE_FLAG : 0)
-            | (operator.isEmpty() ? 0 : OPERATOR_FLAG);
+            | (operator.isEmpty() ? 0 : OPERATOR_FLAG)
+            | (binding == null ? 0 : BINDING_FLAG);
     RequestType.COMMAND.writeHeader(encoder).putByte(control).putInt(substation).put(point);
-    if (type == Type.SET_POINT) {
+    if (binding != null) {
+      encoder.put(binding);
+    }
+    if (state == null) {
       GridFormat.putDouble(encoder, value);
     } else {
       encoder.putByte((int) value);
@@ -290,12 +366,15 @@ public record Command(
 
   static Command readBody(Decoder decoder) {
     int control = decoder.getByte();
-    int typeCode = (control & ~(DEADLINE_FLAG | OPERATOR_FLAG)) >> 2;
+    int typeCode = (control & ~(DEADLINE_FLAG | OPERATOR_FLAG | BINDING_FLAG)) >> 2;
     GridFormat.checkRange("commandType", typeCode, 0, TYPES.length - 1);
     Type type = TYPES[typeCode];
     int substation = GridFormat.getIndex(decoder);
     PointId point = PointId.readFrom(decoder);
-    double value = type == Type.SET_POINT ? GridFormat.getDouble(decoder) : decoder.getByte();
+    CommandBinding binding =
+        (control & BINDING_FLAG) != 0 ? CommandBinding.readFrom(decoder) : null;
+    boolean hasState = type == Type.SINGLE || type == Type.DOUBLE;
+    double value = hasState ? decoder.getByte() : GridFormat.getDouble(decoder);
     int lifetimeMillis = decoder.getInt();
     long deadlineMicros =
         (control & DEADLINE_FLAG) != 0
@@ -307,12 +386,13 @@ public record Command(
         point,
         ACTIONS[control & 3],
         type,
-        type == Type.SET_POINT ? null : SwitchState.ofSinglePoint(value),
+        hasState ? SwitchState.ofSinglePoint(value) : null,
         value,
         lifetimeMillis,
         deadlineMicros,
         GridFormat.getAttachment(decoder),
-        operator);
+        operator,
+        binding);
   }
 
   private static String readOperator(Decoder decoder) {

@@ -57,6 +57,12 @@ public record CommandCancellation(
     GridFormat.putShortText(encoder, operator);
   }
 
+  @Override
+  public CommandCancellation withPoint(PointId newPoint) {
+    return new CommandCancellation(
+        substation, newPoint, commandNumber, expiryMicros, checksum, operator);
+  }
+
   static CommandCancellation readBody(Decoder decoder) {
     return new CommandCancellation(
         GridFormat.getIndex(decoder),

@@ -1,5 +1,6 @@
 package io.gridcast.grid.message;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -21,7 +22,8 @@ public sealed interface GridEvent extends Encodable {
     POSSIBLE_REPEAT_ALARM,
     DISCONNECT_ALARM,
     OPERATOR_ACTION,
-    COMMAND_GRANTED
+    COMMAND_GRANTED,
+    POINT_LIST_CHANGE
   }
 
   /**
@@ -181,6 +183,15 @@ public sealed interface GridEvent extends Encodable {
     }
   }
 
+  /** A change of the point list by {@code sender}. It is in the history, and in no stream. */
+  record PointListChange(ClientId sender, PointListStatus status) implements GridEvent {
+    @Override
+    public void writeTo(Encoder encoder) {
+      GridFormat.putVersion(encoder).putEnum(Type.POINT_LIST_CHANGE);
+      NestedUpdates.write(GridFormat.putClient(encoder, sender), status);
+    }
+  }
+
   static GridEvent decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridEvent::readFrom);
   }
@@ -229,6 +240,9 @@ public sealed interface GridEvent extends Encodable {
       case OPERATOR_ACTION ->
           new OperatorAction(
               GridFormat.getIndex(decoder), NestedUpdates.read(decoder, OperatorUpdate.class));
+      case POINT_LIST_CHANGE ->
+          new PointListChange(
+              GridFormat.getClient(decoder), NestedUpdates.read(decoder, PointListStatus.class));
       case GATEWAY_NOTICE -> new GatewayNotice();
     };
   }

@@ -1,5 +1,7 @@
 package io.gridcast.grid.message;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -41,6 +43,20 @@ public final class GridFormat {
   /** Reads the index of a substation or console. */
   public static int getIndex(Decoder decoder) {
     return decoder.getBoundedInt("clientIndex", Integer.MAX_VALUE);
+  }
+
+  public static Encoder putClient(Encoder encoder, ClientId client) {
+    return encoder.putEnum(client.role()).putInt(client.index());
+  }
+
+  public static ClientId getClient(Decoder decoder) {
+    return new ClientId(decoder.getEnum(Role.values()), getIndex(decoder));
+  }
+
+  static String getUnit(Decoder decoder) {
+    String unit = getShortText(decoder);
+    checkText("unit", unit, PointDefinition.MAX_UNIT_BYTES);
+    return unit;
   }
 
   static Encoder putDouble(Encoder encoder, double value) {
@@ -96,7 +112,7 @@ public final class GridFormat {
     return decoder.getFixedBytes(decoder.getRemaining());
   }
 
-  static Encoder putOptional(Encoder encoder, @Nullable Encodable value) {
+  public static Encoder putOptional(Encoder encoder, @Nullable Encodable value) {
     return value == null ? encoder.putBoolean(false) : encoder.putBoolean(true).put(value);
   }
 
@@ -133,9 +149,16 @@ public final class GridFormat {
 
   /** Refuses control characters, so that the text is safe to print on a terminal. */
   static void checkText(String name, String text, int maxBytes) {
-    checkRange(name + "Bytes", text.getBytes(StandardCharsets.UTF_8).length, 0, maxBytes);
-    if (text.codePoints().anyMatch(GridFormat::isUnprintable)) {
-      throw new IllegalArgumentException(name + " contains a control character or invalid Unicode");
+    if (text.length() > maxBytes / 3) { // No char takes more bytes.
+      checkRange(name + "Bytes", text.getBytes(StandardCharsets.UTF_8).length, 0, maxBytes);
+    }
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (isUnprintable(codePoint)) {
+        throw new IllegalArgumentException(
+            name + " contains a control character or invalid Unicode");
+      }
+      index += Character.charCount(codePoint);
     }
   }
 

@@ -271,6 +271,37 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Reads a page of the point list, from the first address after {@code afterAddress}, or -1. */
+  record ReadPointList(int substation, int afterAddress) implements GridQuery<PointListPage> {
+    public ReadPointList {
+      GridFormat.checkRange("afterAddress", afterAddress, -1, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public PointListPage decodeResult(byte[] bytes) {
+      return GridFormat.decode(bytes, PointListPage::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.READ_POINT_LIST.writeHeader(encoder).putInt(substation).putInt(afterAddress);
+    }
+  }
+
+  /** Reads one point of the point list, by its address or its name. */
+  record ReadPointDefinition(int substation, PointId point)
+      implements GridQuery<Optional<ListedPoint>> {
+    @Override
+    public Optional<ListedPoint> decodeResult(byte[] bytes) {
+      return GridResults.decodeOptional(bytes, ListedPoint::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.READ_POINT_DEFINITION.writeHeader(encoder).putInt(substation).put(point);
+    }
+  }
+
   static GridQuery<?> decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridQuery::readFrom);
   }
@@ -302,6 +333,8 @@ public sealed interface GridQuery<R> extends Encodable {
       case LIST_ALARMS ->
           new ListAlarms(PointRange.readBody(substation, decoder), decoder.getBoolean());
       case READ_ALARM -> new ReadAlarm(substation, PointId.readFrom(decoder));
+      case READ_POINT_LIST -> new ReadPointList(substation, decoder.getInt());
+      case READ_POINT_DEFINITION -> new ReadPointDefinition(substation, PointId.readFrom(decoder));
       default -> throw new MalformedDataException("type=" + type + " is not a query");
     };
   }

@@ -23,6 +23,8 @@ public sealed interface GridUpdate<R> extends Encodable
         GatewayLeaseUpdate,
         ConnectionAppend,
         OperatorUpdate,
+        PointListUpdate,
+        PointListPermission,
         DerivedUpdate {
   R decodeResult(byte[] bytes);
 
@@ -59,6 +61,24 @@ public sealed interface GridUpdate<R> extends Encodable
       case COMMAND_CANCELLATION -> CommandCancellation.readBody(decoder);
       case ALARM_ACKNOWLEDGEMENT -> AlarmAcknowledgement.readBody(decoder);
       case ALARM_SHELVING -> AlarmShelving.readBody(decoder);
+      case POINT_LIST_BEGIN ->
+          new PointListUpdate.Begin(GridFormat.getIndex(decoder), decoder.getCounter());
+      case POINT_LIST_SWEEP -> new PointListUpdate.Sweep(GridFormat.getIndex(decoder));
+      case POINT_LIST_STAGE ->
+          new PointListUpdate.Stage(
+              GridFormat.getIndex(decoder),
+              decoder.getCounter(),
+              decoder.getInt(),
+              decoder.getList(
+                  PointListUpdate.Stage.MAX_DEFINITION_COUNT, PointDefinition::readFrom));
+      case POINT_LIST_ACTIVATE ->
+          new PointListUpdate.Activate(
+              GridFormat.getIndex(decoder),
+              decoder.getCounter(),
+              decoder.getInt(),
+              GridFormat.getShortText(decoder));
+      case POINT_LIST_PERMISSION -> new PointListPermission(decoder.getInt(), decoder.getBoolean());
+      case POINT_LIST_STATUS -> PointListStatus.readBody(decoder);
       default -> throw new MalformedDataException("type=" + type + " is not an update");
     };
   }

@@ -11,6 +11,8 @@ public sealed interface OperatorUpdate<R> extends GridUpdate<R>
 
   PointId point();
 
+  OperatorUpdate<R> withPoint(PointId newPoint);
+
   /** Returns the name that the history records, which may be empty. */
   String operator();
 }

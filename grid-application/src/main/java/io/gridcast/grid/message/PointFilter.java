@@ -25,6 +25,13 @@ public record PointFilter(List<Integer> substations, List<PointId> points) imple
         && (points.isEmpty() || points.contains(point));
   }
 
+  /** Also accepts a listed point by its name. */
+  public boolean acceptsState(int substation, PointState state) {
+    return acceptsPoint(substation, state.point())
+        || (state.label() != null
+            && acceptsPoint(substation, new PointId(-1, state.label().name())));
+  }
+
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putInt(substations.size());

@@ -68,10 +68,24 @@ public record PointId(int number, String name) implements Encodable {
   /** A name is terminated by a zero byte, so that encodings sort as the names do. */
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putInt(number);
-    if (!hasNumber()) {
-      encoder.putFixedBytes(name.getBytes(StandardCharsets.UTF_8)).putByte(0);
+    if (hasNumber()) {
+      encoder.putInt(number);
+    } else {
+      putName(encoder, name);
     }
+  }
+
+  /** Writes the encoding of the point that has {@code name}. */
+  static Encoder putName(Encoder encoder, String name) {
+    return encoder.putInt(-1).putFixedBytes(name.getBytes(StandardCharsets.UTF_8)).putByte(0);
+  }
+
+  static String readName(Decoder decoder) {
+    PointId point = readFrom(decoder);
+    if (point.hasNumber()) {
+      throw new MalformedDataException("point=" + point + " is not a name");
+    }
+    return point.name;
   }
 
   @Override
@@ -91,6 +105,11 @@ public record PointId(int number, String name) implements Encodable {
   }
 
   private static boolean isNumeric(String text) {
-    return text.chars().allMatch(character -> character >= '0' && character <= '9');
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -3,6 +3,7 @@ package io.gridcast.grid.message;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last value of a point.
@@ -10,6 +11,7 @@ import io.gridcast.base.Encoder;
  * @param sourceTimeMicros the device's time since the Unix epoch, or 0 if it gave none
  * @param timestampMicros the agreed time of the last update
  * @param version the number of updates of the point
+ * @param label set in the answer to a read if the point is listed; otherwise null
  */
 public record PointState(
     PointId point,
@@ -18,12 +20,28 @@ public record PointState(
     long sourceTimeMicros,
     long timestampMicros,
     long version,
-    PointType type)
+    PointType type,
+    @Nullable PointLabel label)
     implements Encodable {
   private static final int NUMBERED_POINT_BYTES = 38;
 
   /** The encoding that ends with a type. */
   private static final int TYPED_FORMAT_VERSION = 2;
+
+  /** The encoding that ends with a type and a label. It is never stored. */
+  private static final int LABELLED_FORMAT_VERSION = 3;
+
+  /** Creates the state of a point with no label. */
+  public PointState(
+      PointId point,
+      double value,
+      Quality quality,
+      long sourceTimeMicros,
+      long timestampMicros,
+      long version,
+      PointType type) {
+    this(point, value, quality, sourceTimeMicros, timestampMicros, version, type, null);
+  }
 
   /** Creates the state of a point with no type. */
   public PointState(
@@ -38,7 +56,8 @@ public record PointState(
 
   public static PointState readFrom(Decoder decoder) {
     int formatVersion = decoder.getByte();
-    GridFormat.checkRange("formatVersion", formatVersion, GridFormat.VERSION, TYPED_FORMAT_VERSION);
+    GridFormat.checkRange(
+        "formatVersion", formatVersion, GridFormat.VERSION, LABELLED_FORMAT_VERSION);
     return new PointState(
         PointId.readFrom(decoder),
         GridFormat.getDouble(decoder),
@@ -46,9 +65,12 @@ public record PointState(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
-        formatVersion == TYPED_FORMAT_VERSION
-            ? PointType.readSpecified(decoder)
-            : PointType.UNSPECIFIED);
+        switch (formatVersion) {
+          case TYPED_FORMAT_VERSION -> PointType.readSpecified(decoder);
+          case LABELLED_FORMAT_VERSION -> decoder.getEnum(PointType.values());
+          default -> PointType.UNSPECIFIED;
+        },
+        formatVersion == LABELLED_FORMAT_VERSION ? PointLabel.readFrom(decoder) : null);
   }
 
   /**
@@ -71,7 +93,19 @@ public record PointState(
 
   public PointState withQuality(Quality newQuality) {
     return new PointState(
-        point, value, newQuality, sourceTimeMicros, timestampMicros, version, type);
+        point, value, newQuality, sourceTimeMicros, timestampMicros, version, type, label);
+  }
+
+  public PointState withLabel(double scaledValue, PointType listedType, PointLabel newLabel) {
+    return new PointState(
+        point,
+        scaledValue,
+        quality,
+        sourceTimeMicros,
+        timestampMicros,
+        version,
+        listedType,
+        newLabel);
   }
 
   @Override
@@ -82,10 +116,13 @@ public record PointState(
   @Override
   public void writeTo(Encoder encoder) {
     boolean typed = type != PointType.UNSPECIFIED;
-    encoder.putByte(typed ? TYPED_FORMAT_VERSION : GridFormat.VERSION).put(point);
+    int plainVersion = typed ? TYPED_FORMAT_VERSION : GridFormat.VERSION;
+    encoder.putByte(label != null ? LABELLED_FORMAT_VERSION : plainVersion).put(point);
     GridFormat.putDouble(encoder, value).putByte(quality.bits());
     encoder.putLong(sourceTimeMicros).putLong(timestampMicros).putLong(version);
-    if (typed) {
+    if (label != null) {
+      encoder.putEnum(type).put(label);
+    } else if (typed) {
       encoder.putEnum(type);
     }
   }

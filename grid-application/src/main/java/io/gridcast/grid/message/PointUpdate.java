@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param alarm whether the update is also delivered to every console of the group
  * @param attachment opaque bytes that are delivered with the update but not stored with the point
  * @param derivation set by the group if the value is from a gateway; otherwise null
+ * @param label set by the group if the point is listed; otherwise null
  */
 public record PointUpdate(
     PointId point,
@@ -23,7 +24,8 @@ public record PointUpdate(
     boolean alarm,
     byte[] attachment,
     PointType type,
-    @Nullable Derivation derivation)
+    @Nullable Derivation derivation,
+    @Nullable PointLabel label)
     implements GridUpdate<PointUpdate.Receipt> {
   private static final int ALARM_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
@@ -31,6 +33,8 @@ public record PointUpdate(
 
   /** Flag 8 is unassigned, so that the update of an earlier release's gateway is refused. */
   private static final int DERIVATION_FLAG = 16;
+
+  private static final int LABEL_FLAG = 32;
 
   /**
    * The result of an update.
@@ -78,6 +82,19 @@ public record PointUpdate(
     type.findSwitchState(value); // Refuses a value that is no position of a switch.
   }
 
+  /** Creates an update with no label. */
+  public PointUpdate(
+      PointId point,
+      double value,
+      Quality quality,
+      long sourceTimeMicros,
+      boolean alarm,
+      byte[] attachment,
+      PointType type,
+      @Nullable Derivation derivation) {
+    this(point, value, quality, sourceTimeMicros, alarm, attachment, type, derivation, null);
+  }
+
   /** Creates an update with no type or derivation. */
   public PointUpdate(
       PointId point,
@@ -109,38 +126,51 @@ public record PointUpdate(
 
   public PointUpdate withPoint(PointId newPoint) {
     return new PointUpdate(
-        newPoint, value, quality, sourceTimeMicros, alarm, attachment, type, derivation);
+        newPoint, value, quality, sourceTimeMicros, alarm, attachment, type, derivation, label);
   }
 
   public PointUpdate withQuality(Quality newQuality) {
     return new PointUpdate(
-        point, value, newQuality, sourceTimeMicros, alarm, attachment, type, derivation);
+        point, value, newQuality, sourceTimeMicros, alarm, attachment, type, derivation, label);
   }
 
   public PointUpdate withSourceTime(long newSourceTimeMicros) {
     return new PointUpdate(
-        point, value, quality, newSourceTimeMicros, alarm, attachment, type, derivation);
+        point, value, quality, newSourceTimeMicros, alarm, attachment, type, derivation, label);
   }
 
   public PointUpdate withAlarm(boolean newAlarm) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, newAlarm, attachment, type, derivation);
+        point, value, quality, sourceTimeMicros, newAlarm, attachment, type, derivation, label);
   }
 
   public PointUpdate withType(PointType newType) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, attachment, newType, derivation);
+        point, value, quality, sourceTimeMicros, alarm, attachment, newType, derivation, label);
   }
 
   public PointUpdate withDerivation(@Nullable Derivation newDerivation) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, attachment, type, newDerivation);
+        point, value, quality, sourceTimeMicros, alarm, attachment, type, newDerivation, label);
+  }
+
+  public PointUpdate withLabel(double scaledValue, PointType listedType, PointLabel newLabel) {
+    return new PointUpdate(
+        point,
+        scaledValue,
+        quality,
+        sourceTimeMicros,
+        alarm,
+        attachment,
+        listedType,
+        derivation,
+        newLabel);
   }
 
   /** Each byte of {@code newAttachment} adds exactly one byte to the encoding. */
   public PointUpdate withAttachment(byte[] newAttachment) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, newAttachment, type, derivation);
+        point, value, quality, sourceTimeMicros, alarm, newAttachment, type, derivation, label);
   }
 
   @Override
@@ -154,8 +184,12 @@ public record PointUpdate(
         (alarm ? ALARM_FLAG : 0)
             | (sourceTimeMicros != 0 ? SOURCE_TIME_FLAG : 0)
             | (type != PointType.UNSPECIFIED ? TYPE_FLAG : 0)
-            | (derivation != null ? DERIVATION_FLAG : 0);
+            | (derivation != null ? DERIVATION_FLAG : 0)
+            | (label != null ? LABEL_FLAG : 0);
     RequestType.POINT_UPDATE.writeHeader(encoder).putByte(flags).put(point);
+    if (label != null) {
+      encoder.put(label);
+    }
     GridFormat.putDouble(encoder, value).putByte(quality.bits());
     if (sourceTimeMicros != 0) {
       encoder.putLong(sourceTimeMicros);
@@ -171,10 +205,12 @@ public record PointUpdate(
 
   static PointUpdate readBody(Decoder decoder) {
     int flags = decoder.getByte();
-    if ((flags & ~(ALARM_FLAG | SOURCE_TIME_FLAG | TYPE_FLAG | DERIVATION_FLAG)) != 0) {
+    if ((flags & ~(ALARM_FLAG | SOURCE_TIME_FLAG | TYPE_FLAG | DERIVATION_FLAG | LABEL_FLAG))
+        != 0) {
       throw new MalformedDataException("flags=" + flags + " include an undefined flag");
     }
     PointId point = PointId.readFrom(decoder);
+    PointLabel label = (flags & LABEL_FLAG) != 0 ? PointLabel.readFrom(decoder) : null;
     double value = GridFormat.getDouble(decoder);
     Quality quality = new Quality(decoder.getByte());
     long sourceTimeMicros =
@@ -187,6 +223,6 @@ public record PointUpdate(
     boolean alarm = (flags & ALARM_FLAG) != 0;
     byte[] attachment = GridFormat.getAttachment(decoder);
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, attachment, type, derivation);
+        point, value, quality, sourceTimeMicros, alarm, attachment, type, derivation, label);
   }
 }

@@ -24,6 +24,9 @@ public final class StreamFilters {
   private static final int ALARM_UPDATE_OFFSET =
       HEADER_BYTES + Integer.BYTES + Long.BYTES + Integer.BYTES;
 
+  /** The name of a listed point follows its address. */
+  private static final int LISTED_NAME_OFFSET = Integer.BYTES;
+
   private static final List<RequestType> OPERATOR_TYPES =
       List.of(
           RequestType.TAG_SET,
@@ -56,14 +59,24 @@ public final class StreamFilters {
           Stream.concat(filter.points().stream(), Stream.of(GridEvent.Alarm.CONNECTION_POINT));
       conditions.add(
           new Condition(
-              listPointFields(), points.map(PointId::encode).sorted(Arrays::compare).toList()));
+              listPointFields(),
+              points.map(PointId::encode).sorted(Arrays::compare).toList(),
+              filter.points().stream().allMatch(PointId::hasNumber) ? 0 : LISTED_NAME_OFFSET));
     }
     return new StreamFilter(conditions);
+  }
+
+  /** Selects the {@link PointListStatus} of every substation. */
+  public static StreamFilter createPointListFilter() {
+    Field start = new Field(Event.Kind.UPDATE, "", GridFormat.NO_BYTES, 0);
+    byte[] header = RequestType.POINT_LIST_STATUS.writeHeader(new Encoder(2)).toBytes();
+    return new StreamFilter(List.of(new Condition(List.of(start), List.of(header))));
   }
 
   private static List<Field> listSubstationFields() {
     List<Field> fields = new ArrayList<>();
     fields.add(createField(RequestType.COMMAND, FLAGGED_HEADER_BYTES));
+    fields.add(createField(RequestType.POINT_LIST_STATUS, HEADER_BYTES));
     OPERATOR_TYPES.forEach(type -> fields.add(createField(type, HEADER_BYTES)));
     ALARM_TYPES.forEach(type -> fields.add(createField(type, HEADER_BYTES)));
     fields.add(new Field(Event.Kind.UPDATE, "", GridFormat.NO_BYTES, Field.SENDER));

@@ -41,6 +41,11 @@ public record TagClear(
     GridFormat.putShortText(GridFormat.putShortText(encoder, reason), operator);
   }
 
+  @Override
+  public TagClear withPoint(PointId newPoint) {
+    return new TagClear(substation, newPoint, tagNumber, reason, operator);
+  }
+
   static TagClear readBody(Decoder decoder) {
     return new TagClear(
         GridFormat.getIndex(decoder),

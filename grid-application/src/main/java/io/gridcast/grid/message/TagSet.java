@@ -56,6 +56,11 @@ public record TagSet(int substation, PointId point, String reason, String operat
     GridFormat.putShortText(GridFormat.putShortText(encoder, reason), operator);
   }
 
+  @Override
+  public TagSet withPoint(PointId newPoint) {
+    return new TagSet(substation, newPoint, reason, operator);
+  }
+
   static TagSet readBody(Decoder decoder) {
     return new TagSet(
         GridFormat.getIndex(decoder),

@@ -50,13 +50,13 @@ class TelemetryTest {
   }
 
   @Test
-  void updatesExistingPointWithOneGetAndOnePut() {
+  void updatesExistingPointWithTwoGetsAndOnePut() {
     group.applyUpdate(SUBSTATION, new PointUpdate(POINT, 1));
     group.getCount = 0;
     group.putCount = 0;
     group.applyUpdate(SUBSTATION, new PointUpdate(POINT, 2));
 
-    assertThat(List.of(group.getCount, group.putCount)).containsExactly(1, 1);
+    assertThat(List.of(group.getCount, group.putCount)).containsExactly(2, 1);
   }
 
   @Test

@@ -1,0 +1,297 @@
+package io.gridcast.cli.csv;
+
+import io.gridcast.grid.message.IecType;
+import io.gridcast.grid.message.PointDefinition;
+import io.gridcast.grid.message.PointLimits;
+import io.gridcast.grid.message.PointList;
+import io.gridcast.grid.message.PointType;
+import io.gridcast.grid.message.Pulse;
+import io.gridcast.grid.message.Scaling;
+import io.gridcast.grid.message.SwitchState;
+import io.gridcast.json.SelectionParser;
+import io.gridcast.json.Values;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Reads one substation's point list from a CSV file. Each error names its row and column. */
+public final class PointListReader {
+  /** A file may hold several substations, titles and spares. */
+  private static final int MAX_ROW_COUNT = 4 * PointList.MAX_POINT_COUNT;
+
+  private static final int MAX_ADDRESS = 0xffffff;
+  private static final double NORMALIZED_SCALE = 32_768;
+  private static final List<PointColumn> RANGE_COLUMNS =
+      List.of(
+          PointColumn.RAW_MIN, PointColumn.RAW_MAX, PointColumn.SCALED_MIN, PointColumn.SCALED_MAX);
+  private static final List<PointColumn> LIMIT_COLUMNS =
+      List.of(
+          PointColumn.LOW_LOW,
+          PointColumn.LOW,
+          PointColumn.HIGH,
+          PointColumn.HIGH_HIGH,
+          PointColumn.DEADBAND);
+
+  @Mixin private CsvOptions csv = new CsvOptions();
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "CHAR",
+      description = "'.' or ','. Needed only for a number such as 1,234, which could be either.")
+  private @Nullable Character decimalSeparator;
+
+  @Option(
+      names = "--common-address",
+      paramLabel = "N",
+      description = "Read only the rows with this Common address.")
+  private @Nullable String commonAddress;
+
+  /** {@code notices} is told what the file has besides the list. */
+  public PointList readList(Path file, int substation, Consumer<String> notices)
+      throws IOException {
+    CsvTable<PointColumn> table =
+        new CsvTable<>(
+            file,
+            csv,
+            List.of(PointColumn.values()),
+            List.of(
+                List.of(PointColumn.ADDRESS, PointColumn.LOW_OCTET),
+                List.of(PointColumn.NAME),
+                List.of(PointColumn.TYPE)),
+            MAX_ROW_COUNT);
+    if (!table.listUnknownHeadings().isEmpty()) {
+      notices.accept(
+          "ignoring columns=" + table.listUnknownHeadings() + "; --column HEADING=COLUMN maps one");
+    }
+    List<CsvTable<PointColumn>.Row> rows = selectRows(file, table, substation, notices);
+    CsvNumbers numbers =
+        new CsvNumbers(
+            decimalSeparator,
+            table.getSeparator(),
+            table.getRows().stream().flatMap(PointListReader::listNumbers));
+    List<PointDefinition> definitions = new ArrayList<>();
+    List<CsvTable<PointColumn>.Row> sourceRows = new ArrayList<>();
+    for (CsvTable<PointColumn>.Row row : rows) {
+      for (PointDefinition definition : parseRow(row, numbers)) {
+        definitions.add(definition);
+        sourceRows.add(row);
+      }
+    }
+    try {
+      return new PointList(definitions);
+    } catch (PointList.ConflictException e) {
+      throw sourceRows.get(e.getIndex()).createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private List<CsvTable<PointColumn>.Row> selectRows(
+      Path file, CsvTable<PointColumn> table, int substation, Consumer<String> notices) {
+    List<CsvTable<PointColumn>.Row> rows = new ArrayList<>();
+    List<Integer> skippedNumbers = new ArrayList<>();
+    for (CsvTable<PointColumn>.Row row : table.getRows()) {
+      if (row.isTitle() || row.getText(PointColumn.NAME).equalsIgnoreCase("spare")) {
+        skippedNumbers.add(row.getNumber());
+      } else {
+        rows.add(row);
+      }
+    }
+    if (!skippedNumbers.isEmpty()) {
+      notices.accept(
+          "skipping "
+              + skippedNumbers.size()
+              + " titles or spares, such as rows="
+              + skippedNumbers.stream().limit(10).toList());
+    }
+    if (table.hasColumn(PointColumn.SUBSTATION)) {
+      boolean isNumbered =
+          rows.stream().anyMatch(row -> row.getText(PointColumn.SUBSTATION).matches("[0-9]+"));
+      filterRows(
+          rows,
+          PointColumn.SUBSTATION,
+          isNumbered ? "" + substation : null,
+          "give each its number");
+    }
+    if (table.hasColumn(PointColumn.COMMON_ADDRESS)) {
+      filterRows(
+          rows,
+          PointColumn.COMMON_ADDRESS,
+          commonAddress,
+          "a substation has one, so select it with --common-address");
+    }
+    if (rows.isEmpty() || rows.size() > PointList.MAX_POINT_COUNT) {
+      throw new IllegalArgumentException(
+          file
+              + ": it has pointCount="
+              + rows.size()
+              + " for substation-"
+              + substation
+              + "; expected 1 to "
+              + PointList.MAX_POINT_COUNT);
+    }
+    return rows;
+  }
+
+  /** Keeps the rows that have the number {@code expected}. If that is null, all must be equal. */
+  private static void filterRows(
+      List<CsvTable<PointColumn>.Row> rows,
+      PointColumn column,
+      @Nullable String expected,
+      String remedy) {
+    if (expected != null) {
+      String name = column.listHeadings().get(0);
+      int index = SelectionParser.parseIndex(name, expected);
+      rows.removeIf(
+          row -> row.parseCell(column, text -> SelectionParser.parseIndex(name, text)) != index);
+      return;
+    }
+    for (CsvTable<PointColumn>.Row row : rows) {
+      String first = rows.get(0).getText(column);
+      if (!row.getText(column).equalsIgnoreCase(first)) {
+        throw row.createError(
+            column,
+            Values.quoteText(row.getText(column))
+                + " follows "
+                + Values.quoteText(first)
+                + "; "
+                + remedy);
+      }
+    }
+  }
+
+  private static Stream<String> listNumbers(CsvTable<PointColumn>.Row row) {
+    return Stream.of(List.of(PointColumn.SCALE, PointColumn.OFFSET), LIMIT_COLUMNS, RANGE_COLUMNS)
+        .flatMap(List::stream)
+        .map(row::getText);
+  }
+
+  /** Returns the row's point, and its command if the row names one. */
+  private static List<PointDefinition> parseRow(CsvTable<PointColumn>.Row row, CsvNumbers numbers) {
+    int address = parseAddress(row, numbers);
+    String name = row.parseCell(PointColumn.NAME, PointCells::parseName);
+    String description = row.parseCell(PointColumn.DESCRIPTION, PointCells::parseText);
+    IecType type = row.parseCell(PointColumn.TYPE, PointCells::parseType);
+    Scaling scaling = parseScaling(row, type, numbers);
+    String unit = row.parseCell(PointColumn.UNIT, PointCells::parseText);
+    String offText = row.getText(PointColumn.OFF_TEXT);
+    String onText = row.getText(PointColumn.ON_TEXT);
+    SwitchState normalState =
+        row.<@Nullable SwitchState>parseCell(
+            PointColumn.NORMAL_STATE, text -> PointCells.parseState(text, type, offText, onText));
+    double lowLow = parseNumber(row, PointColumn.LOW_LOW, numbers, PointLimits.NO_LOW);
+    double low = parseNumber(row, PointColumn.LOW, numbers, PointLimits.NO_LOW);
+    double high = parseNumber(row, PointColumn.HIGH, numbers, PointLimits.NO_HIGH);
+    double highHigh = parseNumber(row, PointColumn.HIGH_HIGH, numbers, PointLimits.NO_HIGH);
+    double deadband = parseNumber(row, PointColumn.DEADBAND, numbers, 0);
+    int priority =
+        row.parseCell(PointColumn.PRIORITY, text -> PointCells.parsePriority(text, numbers));
+    Integer feedback = findAddress(row, PointColumn.FEEDBACK, numbers);
+    boolean requiresSelect = row.parseCell(PointColumn.SELECT_REQUIRED, PointCells::parseFlag);
+    Pulse pulse = row.parseCell(PointColumn.PULSE, PointCells::parsePulse);
+    Integer commandAddress = findAddress(row, PointColumn.COMMAND_ADDRESS, numbers);
+    boolean hasCommand = commandAddress != null;
+    IecType commandType =
+        hasCommand
+            ? row.parseCell(PointColumn.COMMAND_ADDRESS, text -> PointCells.getCommandType(type))
+            : type;
+    try {
+      PointLimits limits = new PointLimits(lowLow, low, high, highHigh, deadband);
+      PointDefinition point =
+          new PointDefinition(
+              address,
+              name,
+              description,
+              type,
+              scaling,
+              unit,
+              normalState,
+              limits,
+              priority,
+              feedback,
+              requiresSelect && !hasCommand,
+              hasCommand ? Pulse.DEFAULT : pulse);
+      return commandAddress == null
+          ? List.of(point)
+          : List.of(
+              point,
+              new PointDefinition(
+                  commandAddress,
+                  name + ".CMD",
+                  "",
+                  commandType,
+                  Scaling.IDENTITY,
+                  "",
+                  null,
+                  PointLimits.NONE,
+                  0,
+                  address,
+                  requiresSelect,
+                  pulse));
+    } catch (IllegalArgumentException e) { // These messages name their columns.
+      throw row.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static int parseAddress(CsvTable<PointColumn>.Row row, CsvNumbers numbers) {
+    if (row.getText(PointColumn.LOW_OCTET).isEmpty()
+        || !row.getText(PointColumn.ADDRESS).isEmpty()) {
+      return row.parseCell(PointColumn.ADDRESS, text -> numbers.parseInteger(text, MAX_ADDRESS));
+    }
+    int address = 0;
+    for (PointColumn column : EnumSet.range(PointColumn.HIGH_OCTET, PointColumn.LOW_OCTET)) {
+      address = address << 8 | row.parseCell(column, text -> numbers.parseInteger(text, 255));
+    }
+    return address;
+  }
+
+  private static @Nullable Integer findAddress(
+      CsvTable<PointColumn>.Row row, PointColumn column, CsvNumbers numbers) {
+    return PointCells.isAbsent(row.getText(column))
+        ? null
+        : row.parseCell(column, text -> numbers.parseInteger(text, MAX_ADDRESS));
+  }
+
+  private static double parseNumber(
+      CsvTable<PointColumn>.Row row, PointColumn column, CsvNumbers numbers, double defaultValue) {
+    return PointCells.isAbsent(row.getText(column))
+        ? defaultValue
+        : row.parseCell(column, numbers::parseNumber);
+  }
+
+  private static Scaling parseScaling(
+      CsvTable<PointColumn>.Row row, IecType type, CsvNumbers numbers) {
+    double scale = parseNumber(row, PointColumn.SCALE, numbers, 1);
+    double offset = parseNumber(row, PointColumn.OFFSET, numbers, 0);
+    double[] range =
+        RANGE_COLUMNS.stream()
+            .mapToDouble(column -> parseNumber(row, column, numbers, Double.NaN))
+            .toArray();
+    long givenCount = Arrays.stream(range).filter(Double::isFinite).count();
+    if (givenCount > 0) {
+      if (givenCount < range.length || scale != 1 || offset != 0) {
+        throw row.createError(
+            "give either Scale and Offset, or all of Raw min, Raw max, Eng min and Eng max");
+      }
+      // A normalized value is published as a fraction, but lists also give its range in counts.
+      boolean hasCounts =
+          type.getPointType() == PointType.NORMALIZED
+              && Math.max(Math.abs(range[0]), Math.abs(range[1])) > 1;
+      double slope = (range[3] - range[2]) / (range[1] - range[0]);
+      scale = hasCounts ? slope * NORMALIZED_SCALE : slope;
+      offset = range[2] - range[0] * slope + 0.0;
+    }
+    try {
+      return new Scaling(scale, offset);
+    } catch (IllegalArgumentException e) {
+      throw row.createError(
+          givenCount > 0 ? PointColumn.RAW_MAX : PointColumn.SCALE, String.valueOf(e.getMessage()));
+    }
+  }
+}

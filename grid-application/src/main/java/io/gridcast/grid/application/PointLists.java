@@ -1,0 +1,248 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.Role;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.ListedPoint;
+import io.gridcast.grid.message.PointDefinition;
+import io.gridcast.grid.message.PointList;
+import io.gridcast.grid.message.PointListPage;
+import io.gridcast.grid.message.PointListPermission;
+import io.gridcast.grid.message.PointListStatus;
+import io.gridcast.grid.message.PointListUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Applies the steps of a point list's import, and answers the reads of a list. */
+final class PointLists {
+  private static final int DELETED_ROWS_PER_SWEEP = 1024;
+
+  /** Leaves room for the page's header. */
+  private static final int MAX_PAGE_BYTES = StateMachine.MAX_QUERY_RESULT_BYTES - 256;
+
+  private final Transaction transaction;
+  private final Message message;
+  private final int substation;
+  private final PointListRow header;
+
+  private PointLists(Transaction transaction, Message message, int substation) {
+    this.transaction = transaction;
+    this.message = message;
+    this.substation = substation;
+    header = new PointListRow(transaction, substation);
+  }
+
+  static PointListUpdate.Receipt applyUpdate(
+      Message message, PointListUpdate update, Transaction transaction) {
+    requirePermission(message.sender(), transaction);
+    SubstationMarkers.requireSubstation(transaction, update.substation());
+    return new PointLists(transaction, message, update.substation()).applyStep(update);
+  }
+
+  static byte[] applyPermission(
+      Message message, PointListPermission update, Transaction transaction) {
+    byte[] key = Table.POINT_LIST_EDITORS.createKey(update.console());
+    boolean wasPermitted = transaction.get(key) != null;
+    if (update.isPermitted()) {
+      transaction.requireKnownClient(ClientId.ofConsole(update.console()));
+      transaction.put(key, GridFormat.putVersion(new Encoder(1)).toBytes());
+    } else {
+      transaction.delete(key);
+    }
+    return GridFormat.putVersion(new Encoder(2)).putBoolean(wasPermitted).toBytes();
+  }
+
+  static PointListPage readPage(GridQuery.ReadPointList query, StateReader state) {
+    PointListRow header = new PointListRow(state, query.substation());
+    List<PointDefinition> definitions = new ArrayList<>();
+    int byteCount = 0;
+    for (Map.Entry<byte[], byte[]> row :
+        new ListedPoints(state, query.substation(), header.active)
+            .scanDefinitions(query.afterAddress() + 1L, PointListPage.MAX_DEFINITION_COUNT)) {
+      byteCount += row.getValue().length;
+      if (byteCount > MAX_PAGE_BYTES) {
+        break;
+      }
+      definitions.add(decodeDefinition(row));
+    }
+    return new PointListPage(header.revision, header.getPointCount(), definitions);
+  }
+
+  private static void requirePermission(ClientId sender, StateReader state) {
+    if (sender.role() == Role.SUBSTATION
+        || (sender.role() == Role.CONSOLE
+            && state.get(Table.POINT_LIST_EDITORS.createKey(sender.index())) == null)) {
+      throw new RejectedMessageException(
+          sender
+              + " may not change a point list: that needs the administrator, or a console that"
+              + " `gridcast point permit` has named");
+    }
+  }
+
+  private static PointDefinition decodeDefinition(Map.Entry<byte[], byte[]> row) {
+    return GridFormat.decode(row.getValue(), ListedPoint::readFrom).definition();
+  }
+
+  private PointListUpdate.Receipt applyStep(PointListUpdate update) {
+    if (update instanceof PointListUpdate.Begin begin) {
+      header.importId = begin.importId();
+      if (header.spare != null && header.deletionAddress == PointListRow.NOT_DELETING) {
+        header.deletionAddress = 0;
+      }
+    } else if (update instanceof PointListUpdate.Stage stage) {
+      stageDefinitions(stage);
+    } else if (update instanceof PointListUpdate.Activate activate) {
+      activateList(activate);
+    } else if (header.hasUncheckedValues) {
+      checkValues();
+    } else if (header.spare != null && header.deletionAddress != PointListRow.NOT_DELETING) {
+      deleteRows(header.spare);
+    }
+    transaction.put(Table.POINT_LISTS.createKey(substation), header.encode());
+    transaction.setStreamPayload(createStatus(update).encode());
+    return new PointListUpdate.Receipt(header.revision, header.needsSweep());
+  }
+
+  private PointListStatus createStatus(PointListUpdate update) {
+    String operator =
+        update instanceof PointListUpdate.Activate activate ? activate.operator() : null;
+    return new PointListStatus(
+        substation,
+        operator != null,
+        header.revision,
+        header.getPointCount(),
+        Objects.requireNonNullElse(operator, ""));
+  }
+
+  private void requireStagedCount(long importId, int expectedCount) {
+    if (importId == 0 || importId != header.importId) {
+      throw new RejectedMessageException(
+          "the import is no longer in progress: another one for substation-"
+              + substation
+              + " has begun");
+    }
+    if (header.needsSweep()) {
+      throw new RejectedMessageException("the previous import has not been swept");
+    }
+    int stagedCount = header.spare == null ? 0 : header.spare.pointCount();
+    if (stagedCount != expectedCount) {
+      throw new RejectedMessageException(
+          "the import has stagedCount=" + stagedCount + ", not " + expectedCount);
+    }
+  }
+
+  private void stageDefinitions(PointListUpdate.Stage stage) {
+    requireStagedCount(stage.importId(), stage.firstIndex());
+    int pointCount = stage.firstIndex() + stage.definitions().size();
+    if (pointCount > PointList.MAX_POINT_COUNT) {
+      throw new RejectedMessageException(
+          "pointCount=" + pointCount + " exceeds " + PointList.MAX_POINT_COUNT);
+    }
+    int number = header.spare == null ? ++header.lastGenerationNumber : header.spare.number();
+    header.spare = new PointListRow.Generation(number, pointCount, message.sender());
+    ListedPoints staged = new ListedPoints(transaction, substation, header.spare);
+    Map<Integer, byte[]> buckets = new TreeMap<>();
+    for (PointDefinition definition : stage.definitions()) {
+      int bucketIndex = ListedPoints.computeBucket(definition.name());
+      byte[] bucket = buckets.get(bucketIndex);
+      bucket = bucket != null ? bucket : transaction.get(staged.createNameKey(bucketIndex));
+      byte[] key = staged.createDefinitionKey(definition.address());
+      if (staged.findName(definition.name(), bucket) != null || transaction.get(key) != null) {
+        throw new RejectedMessageException(
+            "address=" + definition.address() + " or name=" + definition.name() + " is repeated");
+      }
+      transaction.put(key, new ListedPoint(definition, List.of()).encode());
+      buckets.put(bucketIndex, ListedPoints.appendName(bucket, definition));
+      if (definition.feedbackAddress() != null) {
+        linkFeedback(staged, definition, definition.feedbackAddress());
+      }
+    }
+    buckets.forEach((index, bucket) -> transaction.put(staged.createNameKey(index), bucket));
+  }
+
+  private void linkFeedback(ListedPoints staged, PointDefinition command, int address) {
+    ListedPoint position = staged.findAddress(address);
+    if (position == null) {
+      throw new RejectedMessageException("feedbackAddress=" + address + " has not been staged");
+    }
+    ListedPoint linked;
+    try {
+      linked = position.withCommand(command);
+    } catch (IllegalArgumentException e) {
+      throw new RejectedMessageException(String.valueOf(e.getMessage()));
+    }
+    transaction.put(staged.createDefinitionKey(address), linked.encode());
+  }
+
+  private void activateList(PointListUpdate.Activate activate) {
+    requireStagedCount(activate.importId(), activate.pointCount());
+    PointListRow.Generation previous = header.active;
+    Tags.transferTags(
+        substation,
+        new ListedPoints(transaction, substation, previous),
+        new ListedPoints(transaction, substation, header.spare),
+        message,
+        transaction);
+    header.active = header.spare;
+    header.spare = previous;
+    header.deletionAddress = previous == null ? PointListRow.NOT_DELETING : 0;
+    header.importId = 0;
+    header.hasUncheckedValues = true;
+    header.revision = Numbering.createNextNumber(header.revision, transaction);
+    SubstationAccount account = new SubstationAccount(transaction, substation);
+    account.appendHistory(
+        message.timestampMicros(),
+        new GridEvent.PointListChange(message.sender(), createStatus(activate)));
+    account.save();
+  }
+
+  /** A contact that has failed before the import reports no further change. */
+  private void checkValues() {
+    ListedPoints list = new ListedPoints(transaction, substation, header.active);
+    Alarms alarms = new Alarms(transaction, substation, message, true);
+    GatewayLease lease = new GatewayLease(transaction, substation, message);
+    List<byte[]> rows = Telemetry.scanRows(substation, header.lastCheckedPoint, transaction);
+    for (byte[] stored : rows) {
+      PointRow row = PointRow.decode(stored);
+      header.lastCheckedPoint = row.state().point();
+      alarms.checkStoredValue(list, row, lease);
+    }
+    alarms.saveAccount();
+    if (rows.size() < GridQuery.ListPoints.PAGE_SIZE) {
+      header.hasUncheckedValues = false;
+      header.lastCheckedPoint = null;
+    }
+  }
+
+  private void deleteRows(PointListRow.Generation generation) {
+    ListedPoints list = new ListedPoints(transaction, substation, generation);
+    List<Map.Entry<byte[], byte[]>> rows =
+        new ArrayList<>(list.scanDefinitions(header.deletionAddress, DELETED_ROWS_PER_SWEEP));
+    if (rows.size() == DELETED_ROWS_PER_SWEEP) {
+      header.deletionAddress = decodeDefinition(rows.get(rows.size() - 1)).address();
+    } else {
+      int bucketCount = ListedPoints.NAME_BUCKET_COUNT;
+      rows.addAll(
+          transaction.scan(list.createNameKey(0), list.createNameKey(bucketCount), bucketCount));
+      header.spare = null;
+      header.deletionAddress = PointListRow.NOT_DELETING;
+    }
+    int byteCount = 0;
+    for (Map.Entry<byte[], byte[]> row : rows) {
+      transaction.delete(row.getKey());
+      byteCount += row.getKey().length + row.getValue().length;
+    }
+    transaction.creditUsage(generation.writer(), byteCount);
+  }
+}
