@@ -52,6 +52,12 @@ public interface StateStore extends RowStore {
    */
   BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand);
 
+  /**
+   * Starts to keep a copy of the rows whose keys start with one of {@code firstBytes}, which are
+   * below 127, in memory. It has an effect only between a restore or adoption and the next write.
+   */
+  default void keepInMemory(List<Integer> firstBytes) {}
+
   /** Returns whether a load of a {@link NonBlockingReader} has ended since the last call. */
   default boolean pollFinishedLoad() {
     return false;

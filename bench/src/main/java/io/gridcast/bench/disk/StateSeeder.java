@@ -156,15 +156,27 @@ final class StateSeeder {
 
   /** Leaves the files as a host's earlier rebuilds would: sealed, and hashed by its own script. */
   private void hashFiles(Path directory) throws IOException {
-    for (Path file : FileTrees.listDirectory(directory)) {
-      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
-    }
     for (String name : List.of("hash.pl", "sealed-file.pl")) {
       try (InputStream script = Host.class.getResourceAsStream(name)) {
         Files.write(templateDirectory.resolve(name), Objects.requireNonNull(script).readAllBytes());
       }
     }
-    Programs.runProgram("perl", templateDirectory.resolve("hash.pl"), "", directory);
+    // One process hashes about 200 MB/s, so each gets a directory with links to some files.
+    int processCount = Runtime.getRuntime().availableProcessors();
+    Path parts = templateDirectory.resolve("parts");
+    int fileCount = 0;
+    for (Path file : FileTrees.listDirectory(directory)) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+      Path part = Files.createDirectories(parts.resolve("part-" + fileCount++ % processCount));
+      Files.createLink(part.resolve(String.valueOf(file.getFileName())), file);
+    }
+    Programs.runProgram(
+        "sh",
+        "-c",
+        "printf '%s\\0' \"$1\"/* | xargs -0 -P 0 -n 1 perl \"$0\" ''",
+        templateDirectory.resolve("hash.pl"),
+        parts);
+    FileTrees.deleteTree(parts);
   }
 
   /** A clone is a file of its own, with its own pages in the cache, unlike a hard link. */

@@ -114,6 +114,7 @@ public final class Executor {
       long index, long shardEpochMicros, View view, GroupLimits agreedLimits, boolean isFounder) {
     shardView = view;
     this.shardEpochMicros = shardEpochMicros;
+    store.keepInMemory(StateKeys.RESIDENT_SECTIONS);
     ownership.restoreState(isFounder);
     byte[] metadata = store.get(StateKeys.METADATA);
     if (metadata != null) {
@@ -309,6 +310,7 @@ public final class Executor {
 
   private void replaceRows(Runnable rowReplacer) {
     rowReplacer.run();
+    store.keepInMemory(StateKeys.RESIDENT_SECTIONS);
     heldRequests.clear();
     rounds.discardQueue();
     sessions.clearCache();

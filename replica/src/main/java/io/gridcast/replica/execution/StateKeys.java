@@ -5,6 +5,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.replica.execution.session.ClientRecord;
 import io.gridcast.replica.execution.stream.StreamKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of the replicated state. The first byte of a key names its section. */
@@ -45,6 +46,10 @@ public final class StateKeys {
 
   /** See {@link AdoptionState#recordFounding}. Absent if the group began without an assignment. */
   public static final byte[] FOUNDING = {14, 5};
+
+  /** The small sections, which are read where no work can be repeated after a cache miss. */
+  public static final List<Integer> RESIDENT_SECTIONS =
+      List.of(CLIENT, REPLY, STREAM, ROSTER, GROUP_USAGE, USAGE, (int) ORIGIN[0], (int) ADOPTION[0]);
 
   private StateKeys() {}
 

@@ -12,6 +12,7 @@ import io.gridcast.storage.memtable.Memtable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,7 @@ final class LayeredRows implements RowStore {
   private final ArrayList<Memtable> frozenNewestFirst = new ArrayList<>();
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private final RowCache rowCache = new RowCache();
+  private @Nullable ResidentSection[] residentSections = {};
   private long skippedKeyCount;
   private Memtable memtable;
   private Snapshot snapshot;
@@ -56,7 +58,8 @@ final class LayeredRows implements RowStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = rowCache.findValue(key);
+    ResidentSection section = findResidentSection(key);
+    byte[] value = section == null ? rowCache.findValue(key) : section.findValue(key, snapshot);
     if (value == null) {
       value = memtable.get(key);
     }
@@ -95,6 +98,23 @@ final class LayeredRows implements RowStore {
     } catch (DamagedStateException | UncheckedIOException e) {
       return false;
     }
+  }
+
+  void keepInMemory(List<Integer> firstBytes, ReadScheduler.GroupQueue readQueue) {
+    if (getAllMemtableBytes() > 0) {
+      return;
+    }
+    residentSections = new ResidentSection[Collections.max(firstBytes) + 1];
+    for (int firstByte : firstBytes) {
+      residentSections[firstByte] = new ResidentSection((byte) firstByte, snapshot, readQueue);
+    }
+  }
+
+  private @Nullable ResidentSection findResidentSection(byte[] key) {
+    int firstByte = key.length == 0 ? -1 : key[0];
+    return firstByte >= 0 && firstByte < residentSections.length
+        ? residentSections[firstByte]
+        : null;
   }
 
   void setReader(@Nullable RepeatingReader newReader) {
@@ -167,7 +187,7 @@ final class LayeredRows implements RowStore {
   public void put(byte[] key, byte[] value) {
     StateStore.checkLengths(key, value);
     memtable.put(key, value);
-    rowCache.putRow(key, value);
+    updateCopy(key, value);
     emptyRanges.excludeKey(key);
   }
 
@@ -190,19 +210,19 @@ final class LayeredRows implements RowStore {
   /** Compaction relies on every tombstone hiding a value. */
   @Override
   public void delete(byte[] key) {
-    rowCache.removeRow(key);
     if (isInOlderLayers(key)) {
       memtable.putTombstone(key);
     } else {
       memtable.remove(key);
     }
+    updateCopy(key, Memtable.getTombstone());
   }
 
   @Override
   public void deleteExisting(byte[] key) {
     if (memtable.get(key) == null) {
-      rowCache.removeRow(key);
       memtable.putTombstone(key);
+      updateCopy(key, Memtable.getTombstone());
     } else {
       delete(key);
     }
@@ -218,7 +238,22 @@ final class LayeredRows implements RowStore {
 
   private boolean isInOlderLayers(byte[] key) {
     byte[] value = getFromFrozenMemtables(key);
+    ResidentSection section = findResidentSection(key);
+    if (value == null && section != null && memtable.get(key) == null) {
+      value = section.findRow(key, snapshot);
+    }
     return value == null ? snapshot.containsKey(key) : !Memtable.isTombstone(value);
+  }
+
+  private void updateCopy(byte[] key, byte[] value) {
+    ResidentSection section = findResidentSection(key);
+    if (section != null) {
+      section.recordWrite(key, value);
+    } else if (Memtable.isTombstone(value)) {
+      rowCache.removeRow(key);
+    } else {
+      rowCache.putRow(key, value);
+    }
   }
 
   /** Starts a new memtable, and returns the old one. An unused one does not become a layer. */

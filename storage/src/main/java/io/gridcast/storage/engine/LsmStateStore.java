@@ -109,6 +109,11 @@ public final class LsmStateStore implements StateStore {
   }
 
   @Override
+  public void keepInMemory(List<Integer> firstBytes) {
+    getRows().keepInMemory(firstBytes, readQueue);
+  }
+
+  @Override
   public void prefetchRange(byte[] fromKey, byte[] toKey, int maxCount) {
     Snapshot snapshot = getRows().getSnapshot();
     readQueue.startReads(

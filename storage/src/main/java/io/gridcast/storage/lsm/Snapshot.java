@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,32 @@ public final class Snapshot {
         return;
       }
       cursor.skipKey();
+    }
+  }
+
+  public boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /**
+   * Passes the rows of a range to {@code visitor} until it returns false, on any thread. A value
+   * that exceeds {@code maxValueBytes} is null.
+   */
+  public void visitRows(
+      byte[] fromKey,
+      byte[] toKey,
+      int maxValueBytes,
+      BiPredicate<byte[], byte @Nullable []> visitor) {
+    RangeReader reader = cache::prefetchRange;
+    MergingCursor cursor = new MergingCursor(runs, run -> reader, fromKey, toKey);
+    for (; cursor.getVersionCount() > 0; cursor.skipKey()) {
+      Row row = cursor.getVersion(0);
+      boolean isLarge =
+          row.kind() == Row.Kind.REFERENCE && row.getReference().length() > maxValueBytes;
+      if (row.kind() != Row.Kind.TOMBSTONE
+          && !visitor.test(row.copyKey(), isLarge ? null : row.readValue(catalog, reader))) {
+        return;
+      }
     }
   }
 

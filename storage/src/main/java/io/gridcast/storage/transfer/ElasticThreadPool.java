@@ -2,9 +2,12 @@ package io.gridcast.storage.transfer;
 
 import io.gridcast.base.BootClock;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +15,24 @@ import org.jspecify.annotations.Nullable;
  * pools either start a thread for every task up to their size, or do not queue.
  */
 final class ElasticThreadPool implements Executor {
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** It outlasts the gaps between bursts of reads, which would each start their threads again. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final String threadName;
   private final int maxThreadCount;
+
+  /** Empty while a worker is idle. */
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  /** The most recent first, since its caches are warm. */
+  private final Deque<Worker> idleWorkers = new ConcurrentLinkedDeque<>();
+
   private int threadCount;
-  private int idleCount;
+
+  private static final class Worker {
+    final Thread thread = Thread.currentThread();
+    volatile @Nullable Runnable task;
+  }
 
   ElasticThreadPool(String threadName, int maxThreadCount) {
     this.threadName = threadName;
@@ -28,39 +42,59 @@ final class ElasticThreadPool implements Executor {
   /** Queues {@code task}, which must not throw. */
   @Override
   public synchronized void execute(Runnable task) {
-    tasks.add(task);
-    if (tasks.size() <= idleCount) {
-      notify();
-    } else if (threadCount < maxThreadCount) {
+    if (tryHandOff(task)) {
+      return;
+    }
+    if (threadCount < maxThreadCount) {
       threadCount++;
-      Thread thread = new Thread(this::runTasks, threadName);
+      Thread thread = new Thread(() -> runTasks(task), threadName);
       thread.setDaemon(true);
-
       thread.start();
+    } else {
+      tasks.add(task);
     }
   }
 
-  private void runTasks() {
-    for (Runnable task = takeTask(); task != null; task = takeTask()) {
+  /** Gives {@code task} to an idle thread, if there is one. It takes no lock. */
+  boolean tryHandOff(Runnable task) {
+    Worker worker = idleWorkers.pollFirst();
+    if (worker != null) {
+      worker.task = task;
+      LockSupport.unpark(worker.thread);
+    }
+    return worker != null;
+  }
+
+  private void runTasks(Runnable firstTask) {
+    Worker worker = new Worker();
+    for (Runnable task = firstTask; task != null; task = takeTask(worker)) {
       task.run();
     }
   }
 
   /** Returns null if the calling thread should end. */
-  private synchronized @Nullable Runnable takeTask() {
-    long deadlineNanos = BootClock.getNanos() + IDLE_TIMEOUT_NANOS;
-    idleCount++;
-    try {
-      while (tasks.isEmpty() && deadlineNanos - BootClock.getNanos() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - BootClock.getNanos());
+  private @Nullable Runnable takeTask(Worker worker) {
+    synchronized (this) {
+      if (!tasks.isEmpty()) {
+        return tasks.remove();
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      worker.task = null;
+      idleWorkers.addFirst(worker);
     }
-    idleCount--;
-    if (tasks.isEmpty()) {
-      threadCount--;
+    long deadlineNanos = BootClock.getNanos() + IDLE_TIMEOUT_NANOS;
+    while (worker.task == null) {
+      if (deadlineNanos - BootClock.getNanos() <= 0 && tryRetire(worker)) {
+        return null;
+      }
+      LockSupport.parkNanos(IDLE_TIMEOUT_NANOS);
     }
-    return tasks.poll();
+    return worker.task;
+  }
+
+  /** Fails if a task is being handed to {@code worker}. */
+  private synchronized boolean tryRetire(Worker worker) {
+    boolean isRetired = idleWorkers.removeLastOccurrence(worker);
+    threadCount -= isRetired ? 1 : 0;
+    return isRetired;
   }
 }

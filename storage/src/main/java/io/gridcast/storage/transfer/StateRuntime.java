@@ -138,13 +138,13 @@ public final class StateRuntime implements AutoCloseable {
     service.closeFiles();
   }
 
-  /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */
+  /** Only the loop starts threads, so that the ordering thread never waits for that. */
   private static Executor createWorkers(EventLoop loop, String name, int maxThreadCount) {
     ElasticThreadPool pool = new ElasticThreadPool(name, maxThreadCount);
     return task -> {
       if (loop.isLoopThread()) {
         pool.execute(task);
-      } else {
+      } else if (!pool.tryHandOff(task)) {
         loop.execute(() -> pool.execute(task));
       }
     };

@@ -37,6 +37,7 @@ public final class DataFile implements Closeable {
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 
   private final AtomicBoolean wasChanged = new AtomicBoolean();
+  private volatile boolean isWritten;
   private volatile FileChannel channel;
   private volatile Object fileKey;
   private long minSize;
@@ -64,7 +65,7 @@ public final class DataFile implements Closeable {
 
   /** Returns whether the path still names the open file. */
   public boolean isAtPath() throws IOException {
-    return Files.exists(path) && fileKey.equals(readAttributes().fileKey());
+    return findAttributesIfAtPath() != null;
   }
 
   public void applyChange(Change change) throws IOException {
@@ -83,6 +84,7 @@ public final class DataFile implements Closeable {
 
   public void endChange() {
     wasChanged.set(true);
+    isWritten = true;
     lock.readLock().unlock();
   }
 
@@ -127,6 +129,11 @@ public final class DataFile implements Closeable {
     channel.close();
   }
 
+  /** Returns whether this process has ever written or synced the file. */
+  boolean isWritten() {
+    return isWritten;
+  }
+
   boolean isOpenAt(Path otherPath) {
     return channel.isOpen() && path.equals(otherPath);
   }
@@ -149,8 +156,8 @@ public final class DataFile implements Closeable {
     if (isClosed()) {
       return;
     }
-    if (isAtPath()) {
-      BasicFileAttributes attributes = readAttributes();
+    BasicFileAttributes attributes = findAttributesIfAtPath();
+    if (attributes != null) {
       boolean isIdle = lock.getReadLockCount() == 0 && !wasChanged.getAndSet(false);
       isOverwritten |=
           attributes.size() < minSize
@@ -185,6 +192,18 @@ public final class DataFile implements Closeable {
       }
     }
     target.force(false);
+  }
+
+  private @Nullable BasicFileAttributes findAttributesIfAtPath() throws IOException {
+    try {
+      BasicFileAttributes attributes = readAttributes();
+      return fileKey.equals(attributes.fileKey()) ? attributes : null;
+    } catch (IOException e) {
+      if (Files.exists(path)) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   private BasicFileAttributes readAttributes() throws IOException {

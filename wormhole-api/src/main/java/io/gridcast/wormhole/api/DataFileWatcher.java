@@ -22,8 +22,15 @@ public final class DataFileWatcher implements Runnable {
   /** A restore is reported for a minute, so that monitoring samples it. */
   private static final int REPORTED_CHECK_COUNT = 30;
 
+  /** Of more files than this, those that are only read take turns while all are intact. */
+  private static final int MAX_UNSAMPLED_FILE_COUNT = 512;
+
+  /** The host waits 10 s for a replica to restore a sealed file that it has replaced. */
+  private static final int TURN_COUNT = 3;
+
   private final Set<DataFile> files = ConcurrentHashMap.newKeySet();
   private final Consumer<String> log;
+  private int turn;
   private volatile State state = State.INTACT;
   private final AtomicInteger remainingReportCount = new AtomicInteger();
 
@@ -87,7 +94,13 @@ public final class DataFileWatcher implements Runnable {
     remainingReportCount.updateAndGet(count -> Math.max(0, count - 1));
     List<String> findings = new ArrayList<>();
     boolean isLost = false;
+    boolean isSampled = state == State.INTACT && files.size() > MAX_UNSAMPLED_FILE_COUNT;
+    turn = (turn + 1) % TURN_COUNT;
     for (DataFile file : files) {
+      boolean hasTurn = Math.floorMod(file.hashCode(), TURN_COUNT) == turn;
+      if (isSampled && findings.isEmpty() && !hasTurn && !file.isWritten()) {
+        continue;
+      }
       try {
         file.checkAndRestore(
             path -> {
