@@ -103,6 +103,11 @@ final class GroupReplica implements GroupStatus {
   }
 
   @Override
+  public void handleAdmitted(SignedRequest signed) {
+    queue.prefetchRequest(signed);
+  }
+
+  @Override
   public Backpressure getBackpressure() {
     long lagFactor = queue.getLagFactor();
     long unsavedBytes = executor.getUnsavedBytes();

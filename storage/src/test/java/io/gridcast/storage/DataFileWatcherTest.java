@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
@@ -33,6 +35,21 @@ class DataFileWatcherTest {
     file = FileSystemDisk.openWritable(directory, watcher).openFile("file");
     writeBlock(0);
     assertThat(checkFiles(2)).isEqualTo(State.INTACT);
+  }
+
+  @Test
+  void restoresEachOfManyUnwrittenFilesWithinThreeChecks() throws IOException {
+    Disk disk = FileSystemDisk.openWritable(directory, watcher);
+    List<DiskFile> openFiles = new ArrayList<>();
+    for (int number = 0; number < 600; number++) {
+      Files.createFile(directory.resolve("table-" + number));
+      openFiles.add(disk.openImmutableFile("table-" + number));
+    }
+    Files.delete(directory.resolve("table-7"));
+
+    assertThat(checkFiles(3)).isEqualTo(State.RESTORED);
+    assertThat(directory.resolve("table-7")).exists();
+    openFiles.forEach(DiskFile::close);
   }
 
   @ParameterizedTest

@@ -125,6 +125,11 @@ public final class GroupQueue {
     return sealedIndex;
   }
 
+  /** Starts to load what {@code signed} will read, if the group's reads miss the caches. */
+  public void prefetchRequest(SignedRequest signed) {
+    prefetcher.startEarlyPrefetch(signed, newestIndex + 1, newestMicros);
+  }
+
   int getGroup() {
     return context.getGroup();
   }

@@ -6,11 +6,17 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.base.Digest;
+import io.gridcast.replica.ordering.RequestCosts;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Loads what queued entries will read, on workers, while the state is not in memory. Otherwise the
+ * Loads what admitted requests and queued entries will read, on workers, while the state is not in memory. Otherwise the
  * group would wait for one read at a time. No result depends on it.
  */
 final class Prefetcher {
@@ -30,6 +36,11 @@ final class Prefetcher {
 
   private final StateStore store;
   private final Executor executor;
+
+  /** The loads that began before their requests committed, the oldest first. */
+  private final Map<Digest, Prefetch> earlyPrefetches = new LinkedHashMap<>();
+
+  private int earlyKeyCount;
   private int pendingEntryCount;
   private int pendingKeyCount;
   private long missCount;
@@ -50,15 +61,73 @@ final class Prefetcher {
         && pendingKeyCount < MAX_PENDING_KEYS;
   }
 
+  /** Overlaps the reads of an admitted request with its commit, at about the given position. */
+  void startEarlyPrefetch(SignedRequest signed, long logIndex, long timestampMicros) {
+    if (!needsEntry() || earlyPrefetches.containsKey(signed.digest()) || !tryLimitEarlyKeys()) {
+      return;
+    }
+    List<byte[]> keys = predictKeys(signed, logIndex, timestampMicros);
+    Prefetch prefetch = loadKeys(keys, RequestCosts.isCommand(signed));
+    earlyPrefetches.put(signed.digest(), prefetch);
+    earlyKeyCount += Math.max(1, prefetch.keyCount);
+  }
+
   Prefetch startPrefetch(LogEntry entry, List<SignedRequest> requests, boolean hasCommand) {
-    StateMachine application = executor.findDirectApplication(); // A worker predicts for itself.
-    List<byte[]> keys =
-        application == null ? List.of() : ReadPredictor.predictKeys(application, entry, requests);
-    creditKeys -= Math.max(1, keys.size());
-    keys = keys.subList(0, Math.min(keys.size(), MAX_KEYS_PER_ENTRY));
+    List<byte[]> keys = new ArrayList<>();
+    List<Prefetch> parts = new ArrayList<>();
+    for (SignedRequest signed : requests) {
+      Prefetch early = earlyPrefetches.remove(signed.digest());
+      if (early == null) {
+        keys.addAll(predictKeys(signed, entry.index(), entry.timestampMicros()));
+      } else {
+        earlyKeyCount -= Math.max(1, early.keyCount);
+        parts.add(early);
+      }
+    }
+    parts.add(loadKeys(keys, hasCommand));
+    int keyCount = 0;
+    for (Prefetch part : parts) {
+      keyCount += part.keyCount;
+    }
     pendingEntryCount++;
-    pendingKeyCount += keys.size();
-    return new Prefetch(keys.size(), store.startPrefetch(keys, hasCommand));
+    pendingKeyCount += keyCount;
+    return new Prefetch(keyCount, () -> areAllLoaded(parts));
+  }
+
+  private static boolean areAllLoaded(List<Prefetch> parts) {
+    for (Prefetch part : parts) {
+      if (!part.isLoaded.getAsBoolean()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A request may never commit, so the oldest finished loads are forgotten. */
+  private boolean tryLimitEarlyKeys() {
+    Iterator<Prefetch> prefetches = earlyPrefetches.values().iterator();
+    while (earlyKeyCount >= MAX_PENDING_KEYS) {
+      Prefetch oldest = prefetches.next();
+      if (!oldest.isLoaded.getAsBoolean()) {
+        return false;
+      }
+      prefetches.remove();
+      earlyKeyCount -= Math.max(1, oldest.keyCount);
+    }
+    return true;
+  }
+
+  private List<byte[]> predictKeys(SignedRequest signed, long logIndex, long timestampMicros) {
+    StateMachine application = executor.findDirectApplication(); // A worker predicts for itself.
+    return application == null
+        ? List.of()
+        : ReadPredictor.predictKeys(application, logIndex, timestampMicros, signed);
+  }
+
+  private Prefetch loadKeys(List<byte[]> keys, boolean hasCommand) {
+    creditKeys -= Math.max(1, keys.size());
+    List<byte[]> firstKeys = keys.subList(0, Math.min(keys.size(), MAX_KEYS_PER_ENTRY));
+    return new Prefetch(firstKeys.size(), store.startPrefetch(firstKeys, hasCommand));
   }
 
   /** Follows the application of the entry of {@code prefetch}. */

@@ -43,17 +43,14 @@ public final class ReadPredictor {
 
   /** Returns keys of the store. Those that depend on stored values are missing. */
   public static List<byte[]> predictKeys(
-      StateMachine application, LogEntry entry, List<SignedRequest> requests) {
+      StateMachine application, long logIndex, long timestampMicros, SignedRequest signed) {
     List<byte[]> keys = new ArrayList<>();
-    for (SignedRequest signed : requests) {
-      Origin origin =
-          new Origin(entry.index(), entry.timestampMicros(), 0, signed.request().getClient());
-      for (Operation operation : signed.request().operations()) {
-        Call.Kind kind = Call.Kind.findFor(operation);
-        if (kind != null) {
-          keys.addAll(
-              predictKeys(application, Call.createUnqueued(kind, origin, operation.payload())));
-        }
+    Origin origin = new Origin(logIndex, timestampMicros, 0, signed.request().getClient());
+    for (Operation operation : signed.request().operations()) {
+      Call.Kind kind = Call.Kind.findFor(operation);
+      if (kind != null) {
+        keys.addAll(
+            predictKeys(application, Call.createUnqueued(kind, origin, operation.payload())));
       }
     }
     return keys;

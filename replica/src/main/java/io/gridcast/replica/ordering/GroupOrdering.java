@@ -306,6 +306,7 @@ public final class GroupOrdering {
       if (!pending.isCharged) {
         pending.queue.admitRequest(pending, nowNanos);
         budgets.chargeClient(pending.signed, nowNanos);
+        status.handleAdmitted(pending.signed);
       }
       scheduleRequest(pending, nowNanos);
     } else if (pending.timerNanos <= nowNanos || pending.timerNanos == Long.MAX_VALUE) {

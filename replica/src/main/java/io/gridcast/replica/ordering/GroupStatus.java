@@ -20,6 +20,9 @@ public interface GroupStatus {
     return 0;
   }
 
+  /** Takes a request that its client's budget has admitted, and that will probably commit. */
+  default void handleAdmitted(SignedRequest signed) {}
+
   /** Takes a request that is dropped for its age, without a reply. Its client may repeat it. */
   default void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {}
 }
