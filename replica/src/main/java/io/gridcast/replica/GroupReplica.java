@@ -108,6 +108,11 @@ final class GroupReplica implements GroupStatus {
   }
 
   @Override
+  public boolean hasLargeMemtable() {
+    return executor.getUnsavedBytes() >= MaintenanceVoter.CHECKPOINT_BYTES;
+  }
+
+  @Override
   public Backpressure getBackpressure() {
     long lagFactor = queue.getLagFactor();
     long unsavedBytes = executor.getUnsavedBytes();
@@ -197,7 +202,7 @@ final class GroupReplica implements GroupStatus {
   }
 
   private boolean needsCheckpoint(long sealedIndex) {
-    return executor.getUnsavedBytes() >= MaintenanceVoter.CHECKPOINT_BYTES
+    return hasLargeMemtable()
         || transfers.needsCheckpoint(sealedIndex)
         || adopter.needsCheckpoint(sealedIndex);
   }

@@ -18,13 +18,16 @@ record CostlyApplication(StateMachine checked, BiConsumer<Message, Transaction> 
     implements StateMachine {
   static final int FIRST_SENDER = 100;
 
+  /** An update that also runs for predictions. */
+  interface PredictedUpdate extends BiConsumer<Message, Transaction> {}
+
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     if (message.sender().index() < FIRST_SENDER) {
       return checked.applyUpdate(message, transaction);
     }
     transaction.put(new byte[] {-1, -1}, new byte[0]);
-    if (!ReadPredictor.isPrediction(transaction)) {
+    if (costlyUpdate instanceof PredictedUpdate || !ReadPredictor.isPrediction(transaction)) {
       costlyUpdate.accept(message, transaction);
     }
     return new byte[0];

@@ -15,6 +15,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
@@ -27,9 +28,11 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +110,34 @@ class GroupIsolationScenarioTest {
     assertOthersTimely(scenario);
   }
 
+  /** A prediction before the commit cannot have the commit's timestamp. */
+  @Test
+  void readsOfAnAdmittedRequestStartBeforeItsCommit() {
+    Scenario scenario = new Scenario(SETTINGS.withCheckpointIntervalMicros(500_000));
+    Map<Long, Long> predictionMicros = new HashMap<>();
+    List<Boolean> wasPredictedEarly = new ArrayList<>();
+    installUpdate(
+        scenario,
+        replica ->
+            (CostlyApplication.PredictedUpdate)
+                (message, transaction) -> {
+                  long sequence = ByteBuffer.wrap(message.payload()).getLong();
+                  transaction.put(new byte[] {-2, (byte) (37 * sequence)}, new byte[200]);
+                  if (replica.getSlot() == 0 && ReadPredictor.isPrediction(transaction)) {
+                    predictionMicros.put(sequence, message.timestampMicros());
+                  } else if (replica.getSlot() == 0 && predictionMicros.containsKey(sequence)) {
+                    wasPredictedEarly.add(
+                        predictionMicros.get(sequence) < message.timestampMicros());
+                  }
+                });
+    scenario.cell.getHosts().forEach(host -> host.getDevice().setReadNanos(5 * Nanos.MILLISECOND));
+
+    runDisruptors(scenario, 1, 1, 2);
+
+    assertThat(wasPredictedEarly).filteredOn(isEarly -> isEarly).hasSizeGreaterThan(50);
+    assertOthersTimely(scenario);
+  }
+
   /**
    * Each small request writes 256 KiB, so the log's own limits would never make a checkpoint due.
    */
@@ -134,7 +165,7 @@ class GroupIsolationScenarioTest {
     installUpdate(scenario, replica -> GroupIsolationScenarioTest::writeLargeRows);
     List<Runnable> heldVotes = holdCheckpointVotes(scenario);
 
-    runDisruptors(scenario, 1, 1, 5, Limits.LARGE_REQUEST_WINDOW);
+    runDisruptors(scenario, 1, 1, 5);
     int answeredCount = listOutcomes().size();
     assertOthersTimely(scenario);
     assertThat(maxUnsavedBytes).isBetween(18L * MIB, 20L * MIB);
@@ -142,7 +173,7 @@ class GroupIsolationScenarioTest {
 
     heldVotes.forEach(Runnable::run);
     scenario.cell.runFor(2 * Nanos.SECOND);
-    assertThat(listOutcomes()).hasSize(answeredCount + Limits.LARGE_REQUEST_WINDOW);
+    assertThat(listOutcomes()).hasSize(answeredCount + Limits.SESSION_WINDOW);
   }
 
   @Test
@@ -279,11 +310,6 @@ class GroupIsolationScenarioTest {
         callsPerRequest > Limits.MAX_SMALL_REQUEST_OPERATIONS
             ? Limits.LARGE_REQUEST_WINDOW
             : Limits.SESSION_WINDOW;
-    runDisruptors(scenario, clientCount, callsPerRequest, seconds, window);
-  }
-
-  private void runDisruptors(
-      Scenario scenario, int clientCount, int callsPerRequest, int seconds, int window) {
     for (int index = 0; index < clientCount; index++) {
       disruptors.add(
           scenario.createHostileClient(

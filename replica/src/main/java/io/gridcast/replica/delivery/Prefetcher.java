@@ -1,23 +1,23 @@
 package io.gridcast.replica.delivery;
 
 import io.gridcast.api.StateMachine;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
+import io.gridcast.replica.ordering.RequestCosts;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.base.Digest;
-import io.gridcast.replica.ordering.RequestCosts;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * Loads what admitted requests and queued entries will read, on workers, while the state is not in memory. Otherwise the
- * group would wait for one read at a time. No result depends on it.
+ * Loads what admitted requests and queued entries will read, on workers, while the state is not in
+ * memory. Otherwise the group would wait for one read at a time. No result depends on it.
  */
 final class Prefetcher {
   /** What is loaded for the next entries must stay in the block cache until they are applied. */

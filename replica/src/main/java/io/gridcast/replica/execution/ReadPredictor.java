@@ -8,7 +8,6 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

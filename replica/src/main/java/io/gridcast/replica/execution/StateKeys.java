@@ -49,7 +49,8 @@ public final class StateKeys {
 
   /** The small sections, which are read where no work can be repeated after a cache miss. */
   public static final List<Integer> RESIDENT_SECTIONS =
-      List.of(CLIENT, REPLY, STREAM, ROSTER, GROUP_USAGE, USAGE, (int) ORIGIN[0], (int) ADOPTION[0]);
+      List.of(
+          CLIENT, REPLY, STREAM, ROSTER, GROUP_USAGE, USAGE, (int) ORIGIN[0], (int) ADOPTION[0]);
 
   private StateKeys() {}
 

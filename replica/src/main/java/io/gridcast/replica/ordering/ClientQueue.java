@@ -54,6 +54,10 @@ final class ClientQueue {
         : lastAdmissionNanos + OrderingLimits.UNPRICED_INTERVAL_NANOS;
   }
 
+  boolean hasFullLargeWindow() {
+    return admittedCount >= Limits.LARGE_REQUEST_WINDOW;
+  }
+
   private void countAdmitted(PendingRequest pending, int sign) {
     admittedCount += sign;
     admittedOperationCount += sign * pending.signed.request().operations().size();

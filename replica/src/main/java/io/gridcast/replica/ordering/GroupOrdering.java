@@ -299,7 +299,7 @@ public final class GroupOrdering {
       return;
     }
     long readyNanos =
-        getBackpressure().admitsPending(pending)
+        getBackpressure().admitsPending(pending) && !mayOverfillMemtable(pending)
             ? budgets.getAdmissionNanos(pending, nowNanos)
             : nowNanos + OrderingLimits.BACKPRESSURE_RETRY_NANOS;
     if (readyNanos <= nowNanos) {
@@ -312,6 +312,14 @@ public final class GroupOrdering {
     } else if (pending.timerNanos <= nowNanos || pending.timerNanos == Long.MAX_VALUE) {
       pool.setState(pending, State.DELAYED, readyNanos);
     }
+  }
+
+  /** Even a small request can write much, and backpressure begins only after it has applied. */
+  private boolean mayOverfillMemtable(PendingRequest pending) {
+    return !pending.isCharged
+        && pending.queue.hasFullLargeWindow()
+        && pending.queue.commandCount == 0
+        && status.hasLargeMemtable();
   }
 
   private void scheduleRequest(PendingRequest pending, long nowNanos) {

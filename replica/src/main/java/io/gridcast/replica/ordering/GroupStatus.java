@@ -20,6 +20,11 @@ public interface GroupStatus {
     return 0;
   }
 
+  /** Returns whether the group's unsaved writes have made a checkpoint due. */
+  default boolean hasLargeMemtable() {
+    return false;
+  }
+
   /** Takes a request that its client's budget has admitted, and that will probably commit. */
   default void handleAdmitted(SignedRequest signed) {}
 
