@@ -103,8 +103,8 @@ final class GroupReplica implements GroupStatus {
   }
 
   @Override
-  public void handleAdmitted(SignedRequest signed) {
-    queue.prefetchRequest(signed);
+  public void handleAdmitted(SignedRequest signed, long nowNanos) {
+    queue.prefetchRequest(signed, nowNanos);
   }
 
   @Override

@@ -131,8 +131,9 @@ class GroupIsolationScenarioTest {
                   }
                 });
     scenario.cell.getHosts().forEach(host -> host.getDevice().setReadNanos(5 * Nanos.MILLISECOND));
+    scenario.cell.runFor(20 * Nanos.SECOND);
 
-    runDisruptors(scenario, 1, 1, 2);
+    runDisruptors(scenario, 1, 1, 4);
 
     assertThat(wasPredictedEarly).filteredOn(isEarly -> isEarly).hasSizeGreaterThan(50);
     assertOthersTimely(scenario);

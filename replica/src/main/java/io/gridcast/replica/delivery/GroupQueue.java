@@ -31,6 +31,12 @@ public final class GroupQueue {
   private static final int LAG_BYTES = 8 << 20;
   private static final long LAG_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+  /**
+   * A prediction that ends the process does so before the log has its request. A new incarnation
+   * lets the client's retry commit, so that the cell reports the entry and can replay past it.
+   */
+  private static final long EARLY_PREFETCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private static final class Queued {
     final LogEntry entry;
     final GroupLimits limits;
@@ -66,6 +72,7 @@ public final class GroupQueue {
   private final BatchLoader chunkLoader;
   private final Prefetcher prefetcher;
   private final GroupAdopter adopter;
+  private final long earlyPrefetchNanos;
 
   /** The oldest entries, with their batches. The others follow in {@code unloaded}. */
   private final ArrayDeque<Queued> loaded = new ArrayDeque<>();
@@ -101,6 +108,8 @@ public final class GroupQueue {
     batchLoader = new BatchLoader(context.getShard().getPorts().batchLog(), fetcher);
     chunkLoader = new BatchLoader(context.getShard().getPorts().batchLog(), fetcher);
     prefetcher = new Prefetcher(context.getStore(), executor);
+    earlyPrefetchNanos =
+        context.getShard().getPorts().clock().getAsLong() + EARLY_PREFETCH_DELAY_NANOS;
   }
 
   /** Returns when the oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
@@ -126,8 +135,10 @@ public final class GroupQueue {
   }
 
   /** Starts to load what {@code signed} will read, if the group's reads miss the caches. */
-  public void prefetchRequest(SignedRequest signed) {
-    prefetcher.startEarlyPrefetch(signed, newestIndex + 1, newestMicros);
+  public void prefetchRequest(SignedRequest signed, long nowNanos) {
+    if (nowNanos >= earlyPrefetchNanos) {
+      prefetcher.startEarlyPrefetch(signed, newestIndex + 1, newestMicros);
+    }
   }
 
   int getGroup() {

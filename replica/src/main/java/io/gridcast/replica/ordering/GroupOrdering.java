@@ -306,7 +306,7 @@ public final class GroupOrdering {
       if (!pending.isCharged) {
         pending.queue.admitRequest(pending, nowNanos);
         budgets.chargeClient(pending.signed, nowNanos);
-        status.handleAdmitted(pending.signed);
+        status.handleAdmitted(pending.signed, nowNanos);
       }
       scheduleRequest(pending, nowNanos);
     } else if (pending.timerNanos <= nowNanos || pending.timerNanos == Long.MAX_VALUE) {

@@ -26,7 +26,7 @@ public interface GroupStatus {
   }
 
   /** Takes a request that its client's budget has admitted, and that will probably commit. */
-  default void handleAdmitted(SignedRequest signed) {}
+  default void handleAdmitted(SignedRequest signed, long nowNanos) {}
 
   /** Takes a request that is dropped for its age, without a reply. Its client may repeat it. */
   default void recordDroppedRequest(SignedRequest signed, long arrivalNanos, long nowNanos) {}
