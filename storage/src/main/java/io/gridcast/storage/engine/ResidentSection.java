@@ -66,13 +66,16 @@ final class ResidentSection {
 
   /** {@code value} may be a tombstone. */
   void recordWrite(byte[] key, byte[] value) {
+    putRow(ByteBuffer.wrap(key), value);
+  }
+
+  private void putRow(ByteBuffer key, byte[] value) {
     if (isAbandoned) {
       return;
     }
-    ByteBuffer wrappedKey = ByteBuffer.wrap(key);
     byte[] kept = value.length > MAX_VALUE_BYTES ? LARGE_VALUE : value;
     boolean isRemoved = isComplete && Memtable.isTombstone(value);
-    byte[] replaced = isRemoved ? rows.remove(wrappedKey) : rows.put(wrappedKey, kept);
+    byte[] replaced = isRemoved ? rows.remove(key) : rows.put(key, kept);
     byteCount += (isRemoved ? 0 : countBytes(key, kept)) - countBytes(key, replaced);
     if (byteCount > MAX_BYTES) {
       abandonRows();
@@ -98,7 +101,7 @@ final class ResidentSection {
       rows = new HashMap<>();
       byteCount = 0;
       isComplete = true;
-      current.forEach((key, value) -> recordWrite(key.array(), value));
+      current.forEach(this::putRow);
     } else if (++failureCount < MAX_FAILURE_COUNT) {
       finishedLoad = null;
       startLoad(snapshot);
@@ -124,13 +127,13 @@ final class ResidentSection {
                     (key, value) -> {
                       byte[] kept = value == null ? LARGE_VALUE : value;
                       loaded.put(ByteBuffer.wrap(key), kept);
-                      loadedBytes[0] += countBytes(key, kept);
+                      loadedBytes[0] += countBytes(ByteBuffer.wrap(key), kept);
                       return loadedBytes[0] <= MAX_BYTES;
                     }));
     return new Load(isLoaded && loadedBytes[0] <= MAX_BYTES ? loaded : null);
   }
 
-  private static long countBytes(byte[] key, byte @Nullable [] value) {
-    return value == null ? 0 : ROW_OVERHEAD_BYTES + key.length + value.length;
+  private static long countBytes(ByteBuffer key, byte @Nullable [] value) {
+    return value == null ? 0 : ROW_OVERHEAD_BYTES + key.remaining() + value.length;
   }
 }

@@ -535,7 +535,7 @@ class RebuildTest {
   }
 
   /** Shards 0 to 3 hold 4 GB, as 2 members of shard 4 claim to. Host 3's joiners never finish. */
-  private static SimulatedCell startCellWithLargeShards(long bytesPerSecond) {
+  static SimulatedCell startCellWithLargeShards(long bytesPerSecond) {
     SimulatedCell cell = SimulatedCell.startCell(1, 5, 0);
     cell.getStateBytes = (shard, slot) -> shard < 4 || slot < 2 ? 4_000_000_000L : 0;
     cell.hosts.get(3).core.getOrders().setTransferRate(bytesPerSecond);

@@ -213,7 +213,8 @@ final class RebuildScheduler {
     if (shard.awaitsJoiner(slotIndex)
         && !slot.overdue
         && !shard.isRestartSuppressed(slotIndex)
-        && nowMicros - slot.deadlineStartMicros > deadlineMicros) {
+        && nowMicros - slot.deadlineStartMicros > deadlineMicros
+        && !admissions[slotIndex].mayBeRefilling(shard, slotIndex, nowMicros)) {
       proposeCommand(new Command.MarkOverdue(shard.id, slotIndex, slot.deadlineStartMicros));
     }
   }

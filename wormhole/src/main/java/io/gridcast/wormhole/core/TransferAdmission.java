@@ -56,10 +56,7 @@ final class TransferAdmission {
    */
   boolean isTransferring(ShardState shard, int slot, long nowMicros) {
     ReplicaInstance joiner = shard.slots[slot].getNewest();
-    boolean isFirstAttempt =
-        joiner.stopCause == StopCause.HOST_RESTARTED
-            || joiner.stopCause == StopCause.HOST_UNREACHABLE
-            || joiner.stopCause == StopCause.DISK_FULL;
+    boolean isFirstAttempt = followsHostFailure(joiner) || joiner.stopCause == StopCause.DISK_FULL;
     long startMicros =
         Math.max(
             shard.slots[slot].deadlineStartMicros,
@@ -73,6 +70,22 @@ final class TransferAdmission {
         && (joiner.bootId != 0 || joiner.incarnation == 0)
         && joiner.progress == Progress.ACTIVE
         && nowMicros - startMicros < getMaxTransferMicros(shard.getStateBytes());
+  }
+
+  /**
+   * A host that returns with an empty disk fetches all its shards at once, so each takes longer.
+   */
+  boolean mayBeRefilling(ShardState shard, int slot, long nowMicros) {
+    ReplicaInstance joiner = shard.slots[slot].getNewest();
+    long elapsedMicros = nowMicros - shard.slots[slot].deadlineStartMicros;
+    return followsHostFailure(joiner)
+        && isTransferring(shard, slot, nowMicros)
+        && elapsedMicros < getMaxTransferMicros(shard.getStateBytes());
+  }
+
+  private static boolean followsHostFailure(ReplicaInstance joiner) {
+    return joiner.stopCause == StopCause.HOST_RESTARTED
+        || joiner.stopCause == StopCause.HOST_UNREACHABLE;
   }
 
   /** Returns for how long a state of {@code stateBytes} explains that its joiner is not ready. */
