@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,30 +21,34 @@ public final class ElasticLoops implements AutoCloseable {
   /**
    * A thread that mostly waits for a core gains nothing from further threads and their wake-ups.
    */
-  private static final double MAX_SHARED_CPU_SHARE = 0.5;
+  private static final double MAX_SHARED_CPU_SHARE = 0.7;
 
   /** A change of threads registers every link again, so this bounds that cost. */
   private static final long SEPARATE_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The sum of all threads' utilizations. */
+  /** Reading a thread's CPU time takes a system call. */
+  private static final long CPU_SAMPLE_NANOS = SEPARATE_SAMPLE_NANOS / 10;
+
+  /** The sum of all threads' utilizations, and also that of their CPU shares. */
   private static final double MIN_SEPARATE_UTILIZATION = 0.6;
 
   private final EventLoop host;
-  private final LongSupplier hostCpuClock;
+  private final LongSupplier cpuClock;
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<RoundClock> clocks = new ArrayList<>();
   private final ThreadPoolExecutor threads;
+  private final AtomicLong separateCpuNanos = new AtomicLong();
   private volatile boolean isSeparate;
   private int hostedCount;
   private long sampleStartNanos = BootClock.getNanos();
   private long sampleStartBusyNanos;
   private long sampleStartCpuNanos;
 
-  /** {@code hostCpuClock} returns the CPU time of the host's thread, in nanoseconds. */
-  public ElasticLoops(EventLoop host, int loopCount, String threadName, LongSupplier hostCpuClock) {
+  /** {@code cpuClock} returns the CPU time of the calling thread, in nanoseconds. */
+  public ElasticLoops(EventLoop host, int loopCount, String threadName, LongSupplier cpuClock) {
     this.host = host;
-    this.hostCpuClock = hostCpuClock;
-    sampleStartCpuNanos = hostCpuClock.getAsLong();
+    this.cpuClock = cpuClock;
+    sampleStartCpuNanos = cpuClock.getAsLong();
     threads =
         new ThreadPoolExecutor(
             loopCount,
@@ -82,14 +87,14 @@ public final class ElasticLoops implements AutoCloseable {
       busyNanos += clock.getBusyNanos();
     }
     double utilization = (double) (busyNanos - sampleStartBusyNanos) / elapsedNanos;
-    long cpuNanos = hostCpuClock.getAsLong();
+    long cpuNanos = cpuClock.getAsLong() + separateCpuNanos.get();
     double cpuShare = (double) (cpuNanos - sampleStartCpuNanos) / elapsedNanos;
     sampleStartCpuNanos = cpuNanos;
     sampleStartNanos = nowNanos;
     sampleStartBusyNanos = busyNanos;
     setSeparate(
         isSeparate
-            ? utilization > MIN_SEPARATE_UTILIZATION
+            ? Math.min(utilization, cpuShare) > MIN_SEPARATE_UTILIZATION
             : utilization > MAX_SHARED_UTILIZATION && cpuShare > MAX_SHARED_CPU_SHARE);
   }
 
@@ -128,7 +133,14 @@ public final class ElasticLoops implements AutoCloseable {
     try {
       loop.acquire(null, registrations);
       while (isSeparate) {
-        loop.runRound();
+        long startCpuNanos = cpuClock.getAsLong();
+        long endNanos = BootClock.getNanos() + CPU_SAMPLE_NANOS;
+        do {
+          loop.runRound();
+        } while (isSeparate && loop.getClock().getRoundStartNanos() < endNanos);
+        if (isSeparate) {
+          separateCpuNanos.addAndGet(cpuClock.getAsLong() - startCpuNanos);
+        }
       }
       loop.getClock().stop(BootClock.getNanos());
       List<EventLoop.Registration> returned = loop.release();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -24,8 +25,9 @@ class ElasticLoopsTest {
 
   private final TestEndpoint server = new TestEndpoint(TransportLimits.DEFAULT);
   private final TestEndpoint client = new TestEndpoint(TransportLimits.DEFAULT);
+  private final AtomicLong maxCpuNanos = new AtomicLong(Long.MAX_VALUE);
   private final ElasticLoops loops =
-      server.callOnLoop(() -> new ElasticLoops(server.loop, 2, THREAD_NAME, BootClock::getNanos));
+      server.callOnLoop(() -> new ElasticLoops(server.loop, 2, THREAD_NAME, this::getCpuNanos));
   private final Set<String> servingThreadNames = ConcurrentHashMap.newKeySet();
   private final RecordingListener clientEvents = new RecordingListener(true);
   private final RecordingListener echoListener =
@@ -96,14 +98,7 @@ class ElasticLoopsTest {
 
   @Test
   void usesThreadsOnlyWhileTheHostIsBusy() {
-    // A core that is always due keeps the host busy, however little CPU time it gets.
-    CoreHandle handle = server.loop.createHandle();
-    handle.start(
-        nowNanos -> {
-          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-          loops.balanceThreads(nowNanos);
-          return nowNanos;
-        });
+    CoreHandle handle = startBusyCore();
     waitUntilShared(false);
 
     handle.start(
@@ -115,6 +110,34 @@ class ElasticLoopsTest {
 
     handle.close();
     assertThat(server.loop.getTermination()).isNotDone();
+  }
+
+  @Test
+  void returnsLoopsToABusyHostThatGetsNoCpuTime() {
+    CoreHandle handle = startBusyCore();
+    waitUntilShared(false);
+
+    maxCpuNanos.set(BootClock.getNanos());
+    waitUntilShared(true);
+
+    handle.close();
+    assertThat(server.callOnLoop(loops::isShared)).isTrue();
+  }
+
+  /** A core that is always due keeps the host busy, however little CPU time it gets. */
+  private CoreHandle startBusyCore() {
+    CoreHandle handle = server.loop.createHandle();
+    handle.start(
+        nowNanos -> {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+          loops.balanceThreads(nowNanos);
+          return nowNanos;
+        });
+    return handle;
+  }
+
+  private long getCpuNanos() {
+    return Math.min(BootClock.getNanos(), maxCpuNanos.get());
   }
 
   private void waitUntilShared(boolean expected) {
