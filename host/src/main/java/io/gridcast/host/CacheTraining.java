@@ -31,8 +31,8 @@ final class CacheTraining {
   private static final int MAX_LOG_BYTES = 1 << 20;
   private static final int MAX_ARCHIVE_BYTES = 256 << 20;
 
-  /** A run needs about 8 s of CPU, and on a busy host gets a small share of a core. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(150);
+  /** A busy shard's run needs about 20 s of CPU, and may get a small share of a core. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /** Arguments: the archive's path, then the command that writes it. */
   private static final String SCRIPT = "\"$@\" >&2 && exec cat \"$0\"";
@@ -54,10 +54,14 @@ final class CacheTraining {
       List<String> command = new ArrayList<>(List.of("sh", "-c", SCRIPT));
       command.add(scratch.resolve(StartupCache.ARCHIVE_NAME).toString());
       command.add(JavaCommands.JAVA_PROGRAM);
-      command.addAll(jvmFlags);
       command.addAll(
           StartupCache.getTrainingArguments(
-              cache, JavaCommands.getClassPath(image.toString()), image, scratch, createUpdates()));
+              cache,
+              JavaCommands.getClassPath(image.toString()),
+              image,
+              scratch,
+              jvmFlags,
+              createUpdates()));
       collectOutput(
           sandbox.startProcess(List.of(image, cache), MAX_THREAD_COUNT, command),
           partialArchive,
@@ -144,6 +148,7 @@ final class CacheTraining {
   private static List<byte[]> createUpdates() {
     PointId point = PointId.ofNumber(1);
     return List.of(
+        new PointUpdate(point, 0).encode(), // A long run repeats the first.
         new PointUpdate(point, 1).withAlarm(true).encode(),
         new Command(0, point, Command.Action.DIRECT_OPERATE, Command.Type.SET_POINT, 1).encode());
   }

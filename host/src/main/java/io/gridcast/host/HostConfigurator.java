@@ -157,7 +157,7 @@ final class HostConfigurator {
   }
 
   /** Returns the mean number of substations in a shard of the host's largest size. */
-  private static int countShardSubstations(HostBundle bundle) {
+  static int countShardSubstations(HostBundle bundle) {
     Inventory inventory = bundle.inventory();
     return ResourceLimits.compute(bundle).groupCount()
         * inventory.substationCount()

@@ -177,7 +177,11 @@ public final class ImageCaches {
   }
 
   private static List<String> listJvmFlags(HostBundle bundle) {
-    return JvmProfile.getReferenceFlags(ResourceLimits.compute(bundle).getReplicaHeapMib());
+    List<String> flags =
+        new ArrayList<>(
+            JvmProfile.getTrainingFlags(HostConfigurator.countShardSubstations(bundle)));
+    flags.addAll(JvmProfile.getReferenceFlags(ResourceLimits.compute(bundle).getReplicaHeapMib()));
+    return flags;
   }
 
   private static Optional<String> findFailure(Path imageDirectory, String stamp) {

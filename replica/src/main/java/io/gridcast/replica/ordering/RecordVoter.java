@@ -105,6 +105,9 @@ public final class RecordVoter {
 
   /** Returns whether {@code digest} names an open record, or one of its chunks. */
   boolean isOpen(Digest digest) {
+    if (records.isEmpty()) {
+      return false;
+    }
     for (OpenRecord open : records.values()) {
       if (open.record.header().chunkDigests().contains(digest)) {
         return true;

@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.replica.process.training.TrainingRun;
 import io.gridcast.storage.StoreOptions;
 import java.io.File;
 import java.util.ArrayList;
@@ -67,6 +68,8 @@ public final class JvmProfile {
       List.of(
           "-XX:TieredStopAtLevel=4",
           "-XX:CICompilerCount=2",
+          "-XX:CompilerThreadPriority=0",
+          "-D" + CompilerPriority.ENABLED_PROPERTY + "=true",
           "-XX:CompileThresholdScaling=1",
           "-XX:ReservedCodeCacheSize=96m",
           "-XX:Tier4InvocationThreshold=1500",
@@ -86,6 +89,39 @@ public final class JvmProfile {
           "-XX:-LoopUnswitching",
           "-XX:-PartialPeelLoop",
           "-XX:-SplitIfBlocks");
+
+  /**
+   * C1 compiles the training run's hot methods before the first message, and C2 later takes their
+   * profiles from that run. See journal/warm-start.md.
+   */
+  private static final List<String> WARM_START_FLAGS =
+      List.of(
+          "-XX:+AOTReplayTraining",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:+AOTCompileEagerly",
+          // By default a method that was only warm in the run waits 50,000 calls for its profile.
+          "-XX:Tier2ProfileDelayFactor=5",
+          "-XX:Tier0ProfileDelayFactor=1",
+          "-D" + ProjectClasses.INITIALIZE_PROPERTY + "=true");
+
+  /** Lower thresholds let a run of a few hundred requests reach C2. */
+  private static final List<String> WARM_START_TRAINING_FLAGS =
+      List.of(
+          "-XX:+AOTReplayTraining", // Otherwise the archive omits the record.
+          "-XX:Tier3InvocationThreshold=60",
+          "-XX:Tier3MinInvocationThreshold=30",
+          "-XX:Tier0InvokeNotifyFreqLog=5",
+          "-XX:Tier4InvocationThreshold=500",
+          "-XX:Tier4MinInvocationThreshold=500",
+          "-D" + CompilerPriority.ENABLED_PROPERTY + "=false",
+          "-Xbatch", // The run may not end before its compilations.
+          "-D" + TrainingRun.LONG_RUN_PROPERTY + "=true",
+          // These load and link classes, which the archive spares a replica.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=exclude,jdk.internal.classfile.*::*",
+          "-XX:CompileCommand=exclude,java.lang.invoke.*::*",
+          "-XX:CompileCommand=exclude,java.util.regex.*::*",
+          "-XX:CompileCommand=exclude,java.util.zip.*::*");
 
   private static final List<String> LARGE_HEAP_FLAGS =
       List.of(
@@ -128,9 +164,20 @@ public final class JvmProfile {
    * C2 and a larger heap. A small one starts with less CPU time and memory.
    */
   public static List<String> getSizingFlags(int substationCount) {
-    return substationCount < MIN_BUSY_SUBSTATION_COUNT
-        ? List.of()
-        : Stream.concat(C2_FLAGS.stream(), LARGE_HEAP_FLAGS.stream()).toList();
+    if (substationCount < MIN_BUSY_SUBSTATION_COUNT) {
+      return List.of();
+    }
+    return Stream.of(
+            C2_FLAGS, LARGE_HEAP_FLAGS, hasAotCache() ? WARM_START_FLAGS : List.<String>of())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns the flags with which the training run prepares for {@link #getSizingFlags}. */
+  public static List<String> getTrainingFlags(int substationCount) {
+    return substationCount >= MIN_BUSY_SUBSTATION_COUNT && hasAotCache()
+        ? Stream.concat(C2_FLAGS.stream(), WARM_START_TRAINING_FLAGS.stream()).toList()
+        : List.of();
   }
 
   /**
@@ -172,7 +219,7 @@ public final class JvmProfile {
     // Otherwise the provider runs its self-tests twice at once, in the common pool as well.
     arguments.add("-Djava.util.concurrent.ForkJoinPool.common.parallelism=0");
     if (hasAotCache()) {
-      // The cached profiles saved no CPU time. See journal/warm-successors.md.
+      // Only a busy shard's training run is long enough to find the hot methods.
       arguments.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining"));
       arguments.add("-XX:+UseCompactObjectHeaders");
     }

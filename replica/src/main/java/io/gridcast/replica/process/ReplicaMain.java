@@ -7,7 +7,10 @@ import io.gridcast.replica.process.worker.DaemonThreads;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ public final class ReplicaMain {
    */
   public static void startReplica(
       String[] arguments, Function<ReplicaProcess, ReplicaAssembly> assemblyFactory) {
+    initializeProcessClasses();
     log = NonBlockingLog.replaceStandardError();
     System.setOut(System.err); // Both lead to the same rate-limited pipe.
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
@@ -40,6 +44,14 @@ public final class ReplicaMain {
     // RLIMIT_DATA.
     new Thread(null, () -> runReplica(arguments, assemblyFactory), "ordering", ORDERING_STACK_BYTES)
         .start();
+  }
+
+  /** On JDK 25 they warn in five lines about the launch mechanism that JvmProfile has chosen. */
+  private static synchronized void initializeProcessClasses() {
+    PrintStream errors = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+    new ProcessBuilder().environment();
+    System.setErr(errors);
   }
 
   private static void runReplica(
@@ -53,6 +65,12 @@ public final class ReplicaMain {
       if (CryptoProvider.getLoadingError() != null) {
         System.err.println(
             "replica: using the JDK's slower cryptography: " + CryptoProvider.getLoadingError());
+      }
+      if (Boolean.getBoolean(ProjectClasses.INITIALIZE_PROPERTY)) {
+        ProjectClasses.loadClasses(true);
+      }
+      if (Boolean.getBoolean(CompilerPriority.ENABLED_PROPERTY)) {
+        CompilerPriority.lowerC2Priority();
       }
       ReplicaProcess process = new ReplicaProcess(launch);
       fileWatcher = process.getFileWatcher();

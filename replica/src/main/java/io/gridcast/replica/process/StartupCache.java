@@ -29,6 +29,7 @@ public final class StartupCache {
    * times of the jars, so they may not move afterwards.
    *
    * @param classPath the jars that replicas will be started with, in the same order
+   * @param jvmFlags they override those of a replica
    * @param sampleUpdates updates that exercise the application; it may reject them
    */
   public static List<String> getTrainingArguments(
@@ -36,9 +37,11 @@ public final class StartupCache {
       String classPath,
       Path imageDirectory,
       Path scratchDirectory,
+      List<String> jvmFlags,
       List<byte[]> sampleUpdates) {
     List<String> arguments =
         JvmProfile.getUncachedReplicaArguments(cacheDirectory.toString(), classPath);
+    arguments.addAll(jvmFlags);
     arguments.add(
         (JvmProfile.hasAotCache() ? "-XX:AOTCacheOutput=" : "-XX:ArchiveClassesAtExit=")
             + scratchDirectory.resolve(ARCHIVE_NAME));

@@ -24,19 +24,25 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicaMainTest {
   @TempDir Path directory;
+  private final List<String> jvmFlags = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
 
   @AfterEach
@@ -44,8 +50,10 @@ class ReplicaMainTest {
     processes.forEach(Process::destroyForcibly);
   }
 
-  @Test
-  void ordersRequestsAndAdmitsJoinerOnRealSockets() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersRequestsAndAdmitsJoinerOnRealSockets(boolean isLongRun) throws Exception {
+    jvmFlags.add("-D" + TrainingRun.LONG_RUN_PROPERTY + "=" + isLongRun);
     Process process =
         startJava(TrainingRun.class, directory.toString(), directory.toString(), "00");
 
@@ -79,6 +87,24 @@ class ReplicaMainTest {
   }
 
   @Test
+  void busyReplicaLowersThePriorityOfC2Alone() throws Exception {
+    jvmFlags.addAll(JvmProfile.getSizingFlags(1000));
+    Path socketPath = directory.resolve("wormhole.sock");
+    try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      server.bind(UnixDomainSocketAddress.of(socketPath));
+      Process process = startReplica(socketPath);
+      try (SocketChannel socket = server.accept()) {
+        socket.write(ByteBuffer.wrap(IncarnationKey.generateKey().encode()));
+        Channels.newInputStream(socket).readNBytes(WormholeCall.FRAME_BYTES);
+
+        Map<String, Integer> niceValues = readNiceValues(process);
+        assertThat(niceValues.get("C2 CompilerThre")).isGreaterThanOrEqualTo(10);
+        assertThat(niceValues.get("C1 CompilerThre")).isEqualTo(niceValues.get("ordering"));
+      }
+    }
+  }
+
+  @Test
   void namesTheSocketThatDoesNotExist() throws Exception {
     Process process = startReplica(directory.resolve("absent.sock"));
 
@@ -87,6 +113,23 @@ class ReplicaMainTest {
         .asString()
         .contains("cannot connect", "absent.sock");
     assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  /** Returns them by the name of the thread. */
+  private static Map<String, Integer> readNiceValues(Process process) throws IOException {
+    Map<String, Integer> niceValues = new HashMap<>();
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc", Long.toString(process.pid()), "task"))) {
+      for (Path thread : threads) {
+        try {
+          String[] parts = Files.readString(thread.resolve("stat")).split("[()]", -1);
+          niceValues.put(parts[1], Integer.valueOf(parts[parts.length - 1].split(" ", -1)[17]));
+        } catch (IOException e) {
+          // The thread has ended.
+        }
+      }
+    }
+    return niceValues;
   }
 
   private Process startReplica(Path socketPath) throws IOException {
@@ -136,6 +179,7 @@ class ReplicaMainTest {
     command.addAll(
         JvmProfile.getUncachedReplicaArguments(
             directory.toString(), System.getProperty("java.class.path")));
+    command.addAll(jvmFlags);
     command.add(mainClass.getName());
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

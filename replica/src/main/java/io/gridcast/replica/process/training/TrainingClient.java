@@ -30,7 +30,7 @@ import java.util.concurrent.Semaphore;
 
 /** Sends a {@link TrainingRun}'s requests. It waits for replies, and does not check them. */
 final class TrainingClient implements LinkListener {
-  private final EventLoop loop = EventLoop.start("gridcast-training-client");
+  private final EventLoop loop;
   private final Identity identity = Identity.generate();
   private final Credential credential;
   private final TlsNetwork network;
@@ -39,7 +39,8 @@ final class TrainingClient implements LinkListener {
   private final Set<Long> answeredIds = new HashSet<>();
   private long sequence;
 
-  TrainingClient(ClientId client, Signer authority, GroupDescriptor descriptor) {
+  TrainingClient(EventLoop loop, ClientId client, Signer authority, GroupDescriptor descriptor) {
+    this.loop = loop;
     credential = Credential.issue(authority, descriptor.group(), client, 0, identity.getKey());
     network = new TlsNetwork(loop.createHandle(), new TlsContext(identity), descriptor.addresses());
   }
@@ -80,16 +81,28 @@ final class TrainingClient implements LinkListener {
         new Operation(
             Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));
     operations.add(new Operation(Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(1).toBytes()));
+    // A request that reaches too few members for direct votes is proposed.
+    sendRequest(operations, sequence % 4 == 3 ? 2 : Thresholds.SLOT_COUNT);
+    awaitReply();
+  }
+
+  /** Sends a request with one update. {@link #awaitReply} must follow. */
+  void sendUpdate(byte[] update) {
+    sendRequest(List.of(new Operation(Operation.Kind.UPDATE, update)), Thresholds.SLOT_COUNT);
+  }
+
+  void awaitReply() throws InterruptedException {
+    answeredRequests.acquire();
+  }
+
+  private void sendRequest(List<Operation> operations, int recipientCount) {
     Request request = new Request(credential, 1, ++sequence, Long.MAX_VALUE, 0, false, operations);
 
     byte[] frame =
         ClientFrame.CompactSubmit.compress(
                 SignedRequest.sign(request, HistoryId.UPGRADED, identity), false)
             .encode();
-    // A request that reaches too few members for direct votes is proposed.
-    long recipientCount = sequence % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
     loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
-    answeredRequests.acquire();
   }
 
   @Override

@@ -6,24 +6,23 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.process.ProjectClasses;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.worker.ExecutionMode;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 
 /**
  * The workload from which the JVM records its class archive: a throwaway group in one process, on
@@ -34,8 +33,17 @@ import java.util.jar.JarFile;
  * hexadecimal.
  */
 public final class TrainingRun {
+  /** If true, the code of handshakes and requests runs often enough to be compiled. */
+  public static final String LONG_RUN_PROPERTY = "gridcast.training.long";
+
   private static final int JOINER_SLOT = Thresholds.QUORUM;
-  private static final int REQUESTS_PER_PHASE = 2 * Thresholds.SLOT_COUNT;
+  private static final boolean IS_LONG_RUN = Boolean.getBoolean(LONG_RUN_PROPERTY);
+  private static final int CLIENT_COUNT = IS_LONG_RUN ? 16 : 2;
+  private static final int REQUESTS_PER_PHASE = IS_LONG_RUN ? 64 : 2 * Thresholds.SLOT_COUNT;
+
+  /** With one update each, they make the profiles resemble those of a real shard. */
+  private static final int PLAIN_REQUESTS_PER_CLIENT = IS_LONG_RUN ? 32 : 0;
+
   private static final long CHECKPOINT_INTERVAL_MICROS = 100_000;
 
   /** The body of a thread. */
@@ -65,7 +73,7 @@ public final class TrainingRun {
     List<byte[]> updates = Arrays.stream(arguments).skip(2).map(HexFormat.of()::parseHex).toList();
     System.setProperty(WorkerPool.NO_SPARE_PROPERTY, "true");
     new TrainingRun(Path.of(arguments[0]), arguments[1], updates).runWorkload();
-    loadProjectClasses();
+    ProjectClasses.loadClasses(false); // The workload does not reach all of them.
   }
 
   private void runWorkload() throws IOException, InterruptedException {
@@ -82,10 +90,12 @@ public final class TrainingRun {
             CHECKPOINT_INTERVAL_MICROS,
             GroupLimits.DEFAULT)
         .write(directory.resolve(ReplicaConfig.getFileName(0)));
-    List<TrainingClient> clients =
-        List.of(
-            new TrainingClient(ClientId.ofSubstation(0), authority, descriptor),
-            new TrainingClient(ClientId.ofConsole(0), authority, descriptor));
+    EventLoop loop = EventLoop.start("gridcast-training-client");
+    List<TrainingClient> clients = new ArrayList<>();
+    for (int index = 0; index < CLIENT_COUNT / 2; index++) {
+      clients.add(new TrainingClient(loop, ClientId.ofSubstation(index), authority, descriptor));
+      clients.add(new TrainingClient(loop, ClientId.ofConsole(index), authority, descriptor));
+    }
     for (int slot = 0; slot < JOINER_SLOT; slot++) {
       admitReplica(slot, clients);
     }
@@ -94,6 +104,13 @@ public final class TrainingRun {
     } while (!wormhole.hasCheckpoint());
     admitReplica(JOINER_SLOT, clients);
     submitRequests(clients);
+    for (int count = 0; count < PLAIN_REQUESTS_PER_CLIENT && !updates.isEmpty(); count++) {
+      // As under load, each round of a replica then serves several clients.
+      clients.forEach(client -> client.sendUpdate(updates.get(0)));
+      for (TrainingClient client : clients) {
+        client.awaitReply();
+      }
+    }
   }
 
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
@@ -146,31 +163,5 @@ public final class TrainingRun {
             });
     thread.setDaemon(true);
     thread.start();
-  }
-
-  /** Loads the replica's classes that the workload did not reach, such as those for faults. */
-  private static void loadProjectClasses() throws IOException {
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      if (Files.isRegularFile(Path.of(entry))) {
-        try (JarFile jar = new JarFile(entry, false)) {
-          jar.stream()
-              .map(JarEntry::getName)
-              .filter(
-                  name ->
-                      name.matches(
-                          "io/gridcast/(api|protocol|replica|worker/budget|wormhole/api|grid/(application|message))/[^-]*\\.class"))
-              .forEach(TrainingRun::loadClass);
-        }
-      }
-    }
-  }
-
-  private static void loadClass(String entryName) {
-    String className = entryName.substring(0, entryName.lastIndexOf('.')).replace('/', '.');
-    try {
-      Class.forName(className, false, TrainingRun.class.getClassLoader());
-    } catch (ClassNotFoundException e) {
-      throw new IllegalStateException("class=" + className + " is listed but not found", e);
-    }
   }
 }

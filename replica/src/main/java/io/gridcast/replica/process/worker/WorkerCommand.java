@@ -23,12 +23,16 @@ final class WorkerCommand {
   private static final String SCRIPT =
       "echo && exec \"$@\" " + INPUT_DESCRIPTOR + "<&0 " + OUTPUT_DESCRIPTOR + ">&1 </dev/null >&2";
 
-  /** These select a collector, or name a port or an output file that two JVMs cannot share. */
+  /**
+   * These select a collector, name a port or an output file that two JVMs cannot share, or favor
+   * the compilation of a replica's code.
+   */
   private static final Pattern UNSHARED_OPTIONS =
       Pattern.compile(
           "-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC"
               + "|-(agent|javaagent|Xrunjdwp|Xlog|verbose|Dcom\\.sun\\.management)"
-              + "|-XX:(StartFlightRecording|ArchiveClassesAtExit|AOTCacheOutput)");
+              + "|-Xbatch|-XX:(StartFlightRecording|ArchiveClassesAtExit|AOTCacheOutput)"
+              + "|-XX:(\\+AOTReplayTraining|\\+AOTCompileEagerly|CompilerThreadPriority=0)");
 
   private static final List<String> OVERRIDING_OPTIONS =
       List.of(

@@ -101,6 +101,9 @@ public final class WorkerPool {
 
   /** Returns whether a worker may be about to read the state. */
   public boolean isExecuting() {
+    if (assignments.isEmpty() && sharedWorkers.isEmpty()) {
+      return false; // Every round asks, also in a shard without a worker.
+    }
     return assignments.values().stream().anyMatch(assignment -> assignment.worker.isExecuting())
         || sharedWorkers.stream().anyMatch(ConnectedWorker::isExecuting);
   }

@@ -107,6 +107,9 @@ class WorkerMainTest {
             "-Dcom.sun.management.jmxremote.port=1",
             "-Xlog:gc:file=gc.log",
             "-XX:StartFlightRecording=filename=a.jfr",
+            "-Xbatch",
+            "-XX:+AOTCompileEagerly",
+            "-XX:CompilerThreadPriority=0",
             "-XX:ArchiveClassesAtExit=a",
             "-XX:AOTCacheOutput=a");
 
