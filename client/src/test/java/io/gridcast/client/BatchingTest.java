@@ -87,6 +87,21 @@ class BatchingTest {
   }
 
   @Test
+  void followsTheHighestIntervalOnlyUpToItsOwnQueueingDelay() {
+    fixture.submitSpaced(20, 10 * MILLI);
+    fixture.getReplica(0).intervalMillis = 1000;
+    fixture.group.commitNanos = () -> 80 * MILLI;
+    fixture.submitSpaced(100, 10 * MILLI);
+    int initialCount = fixture.group.replies.size();
+
+    List<CoreFixture.Call> calls = fixture.submitSpaced(100, 10 * MILLI);
+    fixture.runFor(SECOND);
+
+    assertThat(fixture.group.replies.size() - initialCount).isBetween(12, 16);
+    assertThat(calls).allMatch(call -> call.latencyNanos < 2 * 81 * MILLI);
+  }
+
+  @Test
   void followsOnlyTheIntervalOfAQuorumAndOnlyUntilItExpires() {
     ReplicaFrame feedback = new ReplicaFrame.Feedback(0, 300, 0);
     List.of(0, 1, 2).forEach(slot -> fixture.getReplica(slot).intervalMillis = 300);

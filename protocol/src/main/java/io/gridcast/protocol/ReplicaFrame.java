@@ -359,6 +359,19 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /**
+   * Says that the member has fallen behind the log, or has caught up. In between it answers only
+   * the requests that it gets on this link, and the client omits it while a quorum remains.
+   */
+  record LagNotice(boolean isLagging) implements ReplicaFrame {
+    private static final int TYPE = 15;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(TYPE).putBoolean(isLagging);
+    }
+  }
+
   /** Answers a {@link ClientFrame.Ping}. */
   record Pong(long requestId) implements ReplicaFrame {
     @Override
@@ -474,6 +487,7 @@ public sealed interface ReplicaFrame extends Encodable {
               decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
       case 13 -> new Pong(decoder.getLong());
       case Feedback.TYPE -> Feedback.readBody(decoder);
+      case LagNotice.TYPE -> new LagNotice(decoder.getBoolean());
       case VersionNotice.TYPE -> new VersionNotice(decoder.getByte());
       case Progress.TYPE ->
           new Progress(

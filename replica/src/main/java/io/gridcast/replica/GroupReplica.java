@@ -209,8 +209,9 @@ final class GroupReplica implements GroupStatus {
 
   /** Without {@code hasRunnableWork}, a backlog waits for a disk or a fetch. */
   void updateInterval(LoadMeter.Sample sample, boolean hasRunnableWork, long nowNanos) {
-    clients.updateInterval(
-        sample, hasRunnableWork ? nowNanos - Math.min(nowNanos, getBacklogStartNanos()) : 0);
+    long backlogNanos = nowNanos - Math.min(nowNanos, getBacklogStartNanos());
+    clients.updateInterval(sample, hasRunnableWork ? backlogNanos : 0);
+    clients.updateLag(backlogNanos, hasRunnableWork);
   }
 
   void runTick(long nowNanos) {
@@ -287,7 +288,8 @@ final class GroupReplica implements GroupStatus {
         }
         lateMessages.recordRequest(request.request(), arrivalNanos, replica.getPollNanos());
         transfers.handleReply(request.request(), reply, replica.getPollNanos());
-        clients.sendReply(request, reply, arrivalNanos, replica.getPollNanos());
+        clients.sendReply(
+            request, reply, recordedNanos != null, arrivalNanos, replica.getPollNanos());
       }
     }
 

@@ -223,7 +223,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private void finishRound(boolean hasRunnableEntries) {
     long nowNanos = ports.clock().getAsLong();
     LoadMeter.Sample sample = loadMeter.finishRound(nowNanos);
-    if (sample != null) {
+    if (sample != null && delivery != null) {
       clients.finishSample(sample, ordering.getLoadNanos());
       groups.values().forEach(group -> group.updateInterval(sample, hasRunnableEntries, nowNanos));
     }

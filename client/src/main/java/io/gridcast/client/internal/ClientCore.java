@@ -360,6 +360,8 @@ public final class ClientCore {
         pipeline.onPong(slot, pong, nowNanos);
       } else if (frame instanceof ReplicaFrame.Dropped dropped) {
         pipeline.onDropped(slot, dropped);
+      } else if (frame instanceof ReplicaFrame.LagNotice notice) {
+        pipeline.onLagNotice(slot, notice, nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
       } else if (frame instanceof ReplicaFrame.Progress report) {

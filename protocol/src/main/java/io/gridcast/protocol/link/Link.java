@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** An ordered, authenticated stream of frames. Only the thread that owns its core may use it. */
 public interface Link {
+  int LONG_TURN_FRAME_COUNT = 256;
+
   /** One heartbeat a second on 7 links would take 16 kbit/s. */
   int SPARSE_HEARTBEAT_FACTOR = 10;
 
@@ -70,6 +72,12 @@ public interface Link {
    * extends the silence timeout by two of them. Both ends of a client's link call it.
    */
   default void useSparseHeartbeats() {}
+
+  /**
+   * Delivers up to {@link #LONG_TURN_FRAME_COUNT} frames in a round. A replica that lags has few
+   * rounds, and fetches the requests of all clients over 6 links.
+   */
+  default void useLongTurns() {}
 
   /**
    * Has both ends send a heartbeat shortly after their last write. TCP then resends a lost segment

@@ -43,6 +43,7 @@ final class TlsLink implements Link, ChannelHandler {
   private boolean writeFailed;
   private boolean closed;
   private int heartbeatIntervalCount = 1;
+  private int maxStepsPerRound = MAX_STEPS_PER_ROUND;
   private int idleIntervalCount = 1;
   private int silentIntervalCount;
   private long receivedBytes;
@@ -128,6 +129,11 @@ final class TlsLink implements Link, ChannelHandler {
   @Override
   public void useSparseHeartbeats() {
     heartbeatIntervalCount = SPARSE_HEARTBEAT_FACTOR;
+  }
+
+  @Override
+  public void useLongTurns() {
+    maxStepsPerRound = LONG_TURN_FRAME_COUNT;
   }
 
   @Override
@@ -330,7 +336,7 @@ final class TlsLink implements Link, ChannelHandler {
       if (!plaintext.hasRemaining() && !channel.hasRecord()) {
         return;
       }
-      if (stepCount == MAX_STEPS_PER_ROUND) {
+      if (stepCount == maxStepsPerRound) {
         silentIntervalCount = 0;
         scheduleRead();
         return;

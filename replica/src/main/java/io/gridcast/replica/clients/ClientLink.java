@@ -40,6 +40,9 @@ final class ClientLink {
   /** The request whose reply needs a feedback, since the client measures its link with it. */
   long measuredRequestId;
 
+  /** What its last {@link ReplicaFrame.LagNotice} has said. */
+  boolean isToldOfLag;
+
   // The last feedback.
   private int intervalMillis;
   private long feedbackAtNanos;

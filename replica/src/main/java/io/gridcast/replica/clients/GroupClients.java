@@ -41,6 +41,15 @@ public final class GroupClients {
 
   private static final long POOL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A member this far behind votes for no ordinary request, and its replies come too late. */
+  private static final long MIN_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** One that waits for a batch or a disk still votes, up to about this lag. */
+  private static final long MIN_BLOCKED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Above the round trip of a fetch, since a lagging member fetches every batch. */
+  private static final long CAUGHT_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private final ReplicaContext context;
   private final GroupContext group;
   private final Clients clients;
@@ -55,6 +64,9 @@ public final class GroupClients {
   private final Map<ClientId, ClientAccount> revokedAccounts = new HashMap<>();
 
   private final Set<ClientAccount> pausedAccounts = new LinkedHashSet<>();
+
+  /** Whether clients should spare this member, which then needs only the CPU for applying. */
+  private boolean isLagging;
 
   GroupClients(
       GroupContext group,
@@ -77,14 +89,19 @@ public final class GroupClients {
             group.getStore()::getDeviceReadCount);
   }
 
-  /** Sends {@code reply} to one link, since its client has paid for one copy. */
-  public void sendReply(SignedRequest signed, byte[] reply, long arrivalNanos, long nowNanos) {
+  /**
+   * Sends {@code reply} to one link, since its client has paid for one copy.
+   *
+   * @param wasPending whether this member has read the request from its client
+   */
+  public void sendReply(
+      SignedRequest signed, byte[] reply, boolean wasPending, long arrivalNanos, long nowNanos) {
     roster.exportUpdates(signed, reply); // First, so that the host can find a confirmed update.
     Request request = signed.request();
     subscriptions.onRequestApplied(request);
     ClientLink link = findReplyLink(request);
     // Without a link, the request is answered from the session when it arrives.
-    if (link != null) {
+    if (link != null && (wasPending || !link.isToldOfLag)) {
       int intervalMillis = getIntervalMillis(link.account, nowNanos);
       if (link.needsFeedback(signed.getId(), intervalMillis, nowNanos)) {
         long holdNanos = context.getPorts().clock().getAsLong() - arrivalNanos;
@@ -106,6 +123,25 @@ public final class GroupClients {
   /** {@code backlogNanos} is the age of the group's oldest runnable entry. */
   public void updateInterval(LoadMeter.Sample sample, long backlogNanos) {
     interval.updateInterval(sample, backlogNanos);
+  }
+
+  /** {@code backlogNanos} is the age of the group's oldest unapplied entry. */
+  public void updateLag(long backlogNanos, boolean isRunnable) {
+    if (!isLagging) {
+      isLagging = backlogNanos > (isRunnable ? MIN_LAG_NANOS : MIN_BLOCKED_LAG_NANOS);
+    } else if (backlogNanos < CAUGHT_UP_NANOS) {
+      isLagging = false;
+      for (ClientAccount account : accounts.values()) {
+        List.copyOf(account.links).forEach(this::sendLagChange);
+      }
+    }
+  }
+
+  private void sendLagChange(ClientLink link) {
+    if (link.isToldOfLag != isLagging) {
+      link.isToldOfLag = isLagging;
+      clients.send(link, new ReplicaFrame.LagNotice(isLagging).encode());
+    }
   }
 
   public void onStreamChanged(StreamKey stream) {
@@ -296,6 +332,7 @@ public final class GroupClients {
     }
     sender.session = request.session();
     recordRequest(sender, signed, nowNanos);
+    sendLagChange(sender);
     if (!executor.getSessions().getSequenceStatus(request).canApply()) {
       sendStoredReply(sender, request, signed.getId(), false);
       return true;

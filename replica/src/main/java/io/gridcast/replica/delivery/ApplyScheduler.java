@@ -113,9 +113,10 @@ public final class ApplyScheduler {
     return active.stream().anyMatch(scheduled -> scheduled.queue.isCacheFull());
   }
 
-  void applyEntries(long nowNanos) {
+  /** Returns whether it has left runnable entries. */
+  boolean applyEntries(long nowNanos) {
     if (active.isEmpty()) {
-      return;
+      return false;
     }
     active.forEach(
         scheduled -> scheduled.isWaiting = !context.isDue(scheduled.backoffEndNanos, nowNanos));
@@ -125,7 +126,7 @@ public final class ApplyScheduler {
       if (stepCount == MAX_STEPS_PER_POLL
           || (stepCount > 0 && stepStartNanos - nowNanos > MAX_POLL_NANOS)) {
         context.pollBy(nowNanos);
-        return;
+        return true;
       }
       next.isWaiting = !next.queue.runStep(nowNanos);
       stepCount += next.isWaiting ? 0 : 1;
@@ -141,6 +142,7 @@ public final class ApplyScheduler {
         active.remove(next);
       }
     }
+    return false;
   }
 
   private GroupQueue activateQueue(Scheduled scheduled) {

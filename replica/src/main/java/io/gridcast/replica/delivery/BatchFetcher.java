@@ -61,7 +61,7 @@ public final class BatchFetcher {
 
   private static final long MAX_LOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-  /** For this long, a successor avoids a source that another has overtaken. */
+  /** For this long, a source that another has overtaken is avoided. */
   private static final long SLOW_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The state of the search for one batch. */
@@ -104,9 +104,10 @@ public final class BatchFetcher {
   /** For each slot, the fetches that it has not answered. An answer beyond that is waste. */
   private final int[] unansweredCounts = new int[Thresholds.SLOT_COUNT];
 
-  /** For each slot, until when a successor asks it only in a retry. */
+  /** For each slot, until when it is asked only after the other sources. */
   private final long[] slowUntilNanos = new long[Thresholds.SLOT_COUNT];
 
+  private int promptSlots;
   private int firstSourceSlot;
   private long nextPassNanos = Long.MIN_VALUE;
   private boolean hasUnsyncedBatch;
@@ -176,8 +177,9 @@ public final class BatchFetcher {
       meanFetchNanos +=
           (Math.min(MAX_RETRY_NANOS, nowNanos - search.startNanos) - meanFetchNanos) / 8;
     }
-    // A successor replaces its predecessor only while it hardly lags, so few fetches may be late.
-    if (context.isSuccessor()
+    // A source that lags itself would time out again, and lose CPU to each fetch. With few
+    // fetches that costs little, and an overtaken one mostly shows jitter.
+    if ((context.isSuccessor() || searches.size() > MIN_OUTSTANDING / 2)
         && search.attemptCount > 1
         && Integer.bitCount(search.firstAskedSlots) == 1
         && search.firstAskedSlots != 1 << slot) {
@@ -220,6 +222,7 @@ public final class BatchFetcher {
     long loadWaitNanos = Math.min(MAX_LOAD_WAIT_NANOS, loadNanos / 2);
     int window = Math.min(searches.size(), computeWindow());
     nextPassNanos = nowNanos + (window > MIN_OUTSTANDING ? LARGE_WINDOW_INTERVAL_NANOS : 0);
+    promptSlots = selectPromptSlots(nowNanos);
     Iterator<Map.Entry<Digest, Search>> entries = searches.entrySet().iterator();
     for (int index = 0, attemptCount = 0; index < window; index++) {
       Map.Entry<Digest, Search> entry = entries.next();
@@ -330,16 +333,18 @@ public final class BatchFetcher {
         : BACKLOG_WAIT_NANOS;
   }
 
-  /** Returns whether a successor has a better source than {@code slot}. */
-  private boolean isAvoided(int slot, long nowNanos) {
-    return nowNanos < slowUntilNanos[slot]
-        && context.isSuccessor()
-        && IntStream.range(0, Thresholds.SLOT_COUNT)
-            .anyMatch(
-                other ->
-                    other != context.getSlot()
-                        && nowNanos >= slowUntilNanos[other]
-                        && peers.isResponsive(other, nowNanos));
+  /**
+   * Returns the sources for first attempts. A successor must hardly lag, so one prompt source
+   * suffices for it. Others need the rate of several.
+   */
+  private int selectPromptSlots(long nowNanos) {
+    int responsiveSlots = peers.getResponsiveSlots(nowNanos);
+    int slots = responsiveSlots;
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      slots &= nowNanos < slowUntilNanos[slot] ? ~(1 << slot) : ~0;
+    }
+    int minCount = context.isSuccessor() ? 1 : Thresholds.MATCHING_COPIES;
+    return Integer.bitCount(slots) >= minCount ? slots : responsiveSlots;
   }
 
   /** A long backlog's retries at all peers would multiply its traffic, and fill every window. */
@@ -372,16 +377,16 @@ public final class BatchFetcher {
             : isLatencyCritical ? Thresholds.MATCHING_COPIES : 1;
     // Links lose nothing, so the second attempt asks only those that the first did not.
     search.askedSlots = search.attemptCount == 1 ? search.askedSlots : 0;
+    int untriedSlots = promptSlots & ~search.allAskedSlots;
+    boolean prefersPrompt = isFirstAttempt || Integer.bitCount(untriedSlots) >= sourceCount;
+    int sourceSlots = prefersPrompt ? untriedSlots : ~search.askedSlots;
     byte[] frame = new PeerFrame.Fetch(digest, search.attemptCount > 1).encode();
     int initialSourceCount = sourceCount;
     boolean hasFullWindow = false;
     for (int offset = 0; offset < Thresholds.SLOT_COUNT && sourceCount > 0; offset++) {
       int slot = (firstSourceSlot + offset) % Thresholds.SLOT_COUNT;
 
-      if (slot != context.getSlot()
-          && (search.askedSlots & 1 << slot) == 0
-          && (!isFirstAttempt
-              || (peers.isResponsive(slot, nowNanos) && !isAvoided(slot, nowNanos)))) {
+      if (slot != context.getSlot() && (sourceSlots & 1 << slot) != 0) {
         if (peers.isFetchWindowFull(slot, isOldest, nowNanos)) {
           hasFullWindow = true;
           continue;
@@ -410,7 +415,7 @@ public final class BatchFetcher {
         context.getSettings().hedgeDelayNanos() + (hasBacklog ? getBacklogWaitNanos() : 0);
     int doublingCount = isFirstAttempt ? 0 : Math.min(search.attemptCount + 2, 10);
     search.attemptCount++;
-    search.attemptNanos = nowNanos;
+    search.attemptNanos = context.getPorts().clock().getAsLong(); // Applying may have taken long.
     search.timeoutNanos = Math.min(MAX_RETRY_NANOS, timeoutNanos << doublingCount);
     return true;
   }

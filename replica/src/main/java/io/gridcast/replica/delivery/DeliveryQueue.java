@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class DeliveryQueue {
   private static final int MAX_ENTRIES = 1 << 18;
 
+  // The most that one poll applies, however long its round's other work has taken.
+  private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_SLICES_PER_POLL = 10;
+
   private static final int MAX_STALLED_FETCH_TICKS = 2;
 
   /** An adoption that gets no file for this long is treated like a batch that nobody supplies. */
@@ -54,6 +58,9 @@ public final class DeliveryQueue {
 
   /** When the first entry arrived, if the log has a gap before it, or {@code Long.MAX_VALUE}. */
   private long gapNanos = Long.MAX_VALUE;
+
+  /** When the last poll left runnable entries, or {@code Long.MAX_VALUE}. */
+  private long interruptedAtNanos = Long.MAX_VALUE;
 
   /** The view through which a sync has yet to be reported, or {@code Long.MAX_VALUE}. */
   private long unreportedViewIndex;
@@ -162,12 +169,7 @@ public final class DeliveryQueue {
       dispatcher.resumeFrom(restoreIndex, context.getPorts().shardStore().getRestoredMetadata());
     }
     checkpoints.advance();
-    dispatcher.dispatchEntries(nowNanos);
-    boolean wasJoinerAhead = dispatcher.isJoinerAhead();
-    scheduler.applyEntries(nowNanos);
-    if (wasJoinerAhead && !dispatcher.isJoinerAhead()) {
-      context.pollBy(nowNanos);
-    }
+    applySlices(nowNanos);
     if (isReadyToJoin
         && getAppliedIndex() >= unreportedViewIndex
         && (hasCaughtUp
@@ -179,6 +181,27 @@ public final class DeliveryQueue {
     }
     syncReporter.sendReport();
     dispatcher.followApplied(nowNanos);
+  }
+
+  /**
+   * A backlog gets twice the time of the round's other work. With one slice for each round, a
+   * thread that lacks CPU would read and commit requests faster than it applies them.
+   */
+  private void applySlices(long nowNanos) {
+    long otherNanos = nowNanos - Math.min(nowNanos, interruptedAtNanos);
+    long endNanos = nowNanos + Math.min(MAX_APPLY_NANOS, 2 * otherNanos);
+    long timeNanos = nowNanos;
+    boolean hasBacklog;
+    int sliceCount = 0;
+    do {
+      hasBacklog = dispatcher.dispatchEntries(timeNanos);
+      boolean wasJoinerAhead = dispatcher.isJoinerAhead();
+      hasBacklog |= scheduler.applyEntries(timeNanos);
+      hasBacklog |= wasJoinerAhead && !dispatcher.isJoinerAhead();
+      timeNanos = context.getPorts().clock().getAsLong();
+    } while (hasBacklog && timeNanos < endNanos && ++sliceCount < MAX_SLICES_PER_POLL);
+    interruptedAtNanos = hasBacklog ? timeNanos : Long.MAX_VALUE;
+    context.pollBy(hasBacklog ? nowNanos : Long.MAX_VALUE);
   }
 
   /** Returns the index through which all groups have applied the log. */

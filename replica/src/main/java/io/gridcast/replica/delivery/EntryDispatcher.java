@@ -196,23 +196,25 @@ final class EntryDispatcher {
     }
   }
 
-  void dispatchEntries(long nowNanos) {
+  /** Returns whether it has left entries for want of time. */
+  boolean dispatchEntries(long nowNanos) {
     int readBytes = 0;
     for (int count = 0; startDueCheckpoint() && !queue.isEmpty() && !isJoinerAhead(); count++) {
       if (count == MAX_ENTRIES_PER_POLL || readBytes >= MAX_READ_BYTES_PER_POLL) {
         context.pollBy(nowNanos);
-        return;
+        return true;
       }
       CommittedBatch content = queue.getFirst().content;
       if (content == null && queue.getFirst().entry instanceof LogEntry.BatchCommitted commit) {
         content = loader.loadBatch(commit.digest(), nowNanos);
         if (content == null) {
-          return;
+          return false;
         }
         readBytes += content.byteCount();
       }
       dispatchEntry(removeOldest(), content, nowNanos);
     }
+    return false;
   }
 
   /** A joiner answers nobody, so it waits for a lagging group rather than read a batch twice. */

@@ -52,13 +52,17 @@ final class ServedLink {
     if (forwardedCount == 0) {
       isHelloPending = true;
       isPeer = frame.length > 0 && frame[0] == PeerFrame.HELLO_TYPE;
+      if (isPeer) {
+        link.useLongTurns();
+      }
       LinkDemultiplexer.deferHello(link);
     }
     forwardedCount++;
     forwardedBytes += frame.length;
     isWindowFull =
         isHelloPending
-            || forwardedCount - proxy.getConsumedCount() >= WINDOW_FRAME_COUNT
+            || forwardedCount - proxy.getConsumedCount()
+                >= (isPeer ? Link.LONG_TURN_FRAME_COUNT : WINDOW_FRAME_COUNT)
             || getBufferedBytes() >= maxFrameBytes;
     if (isWindowFull) {
       updateReading();

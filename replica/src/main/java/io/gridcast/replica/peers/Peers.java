@@ -430,6 +430,7 @@ public final class Peers implements LinkListener {
   private void openLink(Peer peer, Link link, long nowNanos) {
     peer.isOpen = true;
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+    link.useLongTurns();
     detector.sendPing(peer, nowNanos);
     listener.onLinkOpened(peer.getId());
   }

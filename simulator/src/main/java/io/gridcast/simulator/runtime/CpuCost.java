@@ -12,6 +12,10 @@ public enum CpuCost {
   /** Reading, decrypting, hashing and decoding a frame of a link. */
   FRAME_RECEIVED(15_000, 2),
   FRAME_SENT(15_000, 1),
+  /**
+   * A frame between replicas that shares its system call and its TLS record with an earlier one.
+   */
+  FURTHER_FRAME(2_000, 2),
   /** Sending or receiving an authenticated datagram of the control channel. */
   DATAGRAM(8_000, 1),
   /** Sending or receiving a call or a notice on a wormhole's Unix socket. */

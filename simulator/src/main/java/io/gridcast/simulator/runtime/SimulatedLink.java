@@ -35,7 +35,10 @@ public final class SimulatedLink implements Link {
   private final List<byte[]> unsent = new ArrayList<>();
   private @Nullable SimulatedLink peer;
   private long silentNanos;
+  private long sentAtNanos = -1;
+  private long receivedAtNanos = -1;
   private int heartbeatIntervalCount = 1;
+  private int framesPerRound = FRAMES_PER_ROUND;
   private int idleIntervalCount;
   private long retransmitNanos = MIN_RETRANSMIT_NANOS;
   private int unreadBytes;
@@ -118,6 +121,11 @@ public final class SimulatedLink implements Link {
   }
 
   @Override
+  public void useLongTurns() {
+    framesPerRound = LONG_TURN_FRAME_COUNT;
+  }
+
+  @Override
   public void close() {
     if (!isClosed) {
       isClosed = true;
@@ -192,8 +200,17 @@ public final class SimulatedLink implements Link {
 
   private void transmitFrame(byte[] frame) {
     network.getObserver().onSend(this, frame);
-    owner.thread().chargeCpu(CpuCost.FRAME_SENT, frame.length);
+    chargeFrame(CpuCost.FRAME_SENT, frame, sentAtNanos);
+    sentAtNanos = network.getScheduler().getNowNanos();
     enqueueSegment(frame);
+  }
+
+  /** The scheduler's time stands still during a round. */
+  private void chargeFrame(CpuCost cost, byte[] frame, long previousNanos) {
+    boolean isFurther =
+        framesPerRound == LONG_TURN_FRAME_COUNT
+            && previousNanos == network.getScheduler().getNowNanos();
+    owner.thread().chargeCpu(isFurther ? CpuCost.FURTHER_FRAME : cost, frame.length);
   }
 
   private void enqueueSegment(byte[] frame) {
@@ -257,7 +274,7 @@ public final class SimulatedLink implements Link {
   }
 
   private void readFrames() {
-    for (int count = 0; count < FRAMES_PER_ROUND && isReading && !received.isEmpty(); count++) {
+    for (int count = 0; count < framesPerRound && isReading && !received.isEmpty(); count++) {
       dispatchFrame(received.remove(), owner.thread().getMonotonicNanos());
     }
     isReadQueued = false;
@@ -281,7 +298,8 @@ public final class SimulatedLink implements Link {
         getPeer().owner.thread().requestPoll(); // Its socket has become writable.
       }
       getPeer().unreadBytes -= frame.length;
-      owner.thread().chargeCpu(CpuCost.FRAME_RECEIVED, frame.length);
+      chargeFrame(CpuCost.FRAME_RECEIVED, frame, receivedAtNanos);
+      receivedAtNanos = network.getScheduler().getNowNanos();
       owner.listener().onFrame(this, frame, nowNanos);
     }
   }

@@ -237,8 +237,12 @@ public final class LinkEstimate {
 
   /** Returns how long a member gets to begin the whole copy of a reply or event. */
   public long getFirstPacketTimeoutNanos() {
-    long queueingNanos = Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
-    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + getPacketPairNanos();
+    return hedgeDelayNanos + MARGIN_NANOS + getQueueingNanos() + getPacketPairNanos();
+  }
+
+  /** Returns by how much both the mean and the last latency exceed the shortest. */
+  public long getQueueingNanos() {
+    return Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
   }
 
   /** Returns how long two full packets may take. Without a sample, a handshake bounds it. */

@@ -55,6 +55,9 @@ final class InFlightRequest {
   /** The recipients that have discarded it. */
   int droppedMask;
 
+  /** The recipients that have not been sent it, since they lag behind the log. */
+  int skippedMask;
+
   /** Whether the link's measured rate has set {@code transferNanos}. */
   boolean hasMeasuredTransfer;
 

@@ -10,9 +10,15 @@ import java.util.function.LongToIntFunction;
 /**
  * Follows the intervals that the members ask for. A request waits for the fourth fastest member, so
  * the fourth smallest counts. Two hostile members cannot cause one, even beside a slow host.
+ *
+ * <p>If they report no delay and withhold their votes, a request waits for a slower member. So the
+ * highest report counts too, but only up to the queueing delay that the client measures itself.
  */
 final class IntervalQuorum {
   private static final long VALIDITY_NANOS = ReplicaFrame.Feedback.VALIDITY_NANOS;
+
+  /** Slow syncs and single lost packets stay below it. */
+  private static final long MIN_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LongToIntFunction heardMaskSource;
   private final int[] intervalMillis = new int[Thresholds.SLOT_COUNT];
@@ -33,8 +39,12 @@ final class IntervalQuorum {
     lastExpiryNanos = feedback.intervalMillis() > 0 ? expiryNanos[slot] : lastExpiryNanos;
   }
 
-  /** A member that sends other frames asks for no interval, and a silent one does not count. */
-  long getIntervalNanos(long nowNanos) {
+  /**
+   * A member that sends other frames asks for no interval, and a silent one does not count.
+   *
+   * @param queueingNanos by how much the recent requests have exceeded the shortest latency
+   */
+  long getIntervalNanos(long queueingNanos, long nowNanos) {
     if (nowNanos >= lastExpiryNanos) {
       return 0;
     }
@@ -48,6 +58,12 @@ final class IntervalQuorum {
     Arrays.sort(sortedMillis, 0, count);
     // With 4 reports the fourth smallest is the highest, which may be a hostile member's.
     int rank = Math.min(Thresholds.QUORUM, count - Thresholds.MAX_HOSTILE);
-    return count < Thresholds.QUORUM ? 0 : TimeUnit.MILLISECONDS.toNanos(sortedMillis[rank - 1]);
+    if (count < Thresholds.QUORUM) {
+      return 0;
+    }
+    long highestNanos = TimeUnit.MILLISECONDS.toNanos(sortedMillis[count - 1]);
+    return Math.max(
+        TimeUnit.MILLISECONDS.toNanos(sortedMillis[rank - 1]),
+        queueingNanos > MIN_QUEUEING_NANOS ? Math.min(highestNanos, queueingNanos) : 0);
   }
 }

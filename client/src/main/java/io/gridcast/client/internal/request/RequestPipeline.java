@@ -145,6 +145,13 @@ public final class RequestPipeline {
     }
   }
 
+  public void onLagNotice(int slot, ReplicaFrame.LagNotice notice, long nowNanos) {
+    sender.setLagging(slot, notice.isLagging());
+    if (!notice.isLagging()) {
+      session.getRequests().forEach(request -> sender.sendSkipped(request, 1 << slot, nowNanos));
+    }
+  }
+
   public void resendRequests(int slotMask, long nowNanos) {
     sender.resetSlots(slotMask);
     for (InFlightRequest request : session.getRequests()) {
@@ -194,7 +201,8 @@ public final class RequestPipeline {
       failOverdue(timeouts, nowNanos);
     }
     session.abandonIfExpired(lease.getCertifiedMicros());
-    long intervalNanos = intervals.getIntervalNanos(nowNanos);
+    long intervalNanos =
+        intervals.getIntervalNanos(estimate.isThin() ? 0 : estimate.getQueueingNanos(), nowNanos);
     estimate.setCellOverloaded(intervalNanos > 0);
     long deadlineNanos = Math.min(scanAtNanos, sendRequests(intervalNanos, nowNanos));
     boolean isOldest = true;
@@ -324,6 +332,9 @@ public final class RequestPipeline {
 
     InFlightRequest request =
         new InFlightRequest(signed, messages, lease.getCommittedIndex(), nowNanos);
+    if (request.request.urgent()) { // It cannot apply before its predecessors.
+      session.getRequests().forEach(earlier -> sender.sendSkipped(earlier, ~0, nowNanos));
+    }
     session.addRequest(request);
     sentAtNanos = nowNanos;
     sender.sendRequest(request, session.getInFlightBytes(), nowNanos);

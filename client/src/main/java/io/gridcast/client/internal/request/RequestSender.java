@@ -47,6 +47,9 @@ public final class RequestSender {
   /** The slots that owe a pong. They are not asked again, so that a slowed link gets few frames. */
   private int pingedMask;
 
+  /** The slots whose last {@code LagNotice} says that they lag. */
+  private int laggingMask;
+
   /** In an overload every primary is late, and each change costs two frames. */
   private final TokenBucket primaryChanges;
 
@@ -96,10 +99,27 @@ public final class RequestSender {
       request.transferNanos -= savedNanos;
       timeoutNanos -= savedNanos;
     }
-    submitRequest(request, addRecipients(request, recipientCount), nowNanos);
+    int recipientMask = addRecipients(request, recipientCount);
+    if (!request.request.urgent()
+        && Integer.bitCount(recipientMask & ~laggingMask) >= Thresholds.QUORUM) {
+      request.skippedMask = recipientMask & laggingMask;
+    }
+    submitRequest(request, recipientMask & ~request.skippedMask, nowNanos);
     openSession(request, links.getActiveMask(), nowNanos); // The others route their replies by it.
     request.resendAtNanos = getResendNanos(request, nowNanos);
     request.retryAtNanos = recipientCount == 1 ? nowNanos + timeoutNanos : request.resendAtNanos;
+  }
+
+  void setLagging(int slot, boolean isLagging) {
+    laggingMask = isLagging ? laggingMask | 1 << slot : laggingMask & ~(1 << slot);
+  }
+
+  /** Sends {@code request}, unless it is answered, to the skipped slots in {@code slotMask}. */
+  void sendSkipped(InFlightRequest request, int slotMask, long nowNanos) {
+    if (request.acceptedReply == null) {
+      submitRequest(request, request.skippedMask & slotMask & links.getActiveMask(), nowNanos);
+    }
+    request.skippedMask &= ~slotMask;
   }
 
   /**
@@ -108,6 +128,7 @@ public final class RequestSender {
    */
   void resetSlots(int slotMask) {
     pingedMask &= ~slotMask;
+    laggingMask &= ~slotMask;
     for (int slot = 0; slot < openSessions.length; slot++) {
       openSessions[slot] = Slots.contains(slotMask, slot) ? null : openSessions[slot];
     }
@@ -119,6 +140,7 @@ public final class RequestSender {
    */
   void resumeRequest(InFlightRequest request, int slotMask, long nowNanos) {
     request.droppedMask &= ~slotMask;
+    request.skippedMask &= ~slotMask;
     if (request.copyCount == Thresholds.SLOT_COUNT) {
       submitRequest(request, slotMask, nowNanos);
       return;
@@ -146,12 +168,15 @@ public final class RequestSender {
       pingMembers(request, ~request.quorum.getVoterMask(), nowNanos);
     }
     long deadlineNanos = request.pingAtNanos;
-    if (request.droppedMask != 0 && nowNanos >= request.resendAtNanos) {
-      submitRequest(request, request.droppedMask & links.getActiveMask(), nowNanos);
+    // Beside hostile members, the quorum may need a lagging one.
+    int resendMask = request.droppedMask | request.skippedMask;
+    if (resendMask != 0 && nowNanos >= request.resendAtNanos) {
+      submitRequest(request, resendMask & links.getActiveMask(), nowNanos);
       request.droppedMask = 0;
+      request.skippedMask = 0;
       doubleResendDelay(request);
       request.resendAtNanos = getResendNanos(request, nowNanos);
-    } else if (request.droppedMask != 0) {
+    } else if (resendMask != 0) {
       deadlineNanos = Math.min(deadlineNanos, request.resendAtNanos);
     }
     // Refusals may differ for a while, and a member repeats its own only when it is asked.

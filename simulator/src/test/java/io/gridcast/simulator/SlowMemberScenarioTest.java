@@ -1,0 +1,77 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.runtime.Cpu;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Members whose hosts lack the CPU to serve their shard's clients, in simulated time. */
+class SlowMemberScenarioTest {
+  private static final int MESSAGES_PER_SECOND = 1500;
+  private static final List<Integer> SLOW_SLOTS = List.of(3, 4);
+  private static final int FAST_SLOT = 5;
+
+  private final Scenario scenario =
+      new Scenario(
+          CellSettings.DEFAULT,
+          1,
+          environment -> environment.setBatchSegmentBytes(SegmentedBatchLog.DEFAULT_SEGMENT_BYTES));
+  private final AttackedGroup group =
+      new AttackedGroup(scenario, 60, 1, AttackedGroup.FirstProposers.ALL_SLOTS);
+
+  /** Their CPU suffices for applying, but not also for reading and answering each request. */
+  @Test
+  void slowMembersStayWithinASecondOfTheirShard() {
+    slowDownMembers(0.94);
+
+    for (int second = 0; second < 5; second++) {
+      AttackedGroup.BurstLatencies latencies =
+          group.measureBurst(MESSAGES_PER_SECOND, Nanos.SECOND);
+
+      assertThat(latencies.getUpdatePercentile(100)).isLessThan(Scenario.DEADLINE_NANOS);
+      for (int slot : SLOW_SLOTS) {
+        assertThat(countApplied(FAST_SLOT) - countApplied(slot))
+            .as("unapplied messages of slot=%d in second=%d", slot, second)
+            .isLessThan(MESSAGES_PER_SECOND);
+      }
+    }
+    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
+  }
+
+  /** Five of the 7 members report no delay, but each commit needs a slow one. */
+  @Test
+  void mostCommandsAreOnTimeWhenHostileMembersLeaveTheVotesToSlowOnes() {
+    slowDownMembers(0.93);
+    group.measureBurst(MESSAGES_PER_SECOND, 2 * Nanos.SECOND);
+
+    for (int slot : AttackedGroup.HOSTILE_SLOTS) {
+      scenario
+          .compromiseReplica(slot)
+          .setCallFilter(call -> call instanceof WormholeCall.Vote ? null : call);
+    }
+    AttackedGroup.BurstLatencies latencies =
+        group.measureBurst(MESSAGES_PER_SECOND, 3 * Nanos.SECOND);
+
+    long[] commandNanos = latencies.commandNanos();
+    assertThat(commandNanos[commandNanos.length * 9 / 10]).isLessThan(Scenario.DEADLINE_NANOS);
+    assertThat(latencies.getMaxCommandNanos()).isLessThan(3 * Scenario.DEADLINE_NANOS / 2);
+  }
+
+  private void slowDownMembers(double stolenShare) {
+    for (int slot : SLOW_SLOTS) {
+      Cpu cpu = scenario.environment.getMachine(slot).getCpu();
+      cpu.setCoreCount(2);
+      cpu.setStolenShare(stolenShare);
+    }
+  }
+
+  private long countApplied(int slot) {
+    return scenario.getReplica(slot).getCounter(ReplicaCounter.APPLIED_MESSAGES);
+  }
+}
