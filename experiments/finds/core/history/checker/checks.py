@@ -10,7 +10,7 @@ from itertools import accumulate, pairwise
 
 from .analysis import GroupAnalysis, PositionRange, find_refusal_key, get_stream_name, normalize_reply
 from .history import CONTROL_KINDS, DELIVERED, GRANTED, KEYED_OPERATIONS, NOT_APPLIED_OUTCOMES, READ_OPERATIONS, Call, Event, Fault
-from .model import RETAINED_HISTORY_ENTRY_COUNT, StateKey, get_client_number
+from .model import MAYBE_CLAIMED, RETAINED_HISTORY_ENTRY_COUNT, StateKey, get_client_number
 from .number_bases import check_number_bases
 from .stalls import PASSIVE_FAULTS, check_stalls
 from .standing_claims import MAX_GRANT_AGE_US
@@ -647,7 +647,10 @@ def check_backup(analysis: GroupAnalysis) -> Iterator[str]:
     for read in (read for read in analysis.restored_reads if read.outcome == "ok"):
         versions = [*analysis.model.versions[read.operation, read.substation, read.key], (sys.maxsize, ())]
         length = {"read_alarm": 5, "read_command": 3, "read_point": 2}.get(read.operation)
-        read_ranges = [(start, end - 1) for (start, state), (end, _) in pairwise(versions) if state[:length] == read.reply[:length]]
+        replies = [read.reply[:length]]
+        if read.operation == "read_command" and read.reply:
+            replies.append((read.reply[0], MAYBE_CLAIMED, read.reply[2]))
+        read_ranges = [(start, end - 1) for (start, state), (end, _) in pairwise(versions) if state[:length] in replies]
         common = [(max(low, start), min(high, end)) for low, high in ranges for start, end in read_ranges if max(low, start) <= min(high, end)]
         if not common:
             yield f"restored {read} matches sequences={read_ranges[-3:]}, and the other reads and the backup's start {ranges[-3:]}"

@@ -75,7 +75,8 @@ def set_stream_copy_count(analysis: GroupAnalysis, stream: str, call: Call, copy
 
 def set_previous_version(analysis: GroupAnalysis, read: Call) -> None:
     states = [state for _, state in analysis.model.versions[read.operation, read.substation, read.key]]
-    read.reply = states[states.index(read.reply) - 1]
+    index = [analysis.model.matches_reply(read, read.reply, state) for state in states].index(True)
+    read.reply = states[index - 1]
 
 
 def list_reads_with_writes(analysis: GroupAnalysis) -> list[tuple[Call, Call]]:
