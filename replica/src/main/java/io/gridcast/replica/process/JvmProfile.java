@@ -132,7 +132,11 @@ public final class JvmProfile {
           // A pause copies what survives, and nearly all of that lives until the next checkpoint.
           "-XX:NewSize=48m",
           "-XX:MaxNewSize=48m",
-          "-XX:MaxTenuringThreshold=0");
+          "-XX:MaxTenuringThreshold=0",
+          // By default a large state's heap grows to 3.3 times its indexes. See
+          // journal/true-size.md.
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40");
 
   /**
    * By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK

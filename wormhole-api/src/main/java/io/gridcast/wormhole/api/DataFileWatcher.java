@@ -7,13 +7,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Checks the {@link DataFile}s of one process, and restores those that it can. Thread-safe. */
 public final class DataFileWatcher implements Runnable {
@@ -28,7 +29,9 @@ public final class DataFileWatcher implements Runnable {
   /** The host waits 10 s for a replica to restore a sealed file that it has replaced. */
   private static final int TURN_COUNT = 3;
 
-  private final Set<DataFile> files = ConcurrentHashMap.newKeySet();
+  /** A list may still hold files that were closed or moved since the last check. */
+  private final Map<Path, List<DataFile>> filesByPath = new ConcurrentHashMap<>();
+
   private final Consumer<String> log;
   private int turn;
   private volatile State state = State.INTACT;
@@ -54,21 +57,49 @@ public final class DataFileWatcher implements Runnable {
 
   public DataFile watchFile(Path path, FileChannel channel) throws IOException {
     DataFile file = new DataFile(path, channel);
-    files.add(file);
+    addFile(path, file);
     return file;
+  }
+
+  private void addFile(Path path, DataFile file) {
+    filesByPath.merge(
+        path,
+        List.of(file),
+        (others, added) -> Stream.concat(others.stream(), added.stream()).distinct().toList());
+  }
+
+  private List<DataFile> listOpenFiles() {
+    List<DataFile> openFiles = new ArrayList<>();
+    filesByPath.forEach(
+        (path, files) -> {
+          List<DataFile> open = files.stream().filter(file -> file.isOpenAt(path)).toList();
+          openFiles.addAll(open);
+          // Both calls fail if a file was added meanwhile.
+          if (open.isEmpty()) {
+            filesByPath.remove(path, files);
+          } else if (open.size() < files.size()) {
+            filesByPath.replace(path, files, open);
+          }
+        });
+    return openFiles;
   }
 
   /** Renames a file. One that is open is first restored, and then watched under its new name. */
   public Path moveFile(Path path, Path newPath) throws IOException {
     Optional<DataFile> file = restoreFile(path);
-    return file.isPresent()
-        ? file.get().moveTo(newPath)
-        : Files.move(path, newPath, StandardCopyOption.ATOMIC_MOVE);
+    if (file.isEmpty()) {
+      return Files.move(path, newPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+    addFile(file.get().moveTo(newPath), file.get());
+    return newPath;
   }
 
   /** Returns the open file of {@code path}, if any, once the path names it again. */
   public Optional<DataFile> restoreFile(Path path) throws IOException {
-    Optional<DataFile> file = files.stream().filter(open -> open.isOpenAt(path)).findAny();
+    Optional<DataFile> file =
+        filesByPath.getOrDefault(path, List.of()).stream()
+            .filter(open -> open.isOpenAt(path))
+            .findAny();
     if (file.isPresent() && !file.get().isAtPath()) {
       file.get().checkAndRestore(detached -> log.accept(recordRestore(detached)));
     }
@@ -89,7 +120,7 @@ public final class DataFileWatcher implements Runnable {
   }
 
   public synchronized void checkFiles() {
-    files.removeIf(DataFile::isClosed);
+    List<DataFile> files = listOpenFiles();
     State previousState = state;
     remainingReportCount.updateAndGet(count -> Math.max(0, count - 1));
     List<String> findings = new ArrayList<>();
