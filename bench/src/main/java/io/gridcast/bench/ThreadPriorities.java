@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -20,11 +21,25 @@ public final class ThreadPriorities {
   /** They preempt the others. The names are the kernel's, cut to 15 characters. */
   private static final Set<String> CLIENT_THREAD_NAMES = Set.of("gridcast-client", "bench-sender");
 
+  private static final String BULK_THREAD_NAME = "bench-bulk";
+
+  /** These occupy whole cores, which they must share with the replicas. */
+  private static final Pattern BULK_THREAD_NAMES =
+      Pattern.compile("Compiler|ZWorker|bench-history|" + BULK_THREAD_NAME);
+
   private ThreadPriorities() {}
+
+  /** Runs {@code task}, and keeps the calling thread out of a later {@link #raiseAllThreads}. */
+  public static void runAsBulkThread(Runnable task) {
+    if (!Thread.currentThread().getName().equals(BULK_THREAD_NAME)) {
+      Thread.currentThread().setName(BULK_THREAD_NAME);
+    }
+    task.run();
+  }
 
   /**
    * Raises this process's threads as they appear, until it is interrupted. Any of them can hold a
-   * lock or delay a safepoint. The compilers are left out, since they would occupy whole cores.
+   * lock or delay a safepoint. Those with bulk work are left out.
    */
   public static void raiseAllThreads() throws IOException, InterruptedException {
     Set<Path> knownThreads = new HashSet<>();
@@ -36,7 +51,9 @@ public final class ThreadPriorities {
       // The clients go first, since each change starts a process, which is slow on a busy machine.
       raiseThreads(newThreads, CLIENT_THREAD_NAMES::contains, 2);
       raiseThreads(
-          newThreads, name -> !CLIENT_THREAD_NAMES.contains(name) && !name.contains("Compiler"), 1);
+          newThreads,
+          name -> !CLIENT_THREAD_NAMES.contains(name) && !BULK_THREAD_NAMES.matcher(name).find(),
+          1);
       Thread.sleep(SCAN_INTERVAL_MILLIS);
     }
   }

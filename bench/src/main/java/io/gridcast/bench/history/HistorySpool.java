@@ -13,11 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Records the history in one temporary binary file per group. Callers only enqueue, so encoding and
@@ -32,7 +32,11 @@ public final class HistorySpool implements AutoCloseable {
 
   private final Path directory;
   private final Map<Integer, GroupFile> files = new HashMap<>();
-  private final BlockingQueue<HistoryEntry> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+
+  /** It has no lock, whose holder could be a follower's thread that waits for a core. */
+  private final Queue<HistoryEntry> queue = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger queuedCount = new AtomicInteger();
   private final CompletableFuture<Void> writer;
   private volatile boolean closing;
   private volatile boolean overflowed;
@@ -44,8 +48,10 @@ public final class HistorySpool implements AutoCloseable {
 
   /** Never blocks; if the disk falls behind by the whole queue, {@link #close} fails the run. */
   public void append(HistoryEntry entry) {
-    if (!queue.offer(entry)) {
+    if (overflowed || queuedCount.incrementAndGet() > QUEUE_CAPACITY) {
       overflowed = true;
+    } else {
+      queue.add(entry);
     }
   }
 
@@ -83,12 +89,12 @@ public final class HistorySpool implements AutoCloseable {
   }
 
   private void writeEntries() throws IOException, InterruptedException {
-    List<HistoryEntry> entries = new ArrayList<>();
     while (!closing || !queue.isEmpty()) {
-      if (queue.drainTo(entries, 1024) == 0) {
-        Thread.sleep(POLL_MILLIS); // Polling spares each append the cost of a wake-up.
-      }
-      for (HistoryEntry entry : entries) {
+      Thread.sleep(POLL_MILLIS); // Polling spares each append the cost of a wake-up.
+      int entryCount = 0;
+      for (HistoryEntry entry;
+          entryCount < QUEUE_CAPACITY / 16 && (entry = queue.poll()) != null;
+          entryCount++) {
         GroupFile file = files.get(entry.group());
         if (file == null) {
           file = new GroupFile(directory.resolve("group-" + entry.group()));
@@ -96,7 +102,7 @@ public final class HistorySpool implements AutoCloseable {
         }
         file.writeEntry(entry.encode());
       }
-      entries.clear();
+      queuedCount.addAndGet(-entryCount);
     }
     for (GroupFile file : files.values()) {
       file.output.close();

@@ -1,6 +1,7 @@
 package io.gridcast.bench.load;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.bench.network.ClientPartitions;
 import io.gridcast.bench.workload.Topology;
 import io.gridcast.bench.workload.Workload;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 
 /** The clients of one generator, on runtimes that keep unrelated machines' work apart. */
 final class ClientPool implements AutoCloseable {
@@ -41,12 +43,15 @@ final class ClientPool implements AutoCloseable {
     ClientRuntime shared =
         startRuntime(
             Math.min(
-                maxThreadCount, Math.max(4, (int) Math.ceil(ratePerSecond / RATE_PER_IO_THREAD))));
+                maxThreadCount, Math.max(4, (int) Math.ceil(ratePerSecond / RATE_PER_IO_THREAD))),
+            Runnable::run);
     // On the same threads, the followers' copies of an avalanche would delay every command.
     ClientRuntime following =
         topology.followerCount() == 0
             ? shared
-            : startRuntime(Math.max(1, Math.min(maxThreadCount, coreCount / 3)));
+            : startRuntime(
+                Math.max(1, Math.min(maxThreadCount, coreCount / 3)),
+                ThreadPriorities::runAsBulkThread);
     Map<ClientId, ClientBundle> followers = new LinkedHashMap<>();
     for (ClientId follower : topology.listFollowers()) {
       followers.put(follower, deployment.getClientBundle(follower));
@@ -89,13 +94,14 @@ final class ClientPool implements AutoCloseable {
   private ClientRuntime selectPartitionedRuntime(int classIndex) {
     Deque<ClientRuntime> own =
         runtimesByClass.computeIfAbsent(classIndex, unused -> new ArrayDeque<>());
-    ClientRuntime runtime = own.size() < MAX_PARTITIONED_RUNTIMES ? startRuntime(1) : own.remove();
+    ClientRuntime runtime =
+        own.size() < MAX_PARTITIONED_RUNTIMES ? startRuntime(1, Runnable::run) : own.remove();
     own.add(runtime);
     return runtime;
   }
 
-  private ClientRuntime startRuntime(int threadCount) {
-    ClientRuntime runtime = ClientRuntime.start(threadCount, Runnable::run);
+  private ClientRuntime startRuntime(int threadCount, Executor callbackExecutor) {
+    ClientRuntime runtime = ClientRuntime.start(threadCount, callbackExecutor);
     runtimes.add(runtime);
     return runtime;
   }
