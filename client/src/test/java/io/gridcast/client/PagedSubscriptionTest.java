@@ -148,6 +148,25 @@ class PagedSubscriptionTest {
     assertThat(replicas).extracting(ScriptedReplica::getPageMode).doesNotContain(PageMode.NONE);
   }
 
+  /** The start's replies take 200 ms longer than its pongs, as behind a pause of the process. */
+  @Test
+  void requestsPagesAfterASpoiledFirstMeasurement() {
+    CoreFixture cold = CoreFixture.createConnected();
+    List<ScriptedReplica> replicas =
+        IntStream.range(0, Thresholds.SLOT_COUNT).mapToObj(cold::getReplica).toList();
+    cold.group.commitNanos = () -> 10 * MILLI;
+    cold.core.subscribe(StreamId.ROLE, StreamStart.NOW, recorder, recorder::recordFailure);
+    cold.runFor(5 * MILLI);
+    replicas.forEach(replica -> replica.sendDelayNanos = 200 * MILLI);
+    cold.runFor(500 * MILLI);
+    assertThat(replicas).extracting(ScriptedReplica::getPageMode).containsOnly(PageMode.NONE);
+
+    replicas.forEach(replica -> replica.sendDelayNanos = 0);
+    cold.runFor(5000 * MILLI);
+
+    assertThat(replicas).extracting(ScriptedReplica::getPageMode).doesNotContain(PageMode.NONE);
+  }
+
   private ReplicaFrame confirmForgery(ReplicaFrame frame) {
     if (frame instanceof ReplicaFrame.DeliveryDigest digest) {
       ReplicaFrame genuine =

@@ -276,6 +276,11 @@ final class StreamFollower {
     }
   }
 
+  /** Returns whether only a faster link is missing for pages. */
+  boolean lacksPages() {
+    return stream != StreamId.OUTBOX && !usesPages();
+  }
+
   /** An outbox has one subscriber, and its commands must not wait for a source's timeout. */
   private boolean usesPages() {
     return stream != StreamId.OUTBOX && window.getBytes() >= MIN_PAGED_WINDOW_BYTES;
@@ -304,7 +309,8 @@ final class StreamFollower {
       }
     } else if (tally.getNextSequence() - statedSequence >= WINDOW_STEP
         || (window.isHalfConsumed() && !needsClockSample)
-        || nowNanos >= gapStatementNanos) {
+        || nowNanos >= gapStatementNanos
+        || (lacksPages() && window.getMinBytes() >= MIN_PAGED_WINDOW_BYTES)) {
       statePosition(0, nowNanos);
     }
     ReplyQuorum<Event> quorum = tally.findIncompleteQuorum();

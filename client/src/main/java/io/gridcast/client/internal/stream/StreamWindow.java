@@ -76,9 +76,13 @@ final class StreamWindow {
     consumedBytes = 0;
   }
 
-  private void resizeWindow(long measuredBytes) {
+  /** Returns the least size after the next statement. */
+  long getMinBytes() {
     long minBytes = REQUEST_WINDOWS * estimate.getSafeWindowBytes();
-    minBytes = isInSlowStart ? Math.min(minBytes, SLOW_START_BYTES) : minBytes;
-    windowBytes = (int) Math.min(Integer.MAX_VALUE, Math.max(minBytes, measuredBytes));
+    return isInSlowStart ? Math.min(minBytes, SLOW_START_BYTES) : minBytes;
+  }
+
+  private void resizeWindow(long measuredBytes) {
+    windowBytes = (int) Math.min(Integer.MAX_VALUE, Math.max(getMinBytes(), measuredBytes));
   }
 }

@@ -41,6 +41,11 @@ public final class Subscriptions {
   /** A check that keeps timing out is a denial. A refusal for the work budget made no check. */
   private static final int MAX_REFUSED_LOCATES = 20;
 
+  /** A link's rate is the best of 3 measurements, and the locating request gives the first. */
+  private static final int MAX_MEASURING_READS = 2;
+
+  private static final long MEASURING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** A subscription within one history. It has no follower until its start is located. */
   private final class Entry implements ResultListener {
     final StreamId stream;
@@ -51,6 +56,8 @@ public final class Subscriptions {
     boolean needsLocate = true;
     int refusedLocateCount;
     long locateAtNanos = Long.MIN_VALUE;
+    long measureAtNanos = Long.MAX_VALUE;
+    int measuringReadCount;
 
     /** When a gap may cause the next read, or {@code Long.MAX_VALUE} while one is outstanding. */
     long gapReadAtNanos = Long.MIN_VALUE;
@@ -170,6 +177,7 @@ public final class Subscriptions {
       }
       Decoder decoder = new Decoder(result.value());
       if (isCurrent()) {
+        measureAtNanos = polledAtNanos + MEASURING_INTERVAL_NANOS;
         startFollower(
             decoder.getLong(), decoder.getLong(), result.logIndex(), result.timestampMicros());
       }
@@ -216,6 +224,15 @@ public final class Subscriptions {
         follower.finishRead();
       }
     }
+  }
+
+  /** Only the time of its request matters. */
+  private static final class IgnoredRead implements ResultListener {
+    @Override
+    public void onResult(Result result) {}
+
+    @Override
+    public void onFailure(GridcastException failure) {}
   }
 
   private final GroupAccess access;
@@ -294,6 +311,22 @@ public final class Subscriptions {
       submitRead(entry.stream, new GapRead(entry, follower), true);
     }
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * A follower may send no request after its first, which a starting process measures as slow. Then
+   * every member would encode each event of an avalanche for it alone. Returns the next deadline.
+   */
+  private long pollMeasuringRead(Entry entry, StreamFollower follower, long nowNanos) {
+    if (!follower.lacksPages() || entry.measuringReadCount == MAX_MEASURING_READS) {
+      return Long.MAX_VALUE;
+    }
+    if (nowNanos >= entry.measureAtNanos) {
+      entry.measuringReadCount++;
+      entry.measureAtNanos = nowNanos + MEASURING_INTERVAL_NANOS;
+      submitRead(entry.stream, new IgnoredRead(), true);
+    }
+    return entry.measureAtNanos;
   }
 
   /** Discards every position and copy of the previous history. */
@@ -437,6 +470,7 @@ public final class Subscriptions {
     long deadlineNanos = entry.follower.poll(needsClockSample, nowNanos);
     if (!entry.follower.isRolledBack()) {
       entry.isResuming &= entry.follower.isVerifying();
+      deadlineNanos = Math.min(deadlineNanos, pollMeasuringRead(entry, entry.follower, nowNanos));
       return Math.min(deadlineNanos, pollGapRead(entry, entry.follower, nowNanos));
     }
     if (entry.isResuming) {
