@@ -28,7 +28,7 @@ public final class GroupOrdering {
   private final ProposalSchedule schedule;
   private final DirectVoter directVoter;
   private final RecordVoter recordVoter;
-  private final BacklogGate gate;
+  private final BacklogGate.GroupGate gate;
 
   private final HostRevocations hostRevocations = new HostRevocations();
 
@@ -49,7 +49,7 @@ public final class GroupOrdering {
     context = shard.context;
     schedule = shard.schedule;
     directVoter = shard.directVoter;
-    gate = new BacklogGate(status);
+    gate = shard.gate.new GroupGate(status);
     pool = new RequestPool(shard.requestIndex);
     budgets = new ClientBudgets(status.getGroup(), shard.contention, shard.bulkLimiter);
     selector = new BatchSelector(context.getSlot(), pool, budgets, status);
@@ -210,9 +210,6 @@ public final class GroupOrdering {
 
   /** Serves the requests whose timers have expired. */
   void runTimers(long nowNanos) {
-    for (PendingRequest released; (released = gate.releaseNext(nowNanos)) != null; ) {
-      advanceRequests(released.queue.requests, nowNanos);
-    }
     for (PendingRequest pending;
         (pending = pool.findFirstTimer()) != null
             && context.isDue(pending.timerNanos, nowNanos); ) {
@@ -225,10 +222,7 @@ public final class GroupOrdering {
   }
 
   /** Follows the proposer's step of a poll, which may have deferred requests. */
-  void finishPoll(long nowNanos) {
-    if (gate.hasHeldRequests()) {
-      context.pollBy(nowNanos + BacklogGate.RETRY_NANOS);
-    }
+  void finishPoll() {
     PendingRequest first = pool.findFirstTimer();
     context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
   }
@@ -277,7 +271,7 @@ public final class GroupOrdering {
   }
 
   /** Takes the step that each request has waited for, where that is possible now. */
-  private void advanceRequests(List<PendingRequest> requests, long nowNanos) {
+  void advanceRequests(List<PendingRequest> requests, long nowNanos) {
     for (int index = 0; index < requests.size(); index++) {
       PendingRequest pending = requests.get(index);
       if (pending.state == State.DELAYED) {

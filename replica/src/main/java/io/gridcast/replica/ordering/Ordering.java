@@ -101,13 +101,19 @@ public final class Ordering {
 
   /** Proposes and votes. */
   public void poll(long nowNanos) {
+    for (PendingRequest released; (released = shard.gate.releaseNext(nowNanos)) != null; ) {
+      shard.groups.getGroup(released.signed).advanceRequests(released.queue.requests, nowNanos);
+    }
     for (GroupOrdering group : groups) {
       group.runTimers(nowNanos);
     }
     proposer.proposeBatches(nowNanos);
     proposalVoter.addVotes(nowNanos);
     for (GroupOrdering group : groups) {
-      group.finishPoll(nowNanos);
+      group.finishPoll();
+    }
+    if (shard.gate.hasHeldRequests()) {
+      shard.context.pollBy(nowNanos + BacklogGate.RETRY_NANOS);
     }
     voter.sendVotes();
   }

@@ -8,6 +8,7 @@ final class ShardResources {
   final ReplicaContext context;
   final Authenticator authenticator;
   final Ordering.Commits commits;
+  final BacklogGate gate = new BacklogGate();
   final GroupTable groups = new GroupTable();
   final RequestPool.Index requestIndex = new RequestPool.Index();
   final Contention contention = new Contention();
