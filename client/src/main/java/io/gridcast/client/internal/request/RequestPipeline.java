@@ -34,6 +34,9 @@ public final class RequestPipeline {
   /** The window during an interval, besides the requests that the distance keeps in flight. */
   private static final int MIN_WINDOW = 2;
 
+  /** Spacing takes at most half of what the least latency leaves of this. */
+  private static final long MAX_SPACED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   /** The scan for overdue messages is linear, so an outage must not cause one per message. */
   private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -291,7 +294,7 @@ public final class RequestPipeline {
       if (queue.getFlushNanos() > nowNanos) {
         return queue.getFlushNanos();
       }
-      long readyNanos = sentAtNanos + intervalNanos;
+      long readyNanos = sentAtNanos + Math.max(intervalNanos, getSpacingNanos());
       if (readyNanos > nowNanos && !queue.shouldFlush(estimate.getWindowBytes() / 2)) {
         isPacing = true;
         return readyNanos;
@@ -306,6 +309,16 @@ public final class RequestPipeline {
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * Spaces the requests of a burst. Its first window would otherwise leave with one message each,
+   * before any member can ask for an interval. See journal/avalanche-window.md.
+   */
+  private long getSpacingNanos() {
+    long latencyNanos = estimate.getMinLatencyNanos();
+    long spacingNanos = (session.getRequests().size() - 1) * latencyNanos / 2;
+    return Math.max(0, Math.min(spacingNanos, (MAX_SPACED_LATENCY_NANOS - latencyNanos) / 2));
   }
 
   private int getWindow(long intervalNanos) {

@@ -281,6 +281,10 @@ final class StreamFollower {
     return stream != StreamId.OUTBOX && !usesPages();
   }
 
+  private boolean canStartPages() {
+    return lacksPages() && window.getMinBytes() >= MIN_PAGED_WINDOW_BYTES;
+  }
+
   /** An outbox has one subscriber, and its commands must not wait for a source's timeout. */
   private boolean usesPages() {
     return stream != StreamId.OUTBOX && window.getBytes() >= MIN_PAGED_WINDOW_BYTES;
@@ -310,7 +314,7 @@ final class StreamFollower {
     } else if (tally.getNextSequence() - statedSequence >= WINDOW_STEP
         || (window.isHalfConsumed() && !needsClockSample)
         || nowNanos >= gapStatementNanos
-        || (lacksPages() && window.getMinBytes() >= MIN_PAGED_WINDOW_BYTES)) {
+        || (canStartPages() && gapStatementNanos == Long.MAX_VALUE)) {
       statePosition(0, nowNanos);
     }
     ReplyQuorum<Event> quorum = tally.findIncompleteQuorum();
