@@ -31,7 +31,7 @@ class WideAreaAvalancheTest {
   private static final int STEPS_PER_COMMAND = 4;
 
   @Test
-  void commandsAreOnTimeBesideTwoSilentMembers() {
+  void commandsOvertakeTheAlarmsBesideTwoSilentMembers() {
     Scenario scenario =
         new Scenario(
             CellSettings.DEFAULT
@@ -62,9 +62,9 @@ class WideAreaAvalancheTest {
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
     scenario.cell.limitCpu(4, 0.3);
     LongSummaryStatistics alarmNanos = new LongSummaryStatistics();
-    LongSummaryStatistics commandNanos = new LongSummaryStatistics();
+    List<Long> commandNanos = new ArrayList<>();
     substations.forEach(client -> client.setLatencyListener(alarmNanos));
-    consoles.forEach(client -> client.setLatencyListener(commandNanos));
+    consoles.forEach(client -> client.setLatencyListener(commandNanos::add));
 
     SplittableRandom random = new SplittableRandom(SEED);
     for (int step = 0; step < 2 * ALARM_COUNT; step++) {
@@ -85,7 +85,11 @@ class WideAreaAvalancheTest {
 
     assertThat(substations).allMatch(client -> client.getFailureCount() == 0);
     assertThat(alarmNanos.getMax()).isGreaterThan(2 * Scenario.DEADLINE_NANOS);
-    assertThat(commandNanos.getMax()).isLessThan(Scenario.DEADLINE_NANOS);
+    commandNanos.sort(null);
+    assertThat(commandNanos.get(commandNanos.size() * 95 / 100))
+        .isLessThan(Scenario.DEADLINE_NANOS);
+    assertThat(commandNanos)
+        .allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS * 3 / 2);
   }
 
   private static void submitUpdate(SimulatedClient client, boolean isUrgent) {

@@ -33,7 +33,7 @@ final class BacklogGate {
    * At an avalanche's start each client sends a window of single messages, before any has applied.
    * A command would wait behind their votes, and they would exceed the room for direct ones.
    */
-  private static final int MAX_WINDOW_REQUESTS = 256;
+  private static final int MAX_WINDOW_REQUESTS = 192;
 
   private static final int MAX_DECREASE_FACTOR = 4;
 
@@ -95,7 +95,7 @@ final class BacklogGate {
                 MAX_DECREASE_FACTOR, status.getRunnableBacklogNanos(nowNanos) / MAX_BACKLOG_NANOS);
         windowOperations =
             Math.max(MIN_WINDOW_OPERATIONS, windowOperations - factor * stepOperations);
-      } else if (!holdingGroups.isEmpty() && releasedOperations >= windowOperations * 3 / 4) {
+      } else if (!holdingGroups.isEmpty() && isLimitedByOperations()) {
         windowOperations += stepOperations;
       }
     }
@@ -162,6 +162,12 @@ final class BacklogGate {
 
   boolean hasHeldRequests() {
     return !holdingGroups.isEmpty();
+  }
+
+  /** A window that grew while small requests were the limit would admit a flood of large ones. */
+  private boolean isLimitedByOperations() {
+    return releasedOperations >= windowOperations * 3 / 4
+        && releasedRequests.size() < MAX_WINDOW_REQUESTS * 3 / 4;
   }
 
   private boolean hasRoom(long nowNanos) {
