@@ -29,6 +29,17 @@ class BatchingTest {
   }
 
   @Test
+  void spacesTheRequestsOfABurstOnLongRoundTrip() {
+    fixture.group.commitNanos = () -> 40 * MILLI;
+    fixture.submitSpaced(2, SECOND);
+    List<CoreFixture.Call> calls = fixture.submitSpaced(200, 5 * MILLI);
+    fixture.runFor(SECOND);
+
+    assertThat(calls).allMatch(call -> call.latencyNanos < 62 * MILLI);
+    assertThat(fixture.group.replies.size() - 2).isLessThan(110);
+  }
+
+  @Test
   void coalescesDuringAnIntervalAndPipelinesAgainAfterwards() {
     fixture.submitSpaced(20, 7 * MILLI);
     setInterval(25);

@@ -34,6 +34,11 @@ public final class RequestPipeline {
   /** The window during an interval, besides the requests that the distance keeps in flight. */
   private static final int MIN_WINDOW = 2;
 
+  private static final int UNSPACED_REQUEST_COUNT = 4;
+
+  /** Below it, the members' interval arrives in time. */
+  private static final long MIN_SPACED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** Spacing takes at most half of what the least latency leaves of this. */
   private static final long MAX_SPACED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -312,13 +317,15 @@ public final class RequestPipeline {
   }
 
   /**
-   * Spaces the requests of a burst. Its first window would otherwise leave with one message each,
+   * Spaces a distant client's burst. Its first window would otherwise leave with one message each,
    * before any member can ask for an interval. See journal/avalanche-window.md.
    */
   private long getSpacingNanos() {
     long latencyNanos = estimate.getMinLatencyNanos();
-    long spacingNanos = (session.getRequests().size() - 1) * latencyNanos / 2;
-    return Math.max(0, Math.min(spacingNanos, (MAX_SPACED_LATENCY_NANOS - latencyNanos) / 2));
+    int excessCount = session.getRequests().size() + 1 - UNSPACED_REQUEST_COUNT;
+    return latencyNanos < MIN_SPACED_LATENCY_NANOS
+        ? 0
+        : Math.min(excessCount * latencyNanos, MAX_SPACED_LATENCY_NANOS - latencyNanos) / 2;
   }
 
   private int getWindow(long intervalNanos) {
