@@ -43,7 +43,7 @@ final class BacklogGate {
   /**
    * A hostile client's request may apply late or never, so it leaves the window after this time.
    */
-  private static final long MAX_RELEASE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_RELEASE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** The gate of one group. */
   final class GroupGate {
