@@ -234,7 +234,20 @@ sub is_lease_needed {
   return !$lease->{release_time} || get_monotonic_seconds() < $lease->{release_time};
 }
 
-$SIG{IO} = $SIG{CHLD} = sub { }; # They only end the sleep below.
+# A writer causes SIGIO, and a test of all leases. Otherwise they take turns, which finds deleted files.
+my $has_writer = 0;
+my $poll_count = 0;
+
+sub poll_leases {
+  my $poll_time = get_monotonic_seconds();
+  my $turn_count = $has_writer ? 1 : 1 + int(@leases / 256);
+  $has_writer = 0;
+  my $index = $poll_count++;
+  retain_leases(sub { $index++ % $turn_count && !$_[0]{deadline} || is_lease_needed($_[0], $poll_time) });
+}
+
+$SIG{IO} = sub { $has_writer = 1 };
+$SIG{CHLD} = sub { }; # It only ends the sleep below.
 renew_leases();
 my $deadline = get_monotonic_seconds() + $timeout_seconds;
 lease_previous_files($deadline);
@@ -248,8 +261,7 @@ my $hasher = start_hasher();
 END { kill 'KILL', $hasher if $hasher }
 while (waitpid($child, WNOHANG) == 0) {
   $hasher = 0 if $hasher && waitpid($hasher, WNOHANG) != 0;
-  my $poll_time = get_monotonic_seconds();
-  unless (eval { retain_leases(sub { is_lease_needed($_[0], $poll_time) }); 1 }) {
+  unless (eval { poll_leases(); 1 }) {
     kill 'KILL', $child;
     waitpid($child, 0);
     retain_leases(\&is_linked);

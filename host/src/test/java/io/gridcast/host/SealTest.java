@@ -240,6 +240,26 @@ class SealTest {
     assertThat(link).hasContent("content");
   }
 
+  /** The leases of this many files take turns. */
+  @Test
+  void noticesAWriterAmongManyFiles() throws Exception {
+    maxFileCount = 600;
+    maxBytes = 8 * MAX_BYTES;
+    for (int number = 0; number < maxFileCount; number++) {
+      writeStateFile(number);
+    }
+    Process launcher = startLauncher("echo; read line; exit 7");
+    assertThat(launcher.getInputStream().read()).isEqualTo('\n');
+    String name = listLinks().get(0);
+    Files.delete(successor.resolve(name));
+
+    openDespiteSeal(previous.resolve(name)).close();
+
+    assertThat(Files.getOwner(previous.resolve(name))).isEqualTo(Files.getOwner(previous));
+    launcher.getOutputStream().close();
+    assertThat(launcher.waitFor()).isEqualTo(7);
+  }
+
   /** Such an open() would neither break a lease nor wait for it. */
   @Test
   void sandboxedProcessCannotTruncateWithoutWriteAccess() throws Exception {
