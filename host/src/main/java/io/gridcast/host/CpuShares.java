@@ -15,10 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Gives a replica CPU shares in proportion to the groups of its shard, one on average. See
- * journal/shard-placement.md.
+ * journal/shard-placement.md. A shard well above the mean load gets shares in proportion to that
+ * load instead. See journal/cpu-of-a-cell.md.
  *
  * <p>A suspect gets an eighth of a share, since its rebuild can wait long for the cell's budget. A
  * replica that merely timed out is spared: it may be correct, and short of CPU.
@@ -96,6 +98,7 @@ final class CpuShares {
   private final ShareSetter setter;
   private final Map<ReplicaEndpoint, Double> shares = new HashMap<>();
 
+  private final ShardLoads loads = new ShardLoads();
   private final long startingNanos;
 
   /** By shard, when its local joiner stops counting as starting. */
@@ -113,9 +116,17 @@ final class CpuShares {
   }
 
   void updateShares(HostBundle bundle, CellStatus status) throws IOException {
+    long nowNanos = BootClock.getNanos();
+    loads.addSample(
+        status.shards().stream()
+            .collect(Collectors.toMap(ShardStatus::shard, ShardStatus::lastIndex)),
+        nowNanos);
     updateShares(
-        status.shards().stream().map(shard -> createObservation(bundle, shard)).toList(),
-        BootClock.getNanos());
+        status.shards().stream().map(shard -> createObservation(bundle, shard)).toList(), nowNanos);
+  }
+
+  ShardLoads getLoads() {
+    return loads;
   }
 
   void updateShares(List<Observation> observations, long nowNanos) throws IOException {
@@ -132,7 +143,10 @@ final class CpuShares {
       boolean isSuspect =
           observation.state == Member.State.MEMBER
               && THROTTLED_REASONS.contains(observation.suspicion);
-      double baseShare = observation.groupCount / (totalGroupCount / observations.size());
+      double baseShare =
+          Math.max(
+              observation.groupCount / (totalGroupCount / observations.size()),
+              loads.getExcessLoad(observation.shard));
       boolean isStarting = updateStarting(observation, nowNanos);
       for (int index = 0; index < Member.ENDPOINT_COUNT; index++) {
         ReplicaEndpoint endpoint = new ReplicaEndpoint(observation.shard, index);

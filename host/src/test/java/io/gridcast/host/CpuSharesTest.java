@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.gridcast.host.CpuShares.Observation;
 import io.gridcast.wormhole.api.Member;
@@ -68,6 +69,28 @@ class CpuSharesTest {
     assertThat(shares)
         .containsEntry(new ReplicaEndpoint(0, 0), 0.5)
         .containsEntry(new ReplicaEndpoint(1, 0), 1.5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "500, 3", "250, 2.333", "1000000, 3", "-500, 1"})
+  void givesAShardAboveTheMeanLoadABoundedMultipleAndTheOthersNoLess(
+      long entryCount, double expectedShare) throws IOException {
+    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
+    CpuShares cpuShares = new CpuShares(shares::put, DEADLINE);
+    Map<Integer, Long> lastIndexes = new HashMap<>();
+    List<Observation> observations = new ArrayList<>();
+    for (int shard = 0; shard < 5; shard++) {
+      lastIndexes.put(shard, 1000L);
+      observations.add(new Observation(shard, 1, 0, Member.State.MEMBER, "", -1, false, false));
+    }
+    cpuShares.getLoads().addSample(lastIndexes, 0);
+    lastIndexes.put(2, 1000 + entryCount);
+    cpuShares.getLoads().addSample(lastIndexes, TimeUnit.SECONDS.toNanos(1));
+    cpuShares.updateShares(observations, TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(shares.getOrDefault(new ReplicaEndpoint(2, 0), 1.0))
+        .isCloseTo(expectedShare, within(0.001));
+    assertThat(shares.keySet()).isSubsetOf(new ReplicaEndpoint(2, 0), new ReplicaEndpoint(2, 1));
   }
 
   @Test

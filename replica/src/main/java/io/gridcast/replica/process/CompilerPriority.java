@@ -12,7 +12,7 @@ import java.nio.file.Path;
 final class CompilerPriority {
   static final String ENABLED_PROPERTY = "gridcast.lowerC2Priority";
 
-  private static final String NICE_VALUE = "10";
+  private static final String NICE_VALUE = "19";
 
   private CompilerPriority() {}
 

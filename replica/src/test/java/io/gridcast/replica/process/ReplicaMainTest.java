@@ -98,7 +98,7 @@ class ReplicaMainTest {
         Channels.newInputStream(socket).readNBytes(WormholeCall.FRAME_BYTES);
 
         Map<String, Integer> niceValues = readNiceValues(process);
-        assertThat(niceValues.get("C2 CompilerThre")).isGreaterThanOrEqualTo(10);
+        assertThat(niceValues.get("C2 CompilerThre")).isEqualTo(19);
         assertThat(niceValues.get("C1 CompilerThre")).isEqualTo(niceValues.get("ordering"));
       }
     }
