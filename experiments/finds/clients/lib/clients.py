@@ -93,7 +93,7 @@ def start_outstation(port):
 
 def start_gateway(cell, substation, port, name="gateway", bundle=None):
     return cell.spawn(f"{name}.log", "gateway", "--bundle", bundle or copy_bundle(cell, f"substation-{substation}"),
-                      "--outstation", f"127.0.0.1:{port}", "--alarm", "500-599", "--confirmations", "single",
+                      "--outstation", f"127.0.0.1:{port}", "--alarm", "500-599", "--confirmations", "single", "--allow-late-commands",
                       "--spool", cell.directory / f"{name}-spool")
 
 

@@ -32,7 +32,7 @@ class Feeder:
 
     def start_gateway(self, suffix):
         return self.cell.spawn(f"{self.name}-{suffix}.log", "gateway", "--bundle", copy_bundle(self.cell, f"substation-{self.substation}"),
-                               "--outstation", f"127.0.0.1:{self.port}", "--alarm", "500-599", "--confirmations", "single",
+                               "--outstation", f"127.0.0.1:{self.port}", "--alarm", "500-599", "--confirmations", "single", "--allow-late-commands",
                                "--feedback", "2001=501,2002=502,2003=503", "--spool", self.cell.directory / f"{self.name}-{suffix}-spool")
 
     def signal_gateway(self, signal_number):

@@ -37,6 +37,11 @@ public final class Decoder {
     return bytes[consumeBytes(1)] & 0xff;
   }
 
+  /** Returns the next unsigned byte without reading it, or -1 at the end. */
+  public int peekByte() {
+    return position < bytes.length ? bytes[position] & 0xff : -1;
+  }
+
   public boolean getBoolean() {
     return checkRange("boolean", getByte(), 1) == 1;
   }

@@ -71,6 +71,7 @@ class BackupIT {
       assertThat(readPoint(cell, 1)).isEqualTo(12);
       assertThat(readPoint(cell, ASSIGNED_SUBSTATION)).isEqualTo(13);
       assertDefaultGroupRefusesTag(cell);
+      assertRefused("at most 25 Mvar", "command", "--dir", cell, "--substation", 1, "SVC.QSET", 26);
       gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 20);
       assertThat(gridcast.getOutput(restore)).startsWith("restored groups=0 already_restored=2");
       assertThat(readPoint(cell, 0)).isEqualTo(20);
@@ -115,6 +116,14 @@ class BackupIT {
     gridcast.getOutput("publish", "--dir", cell, "--substation", ASSIGNED_SUBSTATION, "point", 13);
     assertRefused(
         "holds its data", "client", "add", "--dir", cell, "--substation", 0, "--groups", 1);
+    gridcast.getOutput(
+        "point",
+        "import",
+        "--dir",
+        cell,
+        "--substation",
+        1,
+        Path.of("../examples/points.csv").toAbsolutePath());
     gridcast.getOutput("client", "revoke", "--dir", cell, "--substation", 0);
     assertRefused("neither a backup nor an empty", "backup", "--dir", cell, "--out", cell);
     gridcast.getOutput("backup", "--dir", cell, "--out", backup);

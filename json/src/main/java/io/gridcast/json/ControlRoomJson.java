@@ -59,7 +59,7 @@ public final class ControlRoomJson {
           .put("duration_ms", ((AlarmShelving) update).durationMillis());
     }
     GridJson.putPoint(json.put("substation", update.substation()), update.point());
-    return putOperator(json, update.operator());
+    return putOperator(PointListJson.putText(json, "name", update.name()), update.operator());
   }
 
   public static ObjectNode putOperator(ObjectNode json, String operator) {

@@ -7,7 +7,7 @@ import java.util.List;
 enum PointColumn implements CsvTable.Column {
   ADDRESS("IOA", "Address", "Point", "Information object address"),
   NAME("Name", "Signal name", "Point name"),
-  DESCRIPTION("Description", "Remarks"),
+  DESCRIPTION("Description"),
   TYPE("Type", "Type ID", "ASDU type"),
   SCALE("Scale"),
   OFFSET("Offset"),
@@ -22,6 +22,8 @@ enum PointColumn implements CsvTable.Column {
   FEEDBACK("Feedback IOA", "Feedback"),
   SELECT_REQUIRED("Select required"),
   PULSE("Pulse"),
+  /** It is the description of a point that has none. */
+  REMARKS("Remarks"),
   SUBSTATION("Substation"),
   COMMON_ADDRESS("Common address"),
   HIGH_OCTET("IOA high"),

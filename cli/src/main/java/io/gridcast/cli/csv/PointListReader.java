@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class PointListReader {
         sourceRows.add(row);
       }
     }
+    reportUnscaledPoints(definitions, notices);
     try {
       return new PointList(definitions);
     } catch (PointList.ConflictException e) {
@@ -166,6 +168,27 @@ public final class PointListReader {
     }
   }
 
+  /** An empty cell is a scale of 1, which seldom gives an integer's or a fraction's unit. */
+  private static void reportUnscaledPoints(
+      List<PointDefinition> definitions, Consumer<String> notices) {
+    Set<PointType> types = EnumSet.of(PointType.SCALED, PointType.NORMALIZED);
+    List<Integer> addresses =
+        definitions.stream()
+            .filter(
+                point ->
+                    types.contains(point.type().getPointType())
+                        && !point.unit().isEmpty()
+                        && point.scaling().scale() == 1)
+            .map(PointDefinition::address)
+            .toList();
+    if (!addresses.isEmpty()) {
+      notices.accept(
+          addresses.size()
+              + " scaled or normalized points have a unit and Scale 1, such as "
+              + addresses.stream().limit(10).toList());
+    }
+  }
+
   private static Stream<String> listNumbers(CsvTable<PointColumn>.Row row) {
     return Stream.of(List.of(PointColumn.SCALE, PointColumn.OFFSET), LIMIT_COLUMNS, RANGE_COLUMNS)
         .flatMap(List::stream)
@@ -176,7 +199,10 @@ public final class PointListReader {
   private static List<PointDefinition> parseRow(CsvTable<PointColumn>.Row row, CsvNumbers numbers) {
     int address = parseAddress(row, numbers);
     String name = row.parseCell(PointColumn.NAME, PointCells::parseName);
-    String description = row.parseCell(PointColumn.DESCRIPTION, PointCells::parseText);
+    boolean hasDescription = !row.getText(PointColumn.DESCRIPTION).isEmpty();
+    String description =
+        row.parseCell(
+            hasDescription ? PointColumn.DESCRIPTION : PointColumn.REMARKS, PointCells::parseText);
     IecType type = row.parseCell(PointColumn.TYPE, PointCells::parseType);
     Scaling scaling = parseScaling(row, type, numbers);
     String unit = row.parseCell(PointColumn.UNIT, PointCells::parseText);

@@ -39,6 +39,12 @@ final class GatewayCommandOptions {
   private boolean hasTimeTags;
 
   @Option(
+      names = "--allow-late-commands",
+      description =
+          "Accept that a command which the network delays can execute after its expiry. Required without --time-tagged-commands.")
+  private boolean allowsLateCommands;
+
+  @Option(
       names = "--time-tag-window",
       paramLabel = "SECONDS",
       description =
@@ -79,6 +85,10 @@ final class GatewayCommandOptions {
     if (confirmations == null && !hasTimeTags) {
       throw new IllegalArgumentException(
           "missing option: --confirmations single|may-repeat. Choose single if the outstation confirms each command at most once, also across reconnections. If you do not know, choose may-repeat: commands are executed, but their result is unknown unless --feedback names a point that shows the position. With --time-tagged-commands, neither is needed");
+    }
+    if (!allowsLateCommands && !hasTimeTags) {
+      throw new IllegalArgumentException(
+          "missing option: --time-tagged-commands or --allow-late-commands. Without a time tag, the outstation cannot refuse a command that was written in time and then delayed, so it may execute after its expiry");
     }
     boolean isSingle =
         confirmations != null

@@ -161,9 +161,9 @@ public final class OutstationCommand implements Callable<Integer> {
     if (!variant.hasDeviation(Deviation.UNMIRRORED_TIME_TAG)) {
       options.add("--time-tagged-commands");
     } else if (variant.confirmations() == Confirmations.SINGLE) {
-      options.add("--confirmations single");
+      options.add("--allow-late-commands --confirmations single");
     } else {
-      options.add("--confirmations may-repeat");
+      options.add("--allow-late-commands --confirmations may-repeat");
       options.add("--feedback " + String.join(",", DemoSubstation.listFeedbackPairs()));
     }
     if (commonAddress != 1) {

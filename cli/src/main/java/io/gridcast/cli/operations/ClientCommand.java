@@ -3,6 +3,8 @@ package io.gridcast.cli.operations;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.cli.csv.CsvOptions;
+import io.gridcast.cli.csv.SubstationList;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.ClientRegistry;
@@ -10,10 +12,13 @@ import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.GroupAddition;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.bundle.RosterMarkers;
+import io.gridcast.provisioning.bundle.SubstationBatch;
+import io.gridcast.provisioning.bundle.SubstationNames;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.growth.GroupAdder;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +43,7 @@ public final class ClientCommand {
   private ClientCommand() {}
 
   /** Exactly one of the two options. */
-  static final class ClientOption {
+  static class ClientOption {
     @Option(names = "--substation", paramLabel = "S", description = "A substation's number.")
     private @Nullable Integer substation;
 
@@ -48,6 +53,16 @@ public final class ClientCommand {
     ClientId getClient() {
       return substation == null ? ClientId.ofConsole(console) : ClientId.ofSubstation(substation);
     }
+  }
+
+  /** One client, or a list of substations. */
+  static final class AddedClients extends ClientOption {
+    @Option(
+        names = "--substations",
+        paramLabel = "FILE",
+        description =
+            "A CSV list of substations: Number, Name and Group. Those that exist keep their bundles.")
+    private @Nullable Path substationFile;
   }
 
   @Command(
@@ -60,7 +75,9 @@ public final class ClientCommand {
     @Mixin private DeploymentOption directory = new DeploymentOption();
 
     @ArgGroup(multiplicity = "1")
-    private ClientOption clientOption = new ClientOption();
+    private AddedClients clientOption = new AddedClients();
+
+    @Mixin private CsvOptions csv = new CsvOptions();
 
     @Option(
         names = "--groups",
@@ -84,6 +101,10 @@ public final class ClientCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (clientOption.substationFile != null) {
+        addSubstations(clientOption.substationFile);
+        return 0;
+      }
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
         Provisioner provisioner = openProvisioner(directory.openDeployment());
@@ -97,6 +118,24 @@ public final class ClientCommand {
             assigned.equals(provisioner.getDeployment()) ? provisioner : openProvisioner(assigned));
       }
       return 0;
+    }
+
+    private void addSubstations(Path file) throws IOException, InterruptedException {
+      if (isOffline || !requestedGroups.isEmpty() || requestedReadOnly != null) {
+        throw new ConfigurationException(
+            "--substations cannot be combined with --offline, --groups or --read-only");
+      }
+      SubstationList list = SubstationList.readFile(file, csv, this::printNote);
+      DirectoryLock lock = directory.lockDeployment(this::printNote);
+      try (lock) {
+        Deployment deployment = directory.openDeployment();
+        List<ClientId> added =
+            new SubstationBatch(list.groups()).addToRunningCells(deployment, this::printNote);
+        SubstationNames.addNames(deployment, list.names());
+        added.forEach(
+            client -> printLine(deployment.getClientRegistry().getBundleFile(client).toString()));
+        printNote(added.size() + " of " + list.groups().size() + " substations are new");
+      }
     }
 
     private Provisioner openProvisioner(Deployment deployment) throws IOException {

@@ -3,15 +3,19 @@ package io.gridcast.cli.operations;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.json.Values;
 import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.bundle.SubstationNames;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.growth.GroupCounts;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +57,11 @@ final class ClientListCommand extends OperatorCommand {
         printFormatted(ROW_FORMAT, "CLIENT", "STATE", "GENERATION", "SINCE", "BUNDLE", "GROUPS");
       }
       ClientList clients = new ClientList(deployment);
+      Map<Integer, String> names = SubstationNames.readNames(deployment);
       for (ClientId client : clients.listClients()) {
         printClient(
             client,
+            client.role() == Role.SUBSTATION ? names.get(client.index()) : null,
             clients,
             deployment.getClientRegistry().findBundle(client).orElse(null),
             provisioner.isRevocationPending(client));
@@ -66,6 +72,7 @@ final class ClientListCommand extends OperatorCommand {
 
   private void printClient(
       ClientId client,
+      @Nullable String name,
       ClientList clients,
       @Nullable ClientBundle bundle,
       boolean isRevocationPending) {
@@ -96,10 +103,10 @@ final class ClientListCommand extends OperatorCommand {
               .put("since", since)
               .put("bundle", bundleState);
       groups.forEach(node.putArray("groups")::add);
-      printLine(node.toString());
+      printLine((name == null ? node : node.put("name", name)).toString());
     } else {
       printFormatted(
-          ROW_FORMAT,
+          ROW_FORMAT + "%s",
           client,
           state,
           generation,
@@ -107,7 +114,8 @@ final class ClientListCommand extends OperatorCommand {
           bundleState,
           groups.isEmpty()
               ? "-"
-              : groups.stream().map(String::valueOf).collect(Collectors.joining(",")));
+              : groups.stream().map(String::valueOf).collect(Collectors.joining(",")),
+          name == null ? "" : "  " + Values.formatText(name));
     }
   }
 }

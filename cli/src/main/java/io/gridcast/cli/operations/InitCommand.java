@@ -3,6 +3,8 @@ package io.gridcast.cli.operations;
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.cli.csv.CsvOptions;
+import io.gridcast.cli.csv.SubstationList;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.backup.GroupApplications;
 import io.gridcast.provisioning.bundle.CellPlacements;
@@ -10,6 +12,8 @@ import io.gridcast.provisioning.bundle.ClientList;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.InitialImages;
 import io.gridcast.provisioning.bundle.Provisioner;
+import io.gridcast.provisioning.bundle.SubstationBatch;
+import io.gridcast.provisioning.bundle.SubstationNames;
 import io.gridcast.provisioning.config.HostChanges;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
@@ -48,14 +52,35 @@ public final class InitCommand extends OperatorCommand {
       description = "Do not ask the running cells for the changes that this directory lacks.")
   private boolean isOffline;
 
+  @Option(
+      names = "--substations",
+      paramLabel = "FILE",
+      description =
+          "A CSV list of substations: Number, Name and Group. Each gets a bundle for its group.")
+  private @Nullable Path substationFile;
+
+  @Mixin private CsvOptions csv = new CsvOptions();
+
   @Override
   @SuppressWarnings("try") // The locks are only held.
   public Integer call() throws IOException, InterruptedException {
     Inventory inventory = InventoryFile.read(inventoryFile);
     RecoveryPlan.compute(inventory).checkFeasible();
     Path directory = deployment.getDirectory();
+    SubstationList list =
+        substationFile == null
+            ? null
+            : SubstationList.readFile(substationFile, csv, this::printNote);
+    SubstationBatch substations =
+        list == null ? SubstationBatch.EMPTY : new SubstationBatch(list.groups());
+    if (!Deployment.isDeployment(directory)) {
+      substations.checkGroups(inventory);
+    }
     Deployment.createDirectory(directory);
-    int clientCount = inventory.substationCount() + inventory.consoleCount();
+    int clientCount =
+        inventory.substationCount()
+            + inventory.consoleCount()
+            + (list == null ? 0 : list.groups().tailMap(inventory.substationCount()).size());
     try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
       long readTimeMillis = System.currentTimeMillis();
@@ -63,6 +88,9 @@ public final class InitCommand extends OperatorCommand {
       if (!isOffline && Deployment.isDeployment(directory)) {
         fetchChanges(Deployment.open(directory), inventory);
         addedCellImage = selectAddedCellImage(Deployment.open(directory), inventory);
+      }
+      if (list != null && Deployment.isDeployment(directory)) {
+        substations.checkAssigned(Deployment.open(directory).getInventory());
       }
       HostChanges changes =
           new HostChanges(
@@ -80,18 +108,13 @@ public final class InitCommand extends OperatorCommand {
               application.jar,
               readTimeMillis,
               addedCellImage,
+              substations,
               this::printNote);
-      for (Map.Entry<Integer, Placement> running : runningPlacements.entrySet()) {
-        int cell = running.getKey();
-        new CellPlacements(created, cell).publishAddresses(running.getValue());
-        printLine(
-            "cell=%s and its clients have the new addresses; %s"
-                .formatted(
-                    cell,
-                    changes.changesControlChannel(cell)
-                        ? "copy the new inventory.toml to all 7 hosts, and restart each in turn"
-                        : "restart the changed hosts"));
+      if (list != null) {
+        substations.writeBundles(created, this::printNote);
+        SubstationNames.addNames(created, list.names());
       }
+      publishAddresses(created, runningPlacements, changes);
     }
     printLine(inventory.hosts().size() + " host bundles are in " + directory.resolve("hosts"));
     long wormholeCount = inventory.hosts().stream().filter(HostSpec::hasSeparateWormhole).count();
@@ -104,6 +127,22 @@ public final class InitCommand extends OperatorCommand {
             + directory
             + " offline, and back it up.");
     return 0;
+  }
+
+  private void publishAddresses(
+      Deployment created, Map<Integer, Placement> runningPlacements, HostChanges changes)
+      throws IOException {
+    for (Map.Entry<Integer, Placement> running : runningPlacements.entrySet()) {
+      int cell = running.getKey();
+      new CellPlacements(created, cell).publishAddresses(running.getValue());
+      printLine(
+          "cell=%s and its clients have the new addresses; %s"
+              .formatted(
+                  cell,
+                  changes.changesControlChannel(cell)
+                      ? "copy the new inventory.toml to all 7 hosts, and restart each in turn"
+                      : "restart the changed hosts"));
+    }
   }
 
   /**

@@ -52,7 +52,7 @@ class ControlRoomIT {
     try (CommandRun outstation = OutstationCommandTest.startOutstation();
         CommandRun gateway =
             startCommand(
-                "gateway --substation 1 --confirmations single --outstation 127.0.0.1:"
+                "gateway --substation 1 --confirmations single --allow-late-commands --outstation 127.0.0.1:"
                     + OutstationCommandTest.getPort(outstation))) {
       gateway
           .waitForNotice("not sent: the point is tagged: crew")

@@ -17,7 +17,8 @@ class GatewayCommandOptionsTest {
       delimiter = ';',
       value = {
         "--await-termination; missing option: --confirmations",
-        "--confirmations twice; --confirmations",
+        "--confirmations single; --time-tagged-commands or --allow-late-commands",
+        "--allow-late-commands --confirmations twice; --confirmations",
         "--time-tagged-commands --time-tag-window 0; --time-tag-window",
         "--confirmations single --confirmation-timeout 0; --confirmation-timeout",
         "--confirmations single --feedback 2001; is not COMMAND=POINT",
@@ -39,7 +40,8 @@ class GatewayCommandOptionsTest {
   @Test
   void feedbackAcceptsNumberedAndNamedPoints() {
     assertThat(
-            parseSettings("--confirmations may-repeat --feedback 1=501,2=100/float")
+            parseSettings(
+                    "--allow-late-commands --confirmations may-repeat --feedback 1=501,2=100/float")
                 .feedbackPoints())
         .isEqualTo(Map.of(1, PointId.ofNumber(501), 2, PointId.parse("100/float")));
   }

@@ -84,7 +84,7 @@ class OutstationCommandTest implements ConnectionEventListener {
               line ->
                   assertThat(line)
                       .endsWith(
-                          "--alarm 500-599 --confirmations may-repeat --feedback"
+                          "--alarm 500-599 --allow-late-commands --confirmations may-repeat --feedback"
                               + " 2001=501,2002=502,2003=503,2020=520 --common-address 7 --w 4"));
     }
   }

@@ -45,7 +45,7 @@ class PointListIT {
 
   @Test
   void commissionsASubstationFromItsList() throws Exception {
-    try (LocalCell cell = LocalCell.startNew(directory.resolve("cell"), 1, Duration.ofMinutes(2));
+    try (LocalCell cell = LocalCell.startNew(directory.resolve("cell"), 2, Duration.ofMinutes(2));
         J60870Outstation device = new J60870Outstation()) {
       outstation = device;
       checkImport(cell);
@@ -55,13 +55,17 @@ class PointListIT {
               + " --outstation 127.0.0.1:"
               + device.getPort();
       try (CommandRun gateway =
-          startCommand("gateway --confirmations single --confirmation-timeout 60" + options)) {
+          startCommand(
+              "gateway --confirmations single --allow-late-commands --confirmation-timeout 60"
+                  + options)) {
         answerInterrogation();
         gateway.waitForNotice("interrogation complete");
         checkAlarms();
         checkCommands();
         checkTags();
       }
+      new CommandRun("group move --group 1 --shard 0 --dir " + directory.resolve("cell"))
+          .expectExitCode(0);
       checkHttp();
       assertThat(runCommand(0, "read --history").getLines().get(0))
           .contains("\"type\":\"point_list\"", "\"operator\":\"ana\"", "administrator-0");
@@ -77,7 +81,7 @@ class PointListIT {
     BlockingQueue<PointListClient.Snapshot> lists = new LinkedBlockingQueue<>();
     try (ClientRuntime runtime = ClientRuntime.start()) {
       ClientBundle bundle = cell.getDeployment().getClientBundle(ClientId.ofConsole(0));
-      new PointListClient(new GridClient(runtime.connect(bundle, 0)))
+      new PointListClient(new GridClient(runtime.connect(bundle, 1)))
           .followPointLists(Set.of(1), lists::add);
       assertThat(lists.take().revision()).isZero();
       runCommand(0, "point import --operator ana " + EXAMPLE);
@@ -116,7 +120,7 @@ class PointListIT {
           new GridClient(
               runtime.connect(
                   Deployment.openClientBundle(directory.resolve("cell"), ClientId.ofConsole(0)),
-                  0));
+                  1));
       FleetIT.waitUntil(() -> grid.submitQuery(query).join().value().missingHeartbeatCount() == 0);
     }
   }

@@ -88,7 +88,7 @@ class TopicsIT {
           .satisfiesExactly(line -> assertThat(line).contains("\"type\":\"alarm\""));
       try (CommandRun gateway =
           startCommand(
-              "gateway --substation 0 --confirmations single --outstation 127.0.0.1:"
+              "gateway --substation 0 --confirmations single --allow-late-commands --outstation 127.0.0.1:"
                   + OutstationCommandTest.getPort(outstation))) {
         gateway.waitForNotice("interrogation complete");
         while (startCommand("watch --substation 0 --from 1 --count 1")

@@ -99,9 +99,9 @@ class ValuesTest {
         "command --dir d --substation 0 7 open | not on or off",
         "command --dir d --substation 0 7 on --expiry 0 | --expiry=0",
         "gateway --dir d --substation 0 --outstation a | --confirmations",
-        "gateway --dir d --substation 0 --confirmations single --outstation a:b | --outstation='a:b'",
-        "gateway --dir d --substation 0 --confirmations single --outstation a --t2 20 | less than t1",
-        "gateway --dir d --substation 0 --confirmations single --outstation a --alarm 9-1 | --alarm='9-1'"
+        "gateway --dir d --substation 0 --confirmations single --allow-late-commands --outstation a:b | --outstation='a:b'",
+        "gateway --dir d --substation 0 --confirmations single --allow-late-commands --outstation a --t2 20 | less than t1",
+        "gateway --dir d --substation 0 --confirmations single --allow-late-commands --outstation a --alarm 9-1 | --alarm='9-1'"
       })
   void refusesBadArgumentsInOneLine(String commandLine, String expectedCause) throws Exception {
     assertThat(new CommandRun(commandLine).expectExitCode(2).getErrors())

@@ -10,6 +10,7 @@ import io.gridcast.grid.message.AlarmShelving;
 import io.gridcast.grid.message.CommandCancellation;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.ListedPoint;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.Tag;
@@ -24,8 +25,11 @@ final class OperatorActions {
       int console, Message message, OperatorUpdate<?> request, Transaction transaction) {
     SubstationMarkers.requireSubstation(transaction, request.substation());
     ListedPoints list = ListedPoints.readActive(transaction, request.substation());
-    OperatorUpdate<?> update = request.withPoint(resolvePoint(request, list, transaction));
-    if (!update.point().equals(request.point())) {
+    PointId point = resolvePoint(request, list, transaction);
+    ListedPoint listed = point.hasNumber() ? list.findPoint(point) : null;
+    OperatorUpdate<?> update =
+        request.withPoint(point, listed == null ? "" : listed.definition().name());
+    if (!update.equals(request)) {
       transaction.setStreamPayload(update.encode());
     }
     SubstationAccount account = new SubstationAccount(transaction, update.substation());
@@ -38,7 +42,7 @@ final class OperatorActions {
     if (update instanceof TagSet set) {
       result = Tags.setTag(actor, message, set, list, account, transaction);
     } else if (update instanceof TagClear clear) {
-      Tag tag = Tags.clearTag(clear, account, transaction);
+      Tag tag = Tags.clearTag(clear, account, transaction).withPoint(point, update.name());
       recorded = new TagClear(tag, clear.operator()); // With both the number and the reason.
       transaction.setStreamPayload(recorded.encode());
       result = tag;

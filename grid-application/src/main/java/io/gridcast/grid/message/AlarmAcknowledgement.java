@@ -11,13 +11,27 @@ import io.gridcast.base.Encoder;
  *     a restore or a format; 0 for any
  */
 public record AlarmAcknowledgement(
-    int substation, PointId point, long occurrenceNumber, long occurrenceMicros, String operator)
+    int substation,
+    PointId point,
+    String name,
+    long occurrenceNumber,
+    long occurrenceMicros,
+    String operator)
     implements OperatorUpdate<AlarmEntry> {
   public AlarmAcknowledgement {
     GridFormat.checkIndex("substation", substation);
     GridFormat.checkRange("occurrenceNumber", occurrenceNumber, 1, 1L << 62);
     GridFormat.checkCounter("occurrenceMicros", occurrenceMicros);
     Actor.checkOperator(operator);
+  }
+
+  public AlarmAcknowledgement(
+      int substation,
+      PointId point,
+      long occurrenceNumber,
+      long occurrenceMicros,
+      String operator) {
+    this(substation, point, "", occurrenceNumber, occurrenceMicros, operator);
   }
 
   public AlarmAcknowledgement(AlarmEntry entry, String operator) {
@@ -37,19 +51,21 @@ public record AlarmAcknowledgement(
   @Override
   public void writeTo(Encoder encoder) {
     RequestType.ALARM_ACKNOWLEDGEMENT.writeHeader(encoder).putInt(substation).put(point);
+    PointId.putOptionalName(encoder, name);
     GridFormat.putShortText(encoder.putLong(occurrenceNumber).putLong(occurrenceMicros), operator);
   }
 
   @Override
-  public AlarmAcknowledgement withPoint(PointId newPoint) {
+  public AlarmAcknowledgement withPoint(PointId newPoint, String newName) {
     return new AlarmAcknowledgement(
-        substation, newPoint, occurrenceNumber, occurrenceMicros, operator);
+        substation, newPoint, newName, occurrenceNumber, occurrenceMicros, operator);
   }
 
   static AlarmAcknowledgement readBody(Decoder decoder) {
     return new AlarmAcknowledgement(
         GridFormat.getIndex(decoder),
         PointId.readFrom(decoder),
+        PointId.readOptionalName(decoder),
         decoder.getCounter(),
         decoder.getCounter(),
         GridFormat.getShortText(decoder));

@@ -9,7 +9,8 @@ import io.gridcast.base.Encoder;
  *
  * @param durationMillis counts from the commit; 0 unshelves the entry
  */
-public record AlarmShelving(int substation, PointId point, int durationMillis, String operator)
+public record AlarmShelving(
+    int substation, PointId point, String name, int durationMillis, String operator)
     implements OperatorUpdate<AlarmEntry> {
   public static final int MAX_DURATION_MILLIS = 7 * 86_400_000;
 
@@ -17,6 +18,10 @@ public record AlarmShelving(int substation, PointId point, int durationMillis, S
     GridFormat.checkIndex("substation", substation);
     GridFormat.checkRange("durationMillis", durationMillis, 0, MAX_DURATION_MILLIS);
     Actor.checkOperator(operator);
+  }
+
+  public AlarmShelving(int substation, PointId point, int durationMillis, String operator) {
+    this(substation, point, "", durationMillis, operator);
   }
 
   @Override
@@ -27,18 +32,20 @@ public record AlarmShelving(int substation, PointId point, int durationMillis, S
   @Override
   public void writeTo(Encoder encoder) {
     RequestType.ALARM_SHELVING.writeHeader(encoder).putInt(substation).put(point);
+    PointId.putOptionalName(encoder, name);
     GridFormat.putShortText(encoder.putInt(durationMillis), operator);
   }
 
   @Override
-  public AlarmShelving withPoint(PointId newPoint) {
-    return new AlarmShelving(substation, newPoint, durationMillis, operator);
+  public AlarmShelving withPoint(PointId newPoint, String newName) {
+    return new AlarmShelving(substation, newPoint, newName, durationMillis, operator);
   }
 
   static AlarmShelving readBody(Decoder decoder) {
     return new AlarmShelving(
         GridFormat.getIndex(decoder),
         PointId.readFrom(decoder),
+        PointId.readOptionalName(decoder),
         decoder.getInt(),
         GridFormat.getShortText(decoder));
   }

@@ -12,6 +12,7 @@ import io.gridcast.base.Encoder;
 public record CommandCancellation(
     int substation,
     PointId point,
+    String name,
     long commandNumber,
     long expiryMicros,
     long checksum,
@@ -23,6 +24,16 @@ public record CommandCancellation(
     GridFormat.checkRange("expiryMicros", expiryMicros, 1, 1L << 62);
     GridFormat.checkRange("checksum", checksum, 1, 0xffffffffL);
     Actor.checkOperator(operator);
+  }
+
+  public CommandCancellation(
+      int substation,
+      PointId point,
+      long commandNumber,
+      long expiryMicros,
+      long checksum,
+      String operator) {
+    this(substation, point, "", commandNumber, expiryMicros, checksum, operator);
   }
 
   public CommandCancellation(GridEvent.CommandIssued issued, String operator) {
@@ -53,20 +64,22 @@ public record CommandCancellation(
   @Override
   public void writeTo(Encoder encoder) {
     RequestType.COMMAND_CANCELLATION.writeHeader(encoder).putInt(substation).put(point);
+    PointId.putOptionalName(encoder, name);
     encoder.putLong(commandNumber).putLong(expiryMicros).putLong(checksum);
     GridFormat.putShortText(encoder, operator);
   }
 
   @Override
-  public CommandCancellation withPoint(PointId newPoint) {
+  public CommandCancellation withPoint(PointId newPoint, String newName) {
     return new CommandCancellation(
-        substation, newPoint, commandNumber, expiryMicros, checksum, operator);
+        substation, newPoint, newName, commandNumber, expiryMicros, checksum, operator);
   }
 
   static CommandCancellation readBody(Decoder decoder) {
     return new CommandCancellation(
         GridFormat.getIndex(decoder),
         PointId.readFrom(decoder),
+        PointId.readOptionalName(decoder),
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),

@@ -11,7 +11,10 @@ public sealed interface OperatorUpdate<R> extends GridUpdate<R>
 
   PointId point();
 
-  OperatorUpdate<R> withPoint(PointId newPoint);
+  /** Returns the name that the group has added for a listed point, or the empty string. */
+  String name();
+
+  OperatorUpdate<R> withPoint(PointId newPoint, String newName);
 
   /** Returns the name that the history records, which may be empty. */
   String operator();

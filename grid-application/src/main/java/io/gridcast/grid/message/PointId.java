@@ -80,6 +80,15 @@ public record PointId(int number, String name) implements Encodable {
     return encoder.putInt(-1).putFixedBytes(name.getBytes(StandardCharsets.UTF_8)).putByte(0);
   }
 
+  /** An empty name is omitted, so the field that follows must not start with the byte 0xff. */
+  static Encoder putOptionalName(Encoder encoder, String name) {
+    return name.isEmpty() ? encoder : putName(encoder, name);
+  }
+
+  static String readOptionalName(Decoder decoder) {
+    return decoder.peekByte() == 0xff ? readName(decoder) : "";
+  }
+
   static String readName(Decoder decoder) {
     PointId point = readFrom(decoder);
     if (point.hasNumber()) {

@@ -10,7 +10,7 @@ import io.gridcast.base.Encoder;
  * @param reason the tag's reason; with a {@code tagNumber} it may be empty, for any
  */
 public record TagClear(
-    int substation, PointId point, long tagNumber, String reason, String operator)
+    int substation, PointId point, String name, long tagNumber, String reason, String operator)
     implements OperatorUpdate<Tag> {
   public TagClear {
     GridFormat.checkIndex("substation", substation);
@@ -21,8 +21,12 @@ public record TagClear(
     Actor.checkOperator(operator);
   }
 
+  public TagClear(int substation, PointId point, long tagNumber, String reason, String operator) {
+    this(substation, point, "", tagNumber, reason, operator);
+  }
+
   public TagClear(Tag tag, String operator) {
-    this(tag.substation(), tag.point(), tag.number(), tag.reason(), operator);
+    this(tag.substation(), tag.point(), tag.name(), tag.number(), tag.reason(), operator);
   }
 
   public boolean matchesTag(Tag tag) {
@@ -37,19 +41,21 @@ public record TagClear(
 
   @Override
   public void writeTo(Encoder encoder) {
-    RequestType.TAG_CLEAR.writeHeader(encoder).putInt(substation).put(point).putLong(tagNumber);
+    RequestType.TAG_CLEAR.writeHeader(encoder).putInt(substation).put(point);
+    PointId.putOptionalName(encoder, name).putLong(tagNumber);
     GridFormat.putShortText(GridFormat.putShortText(encoder, reason), operator);
   }
 
   @Override
-  public TagClear withPoint(PointId newPoint) {
-    return new TagClear(substation, newPoint, tagNumber, reason, operator);
+  public TagClear withPoint(PointId newPoint, String newName) {
+    return new TagClear(substation, newPoint, newName, tagNumber, reason, operator);
   }
 
   static TagClear readBody(Decoder decoder) {
     return new TagClear(
         GridFormat.getIndex(decoder),
         PointId.readFrom(decoder),
+        PointId.readOptionalName(decoder),
         decoder.getCounter(),
         GridFormat.getShortText(decoder),
         GridFormat.getShortText(decoder));

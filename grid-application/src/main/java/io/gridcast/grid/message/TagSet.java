@@ -6,7 +6,7 @@ import io.gridcast.base.Encoder;
 import java.util.List;
 
 /** Adds a tag to a point. Each adds a new one, since two crews may give the same reason. */
-public record TagSet(int substation, PointId point, String reason, String operator)
+public record TagSet(int substation, PointId point, String name, String reason, String operator)
     implements OperatorUpdate<TagSet.Receipt> {
   /**
    * What the tag has stopped, and what it cannot.
@@ -45,6 +45,10 @@ public record TagSet(int substation, PointId point, String reason, String operat
     Actor.checkOperator(operator);
   }
 
+  public TagSet(int substation, PointId point, String reason, String operator) {
+    this(substation, point, "", reason, operator);
+  }
+
   @Override
   public Receipt decodeResult(byte[] bytes) {
     return GridFormat.decode(bytes, Receipt::readFrom);
@@ -53,18 +57,20 @@ public record TagSet(int substation, PointId point, String reason, String operat
   @Override
   public void writeTo(Encoder encoder) {
     RequestType.TAG_SET.writeHeader(encoder).putInt(substation).put(point);
+    PointId.putOptionalName(encoder, name);
     GridFormat.putShortText(GridFormat.putShortText(encoder, reason), operator);
   }
 
   @Override
-  public TagSet withPoint(PointId newPoint) {
-    return new TagSet(substation, newPoint, reason, operator);
+  public TagSet withPoint(PointId newPoint, String newName) {
+    return new TagSet(substation, newPoint, newName, reason, operator);
   }
 
   static TagSet readBody(Decoder decoder) {
     return new TagSet(
         GridFormat.getIndex(decoder),
         PointId.readFrom(decoder),
+        PointId.readOptionalName(decoder),
         GridFormat.getShortText(decoder),
         GridFormat.getShortText(decoder));
   }

@@ -75,4 +75,36 @@ class StreamFiltersTest {
   private static Event createAlarm(GridEvent.Alarm alarm) {
     return new Event(1, 1, 1, 1, Event.Kind.APPLICATION, GridEvent.TOPIC, null, alarm.encode());
   }
+
+  @Test
+  void aNameSelectsTheEventsOfItsListedPoint() {
+    PointId address = PointId.ofNumber(501);
+    StreamFilter filter =
+        StreamFilters.createFilter(
+            new PointFilter(List.of(), List.of(PointId.parse("Q0"), PointId.ofNumber(0))));
+    for (String name : List.of("Q0", "Q01")) {
+      List<GridUpdate<?>> updates =
+          List.of(
+              new PointUpdate(address, 0)
+                  .withLabel(0, PointType.FLOAT, new PointLabel(name, "", 0, null, 0)),
+              new Command(1, address, Command.Action.SELECT, Command.Type.SINGLE, 0)
+                  .withBinding(
+                      address,
+                      Command.Type.SINGLE,
+                      new CommandBinding(
+                          name, "", IecType.C_SC_NA_1, 0, Pulse.DEFAULT, null, null)),
+              new TagSet(1, address, name, "crew", ""),
+              new AlarmShelving(1, address, name, 0, ""));
+      for (GridUpdate<?> update : updates) {
+        assertThat(GridUpdate.decode(update.encode()).encode()).isEqualTo(update.encode());
+        assertThat(filter.acceptsEvent(createUpdate(ClientId.ofSubstation(1), update)))
+            .as("%s", update)
+            .isEqualTo(name.equals("Q0"));
+      }
+    }
+    assertThat(
+            filter.acceptsEvent(
+                createUpdate(ClientId.ofSubstation(1), new PointUpdate(address, 0))))
+        .isFalse();
+  }
 }

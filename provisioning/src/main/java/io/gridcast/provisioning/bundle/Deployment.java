@@ -76,13 +76,21 @@ public final class Deployment {
   public static Deployment create(
       Path directory, Inventory inventory, @Nullable Path applicationJar, Consumer<String> log)
       throws IOException {
-    return create(directory, inventory, applicationJar, System.currentTimeMillis(), null, log);
+    return create(
+        directory,
+        inventory,
+        applicationJar,
+        System.currentTimeMillis(),
+        null,
+        SubstationBatch.EMPTY,
+        log);
   }
 
   /**
    * The same, for a directory that began to fetch its placements at {@code readTimeMillis}.
    *
    * @param addedCellImage the image of added cells, or null if {@code format} must name it
+   * @param substations those whose groups a new deployment assigns
    */
   public static Deployment create(
       Path directory,
@@ -90,17 +98,32 @@ public final class Deployment {
       @Nullable Path applicationJar,
       long readTimeMillis,
       @Nullable Digest addedCellImage,
+      SubstationBatch substations,
       Consumer<String> log)
       throws IOException {
     return writeDeployment(
-        directory, inventory, applicationJar, false, readTimeMillis, addedCellImage, log);
+        directory,
+        inventory,
+        applicationJar,
+        false,
+        readTimeMillis,
+        addedCellImage,
+        substations,
+        log);
   }
 
   /** Like {@link #create}, for one machine. An existing one gets the running version's image. */
   public static Deployment createDevelopment(
       Path directory, Inventory inventory, @Nullable Path applicationJar) throws IOException {
     return writeDeployment(
-        directory, inventory, applicationJar, true, System.currentTimeMillis(), null, line -> {});
+        directory,
+        inventory,
+        applicationJar,
+        true,
+        System.currentTimeMillis(),
+        null,
+        SubstationBatch.EMPTY,
+        line -> {});
   }
 
   public static boolean isDeployment(Path directory) {
@@ -586,11 +609,12 @@ public final class Deployment {
       boolean development,
       long readTimeMillis,
       @Nullable Digest addedCellImage,
+      SubstationBatch substations,
       Consumer<String> log)
       throws IOException {
     createDirectory(directory);
     new DeploymentWriter(directory.toRealPath(), inventory, development)
-        .writeDeployment(applicationJar, readTimeMillis, addedCellImage, log);
+        .writeDeployment(applicationJar, readTimeMillis, addedCellImage, substations, log);
     Deployment deployment = open(directory);
     new InventoryClients(deployment, log).refreshBundles();
     deployment.writeRosters();

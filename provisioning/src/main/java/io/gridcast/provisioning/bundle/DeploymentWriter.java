@@ -46,6 +46,7 @@ final class DeploymentWriter {
       @Nullable Path applicationJar,
       long readTimeMillis,
       @Nullable Digest addedCellImage,
+      SubstationBatch substations,
       Consumer<String> log)
       throws IOException {
     if (existing != null) {
@@ -75,7 +76,9 @@ final class DeploymentWriter {
     // A bundle names the first authority key, from which its placement derives the later ones.
     VerificationKey initialKey =
         existing == null ? authority.getKey() : existing.getGroupDescriptor(0).authorityKey();
-    Inventory signed = PlacementFile.signPlacements(planned, authority, readTimeMillis);
+    Inventory signed =
+        substations.signAssignments(
+            PlacementFile.signPlacements(planned, authority, readTimeMillis), authority);
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     if (existing != null) {
       new InventoryClients(existing, log).applyChanges(signed);

@@ -165,7 +165,13 @@ class CellPlacementsTest {
     hosts.set(6, new HostSpec(host.name(), 0, host.address() + "0", host.address(), BASE_PORT));
     return new CellPlacements(
         Deployment.create(
-            directory, FakeReplicas.createInventory(hosts), null, readTimeMillis, null, line -> {}),
+            directory,
+            FakeReplicas.createInventory(hosts),
+            null,
+            readTimeMillis,
+            null,
+            SubstationBatch.EMPTY,
+            line -> {}),
         0);
   }
 

@@ -171,6 +171,12 @@ class InitialImagesTest {
             INVENTORY.shardsPerCell(),
             Map.of());
     return Deployment.create(
-        deployment.getDirectory(), inventory, null, System.currentTimeMillis(), image, line -> {});
+        deployment.getDirectory(),
+        inventory,
+        null,
+        System.currentTimeMillis(),
+        image,
+        SubstationBatch.EMPTY,
+        line -> {});
   }
 }
