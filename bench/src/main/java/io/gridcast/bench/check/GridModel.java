@@ -10,6 +10,7 @@ import io.gridcast.bench.history.RecordDigest;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.bench.workload.RecordLayout;
+import io.gridcast.bench.workload.WorkloadPointList;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
@@ -306,7 +307,9 @@ final class GridModel {
     int substation = call.invocation().substation();
     List<PointState> points = listedPoints.computeIfAbsent(substation, unused -> new ArrayList<>());
     try {
-      points.addAll(new GridQuery.ListPoints(substation, null).decodeResult(call.result()));
+      new GridQuery.ListPoints(substation, null)
+          .decodeResult(call.result())
+          .forEach(point -> points.add(WorkloadPointList.removeLabel(point)));
     } catch (MalformedDataException e) {
       violations.add(Kind.WRONG_ANSWER, () -> call + " is malformed: " + e.getMessage());
     }

@@ -7,6 +7,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.result.StreamViews;
+import io.gridcast.bench.workload.WorkloadPointList;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
@@ -54,7 +55,9 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
           return new EventContent(
               Kind.STANDING_CLAIM, identifySender(sender), 0, event.logIndex(), 0);
         }
-        byte[] content = update instanceof RecordWrite write ? write.data() : event.payload();
+        GridUpdate<?> sent = WorkloadPointList.removeLabel(update);
+        byte[] payload = sent.equals(update) ? event.payload() : sent.encode();
+        byte[] content = update instanceof RecordWrite write ? write.data() : payload;
         return createForUpdate(sender, event.logIndex(), HistoryEntry.computeChecksum(content));
       }
       View view = Decoder.decode(event.payload(), View::readFrom);
@@ -104,8 +107,8 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
   }
 
   private static EventContent create(
-      Kind kind, int substation, long number, Event event, Encodable message) {
-    int checksum = HistoryEntry.computeChecksum(message.encode());
+      Kind kind, int substation, long number, Event event, GridUpdate<?> message) {
+    int checksum = HistoryEntry.computeChecksum(WorkloadPointList.removeLabel(message).encode());
     return new EventContent(kind, substation, number, event.logIndex(), checksum);
   }
 

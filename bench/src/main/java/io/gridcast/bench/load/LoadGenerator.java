@@ -21,7 +21,14 @@ import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
+import io.gridcast.bench.workload.WorkloadPointList;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.client.PointListClient;
+import io.gridcast.grid.message.PointList;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.Provisioner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +41,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -130,6 +138,9 @@ public final class LoadGenerator implements AutoCloseable {
     if (totalMib > 0) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       log.accept("loaded " + totalMib + " MiB of state in " + elapsedMillis + " ms");
+    }
+    if (workload.traffic().hasPointLists()) {
+      importPointLists();
     }
     finishPhase("loads the state");
     // Only now, or all the loaded state would pass through the subscribers.
@@ -273,6 +284,26 @@ public final class LoadGenerator implements AutoCloseable {
   public void close() {
     clients.close();
     history.close();
+  }
+
+  private void importPointLists() {
+    PointList list = WorkloadPointList.createList(workload.traffic().pointsPerSubstation());
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      ClientBundle administrator = deployment.getClientBundle(Provisioner.ADMINISTRATOR);
+      List<CompletableFuture<?>> imports = new ArrayList<>();
+      for (int group : getGroups()) {
+        PointListClient lists =
+            new PointListClient(new GridClient(runtime.connect(administrator, group)));
+        CompletableFuture<?> last = CompletableFuture.completedFuture(list);
+        for (int substation : workload.topology().listSubstations(group)) {
+          last = last.thenCompose(unused -> lists.importPointList(substation, list, ""));
+        }
+        imports.add(last);
+      }
+      imports.forEach(CompletableFuture::join);
+    } catch (IOException | CompletionException e) {
+      throw new BenchException("cannot import the point lists: " + e.getMessage());
+    }
   }
 
   private List<Integer> listUnreadyGroups() {

@@ -7,6 +7,7 @@ import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Seeds;
 import io.gridcast.bench.workload.Traffic;
 import io.gridcast.bench.workload.Workload;
+import io.gridcast.bench.workload.WorkloadPointList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -52,7 +53,8 @@ final class TrafficSchedule implements MessageSchedule {
     int byteCount = traffic.payloads().get(payloadSampler.drawIndex(random)).byteCount();
     if (random.nextDouble() < traffic.commandFraction()) {
       ClientId console = ClientId.ofConsole(drawElement(consoles));
-      return new PlannedMessage(Invocation.Kind.COMMAND, console, substation, point, byteCount);
+      int address = point + (traffic.hasPointLists() ? WorkloadPointList.FIRST_COMMAND_ADDRESS : 0);
+      return new PlannedMessage(Invocation.Kind.COMMAND, console, substation, address, byteCount);
     }
     if (random.nextDouble() < traffic.alarmFraction()) {
       return PlannedMessage.createOwn(Invocation.Kind.ALARM, substation, point, byteCount);

@@ -17,6 +17,7 @@ public record Traffic(
     double groupSkew,
     double pointSkew,
     int pointsPerSubstation,
+    boolean hasPointLists,
     List<Payload> payloads,
     List<Burst> bursts,
     List<Avalanche> avalanches,

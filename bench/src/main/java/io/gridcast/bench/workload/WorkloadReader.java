@@ -132,7 +132,9 @@ public final class WorkloadReader {
           "consoles",
           "group " + coveredGroupCount + " has no console for command_fraction=" + commandFraction);
     }
-    int pointCount = root.getInt("points_per_substation", 1, 65_536, 200);
+    boolean hasPointLists = root.getBoolean("point_lists", false);
+    int maxPointCount = hasPointLists ? WorkloadPointList.MAX_MEASUREMENT_COUNT : 65_536;
+    int pointCount = root.getInt("points_per_substation", 1, maxPointCount, 200);
     return new Traffic(
         root.getDouble("rate_per_s", 0.001, 10_000_000),
         commandFraction,
@@ -141,6 +143,7 @@ public final class WorkloadReader {
         root.getDouble("group_skew", 0, 10, 0),
         root.getDouble("point_skew", 0, 10, 1),
         pointCount,
+        hasPointLists,
         readPayloads(),
         root.getSections("burst").stream().map(this::readBurst).toList(),
         root.getSections("avalanche").stream()
