@@ -101,29 +101,15 @@ public final class Deployment {
       SubstationBatch substations,
       Consumer<String> log)
       throws IOException {
-    return writeDeployment(
-        directory,
-        inventory,
-        applicationJar,
-        false,
-        readTimeMillis,
-        addedCellImage,
-        substations,
-        log);
+    return new DeploymentWriter(directory, inventory, false, substations)
+        .writeDeployment(applicationJar, readTimeMillis, addedCellImage, log);
   }
 
   /** Like {@link #create}, for one machine. An existing one gets the running version's image. */
   public static Deployment createDevelopment(
       Path directory, Inventory inventory, @Nullable Path applicationJar) throws IOException {
-    return writeDeployment(
-        directory,
-        inventory,
-        applicationJar,
-        true,
-        System.currentTimeMillis(),
-        null,
-        SubstationBatch.EMPTY,
-        line -> {});
+    return new DeploymentWriter(directory, inventory, true, SubstationBatch.EMPTY)
+        .writeDeployment(applicationJar, System.currentTimeMillis(), null, line -> {});
   }
 
   public static boolean isDeployment(Path directory) {
@@ -600,24 +586,5 @@ public final class Deployment {
               + expectedKey);
     }
     return authority;
-  }
-
-  private static Deployment writeDeployment(
-      Path directory,
-      Inventory inventory,
-      @Nullable Path applicationJar,
-      boolean development,
-      long readTimeMillis,
-      @Nullable Digest addedCellImage,
-      SubstationBatch substations,
-      Consumer<String> log)
-      throws IOException {
-    createDirectory(directory);
-    new DeploymentWriter(directory.toRealPath(), inventory, development)
-        .writeDeployment(applicationJar, readTimeMillis, addedCellImage, substations, log);
-    Deployment deployment = open(directory);
-    new InventoryClients(deployment, log).refreshBundles();
-    deployment.writeRosters();
-    return deployment;
   }
 }

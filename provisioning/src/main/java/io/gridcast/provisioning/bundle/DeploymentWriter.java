@@ -33,32 +33,40 @@ final class DeploymentWriter {
   private final Path directory;
   private final Inventory inventory;
   private final boolean development;
+  private final SubstationBatch substations;
   private final @Nullable Deployment existing;
 
-  DeploymentWriter(Path directory, Inventory inventory, boolean development) throws IOException {
-    this.directory = directory;
+  DeploymentWriter(
+      Path directory, Inventory inventory, boolean development, SubstationBatch substations)
+      throws IOException {
+    Deployment.createDirectory(directory);
+    this.directory = directory.toRealPath();
+    this.substations = substations;
     this.inventory = inventory;
     this.development = development;
     this.existing = Deployment.isDeployment(directory) ? Deployment.open(directory) : null;
   }
 
-  void writeDeployment(
+  Deployment writeDeployment(
       @Nullable Path applicationJar,
       long readTimeMillis,
       @Nullable Digest addedCellImage,
-      SubstationBatch substations,
       Consumer<String> log)
       throws IOException {
-    if (existing != null) {
-      checkCompatible(existing, applicationJar);
-    } else {
-      checkHoldsNoKeys();
-      if (inventory.groupCount() < inventory.getCellCount()) {
-        throw new ConfigurationException(
-            "groups=%s: a new deployment needs a group for each of its %s cells"
-                .formatted(inventory.groupCount(), inventory.getCellCount()));
-      }
-    }
+    writeHostFiles(applicationJar, readTimeMillis, addedCellImage, log);
+    Deployment deployment = Deployment.open(directory);
+    new InventoryClients(deployment, log).refreshBundles();
+    deployment.writeRosters();
+    return deployment;
+  }
+
+  private void writeHostFiles(
+      @Nullable Path applicationJar,
+      long readTimeMillis,
+      @Nullable Digest addedCellImage,
+      Consumer<String> log)
+      throws IOException {
+    checkDirectory(applicationJar);
     Inventory planned =
         inventory.withPlacements(
             existing == null ? Map.of() : existing.getInventory().placements());
@@ -142,6 +150,19 @@ final class DeploymentWriter {
       FileTrees.syncPath(source);
     }
     return target;
+  }
+
+  private void checkDirectory(@Nullable Path applicationJar) throws IOException {
+    if (existing != null) {
+      checkCompatible(existing, applicationJar);
+    } else {
+      checkHoldsNoKeys();
+      if (inventory.groupCount() < inventory.getCellCount()) {
+        throw new ConfigurationException(
+            "groups=%s: a new deployment needs a group for each of its %s cells"
+                .formatted(inventory.groupCount(), inventory.getCellCount()));
+      }
+    }
   }
 
   private void writeInventoryFile() throws IOException {
