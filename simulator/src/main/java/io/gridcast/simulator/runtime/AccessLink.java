@@ -1,5 +1,8 @@
 package io.gridcast.simulator.runtime;
 
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The thin link that all connections of one machine share. Each direction has one unbounded FIFO
  * queue, which is the worst case for a small frame behind a large one.
@@ -17,6 +20,7 @@ public final class AccessLink {
   private final long delayNanos;
   private final Direction uplink = new Direction();
   private final Direction downlink = new Direction();
+  private @Nullable LongPredicate lossModel;
 
   /** When the first and the last packet of a frame arrive. */
   record Arrival(long firstNanos, long lastNanos) {}
@@ -37,6 +41,23 @@ public final class AccessLink {
   public AccessLink(long bitsPerSecond, long roundTripNanos) {
     this.bitsPerSecond = bitsPerSecond;
     this.delayNanos = roundTripNanos / 2;
+  }
+
+  /** {@code model} decides from its time whether a packet is lost. Each frame counts as one. */
+  public void setLossModel(LongPredicate model) {
+    lossModel = model;
+  }
+
+  boolean hasLoss() {
+    return lossModel != null;
+  }
+
+  boolean isPacketLost(long timeNanos) {
+    return lossModel != null && lossModel.test(timeNanos);
+  }
+
+  long getRoundTripNanos() {
+    return 2 * delayNanos;
   }
 
   /** Returns the IP bytes that the machine has sent. */

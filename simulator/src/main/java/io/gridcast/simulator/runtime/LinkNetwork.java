@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The ordinary network: ordered, authenticated links that may be delayed, stalled or reset. */
 public final class LinkNetwork {
@@ -111,10 +112,14 @@ public final class LinkNetwork {
   /** Returns when a frame has passed the access link of either machine, if there is one. */
   AccessLink.Arrival passAccessLink(
       Machine source, Machine destination, int frameBytes, long nowNanos) {
-    AccessLink link = accessLinks.getOrDefault(source, accessLinks.get(destination));
+    AccessLink link = findAccessLink(source, destination);
     return link == null
         ? new AccessLink.Arrival(nowNanos, nowNanos)
         : link.transmitFrame(accessLinks.containsKey(source), frameBytes, nowNanos);
+  }
+
+  @Nullable AccessLink findAccessLink(Machine source, Machine destination) {
+    return accessLinks.getOrDefault(source, accessLinks.get(destination));
   }
 
   Scheduler getScheduler() {

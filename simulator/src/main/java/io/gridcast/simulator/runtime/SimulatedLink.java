@@ -23,6 +23,7 @@ public final class SimulatedLink implements Link {
   private static final int HANDSHAKE_BYTES = 1400;
 
   private static final int FRAMES_PER_ROUND = 16;
+  private static final long TAIL_PROBE_DELAY_NANOS = 2 * Nanos.MILLISECOND;
   private static final long MIN_RETRANSMIT_NANOS = 20 * Nanos.MILLISECOND;
   private static final long MAX_RETRANSMIT_NANOS = Nanos.SECOND;
 
@@ -48,7 +49,21 @@ public final class SimulatedLink implements Link {
   private boolean isReading = true;
   private boolean isReadQueued;
 
-  private record Segment(long firstPacketNanos, long arrivalNanos, byte[] frame) {}
+  // Only on an access link that loses packets.
+  private @Nullable LossRecovery recovery;
+  private LossRecovery.@Nullable Transmission lastTransmission;
+  private long lastWriteNanos = -1;
+  private boolean hasTailProbes;
+
+  private record Segment(
+      long firstPacketNanos,
+      long arrivalNanos,
+      byte[] frame,
+      LossRecovery.@Nullable Transmission transmission) {
+    long getDeliveryNanos() {
+      return arrivalNanos + (transmission == null ? 0 : transmission.getDelayNanos());
+    }
+  }
 
   SimulatedLink(LinkNetwork network, LinkNetwork.Endpoint owner, LinkNetwork.Address address) {
     this.network = network;
@@ -118,6 +133,11 @@ public final class SimulatedLink implements Link {
   @Override
   public void useSparseHeartbeats() {
     heartbeatIntervalCount = SPARSE_HEARTBEAT_FACTOR;
+  }
+
+  @Override
+  public void setTailProbes(boolean isEnabled) {
+    hasTailProbes = isEnabled;
   }
 
   @Override
@@ -225,7 +245,39 @@ public final class SimulatedLink implements Link {
     if (inFlight.isEmpty()) {
       transmitTimer.scheduleAt(arrivalNanos);
     }
-    inFlight.add(new Segment(arrival.firstNanos() + delayNanos, arrivalNanos, frame));
+    inFlight.add(new Segment(arrival.firstNanos() + delayNanos, arrivalNanos, frame, drawLoss()));
+  }
+
+  /** The frames of one round share a segment. */
+  private LossRecovery.@Nullable Transmission drawLoss() {
+    AccessLink access =
+        network.findAccessLink(getProcess().getMachine(), getRemoteProcess().getMachine());
+    Scheduler scheduler = network.getScheduler();
+    long nowNanos = scheduler.getNowNanos();
+    if (access == null || !access.hasLoss() || nowNanos == lastWriteNanos) {
+      return lastTransmission;
+    }
+    LossRecovery sender =
+        recovery != null ? recovery : new LossRecovery(access, scheduler, this::scheduleDelivery);
+    recovery = sender;
+    lastWriteNanos = nowNanos;
+    lastTransmission = sender.sendSegment();
+    if (hasTailProbes || getPeer().hasTailProbes) {
+      scheduler.scheduleAfter(
+          TAIL_PROBE_DELAY_NANOS,
+          () -> {
+            if (lastWriteNanos == nowNanos) {
+              sender.sendSegment();
+            }
+          });
+    }
+    return lastTransmission;
+  }
+
+  private void scheduleDelivery() {
+    if (!inFlight.isEmpty()) {
+      transmitTimer.scheduleAt(inFlight.element().getDeliveryNanos());
+    }
   }
 
   private AccessLink.Arrival passAccessLink(int frameBytes, long nowNanos) {
@@ -251,12 +303,10 @@ public final class SimulatedLink implements Link {
       inFlight.clear();
       receiveFrame(CLOSE);
     }
-    while (!inFlight.isEmpty() && inFlight.element().arrivalNanos <= nowNanos) {
+    while (!inFlight.isEmpty() && inFlight.element().getDeliveryNanos() <= nowNanos) {
       getPeer().receiveFrame(inFlight.remove().frame);
     }
-    if (!inFlight.isEmpty()) {
-      transmitTimer.scheduleAt(inFlight.element().arrivalNanos);
-    }
+    scheduleDelivery();
   }
 
   private void receiveFrame(byte[] frame) {
