@@ -199,6 +199,22 @@ class BatchingTest {
   }
 
   @Test
+  void stormWithCommitsOf50MillisWaitsAtMostOneIntervalOf50Millis() {
+    SplittableRandom random = new SplittableRandom(1);
+    fixture.group.commitNanos = () -> 5 * MILLI;
+    submitPoisson(300, 30, random);
+    fixture.group.commitNanos = () -> 50 * MILLI;
+    setInterval(50);
+    int usualCount = fixture.group.replies.size();
+
+    assertThat(submitPoisson(900, 30, random)).allMatch(call -> call.latencyNanos < 102 * MILLI);
+
+    assertThat(fixture.group.replies.size() - usualCount).as("requests, seed=1").isLessThan(600);
+    assertThat(fixture.submitSpaced(20, SECOND / 3))
+        .allMatch(call -> call.latencyNanos < 51 * MILLI);
+  }
+
+  @Test
   void acknowledgementSharesNextRequestOrFollowsWithinHalfASecond() {
     for (long delayMillis : new long[] {400, 600}) {
       PendingMessage message =
