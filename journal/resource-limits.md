@@ -81,3 +81,9 @@ operations a second in each direction, plus a burst of 16 s of that. A joiner al
 and its sources for reading. Beyond that, the `io` controller throttles a replica while a sync takes over 10 ms and a
 lighter replica uses the disk. Where throttling is unavailable or has no effect, the host kills a replica whose
 traffic keeps syncs above 100 ms for 20 measurements in a row.
+
+## Measuring 100,000 files
+
+A profile of a host with 8 shards of 13,000 files showed 0.3 cores for measuring their space each second. Above 10,000 files, a poll now measures a fifth of the shards,
+unless 1 GiB of the disk was used since the last complete scan, or under 2 GiB are free. So a replica that fills the disk is found as early as before, and one with too many files within 5 s.
+The gain follows from that count, and was not measured. Skipping sealed files would save more, but needs a cache by inode number, which a replica can make stale.

@@ -38,6 +38,7 @@ final class ResourceMonitor {
   private final SandboxProcesses.KillListener onKill;
   private final Map<Integer, ResourceLimits> limitsByShard = new HashMap<>();
   private final Set<ReplicaEndpoint> pendingRebuilds = new HashSet<>();
+  private final DiskScanPolicy scanPolicy = new DiskScanPolicy();
   private long pollCount;
 
   interface StatusSource {
@@ -117,25 +118,41 @@ final class ResourceMonitor {
     }
   }
 
+  /** A directory that this poll skips counts as empty. */
   private Map<ReplicaEndpoint, DiskUsage> measureDirectories() throws IOException {
     List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
+    long freeBytes = bundle.getReplicasDirectory().toFile().getUsableSpace();
+    boolean isComplete = scanPolicy.needsCompleteScan(freeBytes);
     long maxFileCount =
         limitsByShard.values().stream().mapToLong(ResourceLimits::getMaxFileCount).max().orElse(0);
     Map<Path, DiskUsage> usages =
         DiskUsage.measureTrees(
-            endpoints.stream().map(bundle::getReplicaDirectory).toList(), maxFileCount);
+            endpoints.stream()
+                .filter(endpoint -> isComplete || isScanDue(endpoint))
+                .map(bundle::getReplicaDirectory)
+                .toList(),
+            maxFileCount);
+    if (isComplete) {
+      scanPolicy.recordCompleteScan(
+          usages.values().stream().mapToLong(DiskUsage::getFileCount).sum(), freeBytes);
+    }
     return endpoints.stream()
         .collect(
             Collectors.toMap(
                 endpoint -> endpoint,
                 endpoint ->
-                    Objects.requireNonNull(usages.get(bundle.getReplicaDirectory(endpoint)))));
+                    usages.getOrDefault(
+                        bundle.getReplicaDirectory(endpoint), new DiskUsage(maxFileCount))));
+  }
+
+  private boolean isScanDue(ReplicaEndpoint endpoint) {
+    return (pollCount + endpoint.shard()) % POLLS_PER_SCAN == 0;
   }
 
   private Optional<String> findViolation(
       SandboxProcesses sandbox, DiskUsage disk, ResourceLimits limits) throws IOException {
     long processBytes = sandbox.measureMemoryBytes();
-    if ((pollCount + sandbox.endpoint().shard()) % POLLS_PER_SCAN == 0) {
+    if (isScanDue(sandbox.endpoint())) {
       List<Path> descriptors = sandbox.listDescriptors(limits.descriptorCount() + 1);
       List<Path> mappings = sandbox.listMappings(ResourceLimits.MAX_MAPPING_COUNT + 1);
       Optional<String> violation =
