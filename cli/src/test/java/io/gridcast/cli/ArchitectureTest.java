@@ -29,7 +29,7 @@ class ArchitectureTest {
           .importPackages("io.gridcast");
 
   /** Every line of the wormhole is trusted. Move code out of it before raising this. */
-  private static final long MAX_WORMHOLE_LINE_COUNT = 13_700;
+  private static final long MAX_WORMHOLE_LINE_COUNT = 13_227;
 
   private static final String PROTOCOL_MODULES = "api base wormhole.api protocol";
   private static final String PROVISIONING_MODULES =

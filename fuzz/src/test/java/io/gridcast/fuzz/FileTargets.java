@@ -32,7 +32,6 @@ import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.tools.AuditParser;
 import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
-import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +41,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Properties;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -160,9 +158,6 @@ final class FileTargets {
         .withAllocationMib(4);
   }
 
-  /**
-   * The reader resolves addresses, so fixed ones override the input's: fuzzing sends no DNS query.
-   */
   private static FuzzTarget createWormholeConfigTarget() throws IOException {
     Path path = Path.of("/unused");
     WormholeConfig config =
@@ -180,24 +175,13 @@ final class FileTargets {
             path,
             Image.NONE,
             1);
-    return createPropertiesTarget(
-        "wormhole-config",
-        target -> ConfigWriter.writeConfig(config, target),
-        file -> {
-          Properties properties = new Properties();
-          properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
-          StringBuilder overrides = new StringBuilder("\n\n");
-          properties.stringPropertyNames().stream()
-              .filter(key -> key.matches("control_address\\.[0-9]+"))
-              .forEach(
-                  key ->
-                      overrides
-                          .append(key)
-                          .append("=127.0.0.1:740")
-                          .append(key.charAt(key.length() - 1))
-                          .append('\n'));
-          return WormholeConfig.read(Files.writeString(file, overrides, StandardOpenOption.APPEND));
-        });
+    ConfigWriter.writeConfig(config, FILE);
+    return FuzzTarget.create(
+            "wormhole-config",
+            List.of(Files.readAllBytes(FILE)),
+            input -> WormholeConfig.read(writeInput(input)))
+        .withException(MalformedDataException.class)
+        .withException(IllegalArgumentException.class);
   }
 
   /** The input lacks the bundle's digest, which a fuzzer could not compute. */

@@ -3,6 +3,7 @@ package io.gridcast.host;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.process.AuditLog;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -28,7 +29,7 @@ final class AuditMirror {
   private final Path rotatedFile;
 
   AuditMirror(Path logDirectory) {
-    file = logDirectory.resolve("audit.log");
+    file = AuditLog.getFile(logDirectory);
     rotatedFile = Path.of(file + ".1");
   }
 

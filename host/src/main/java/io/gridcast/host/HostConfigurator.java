@@ -37,7 +37,7 @@ final class HostConfigurator {
   private HostConfigurator() {}
 
   static Path getConfigFile(HostBundle bundle) {
-    return bundle.getWormholeRunDirectory().resolve("wormhole.properties");
+    return bundle.getWormholeRunDirectory().resolve("wormhole.config");
   }
 
   static Path getReplicaConfigDirectory(HostBundle bundle) {

@@ -2,6 +2,8 @@ package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.process.AuditLog;
+import io.gridcast.wormhole.process.BoundedFile;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,12 +17,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one wormhole, and keeps its keys current. Thread-safe. */
 final class WormholeLauncher {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(5);
   private static final long MAX_LOG_BYTES = 8 << 20;
 
   private final HostBundle bundle;
@@ -36,6 +40,9 @@ final class WormholeLauncher {
 
   /** Whether the last wormhole that was started answered or exited within the timeout. */
   private CompletableFuture<Boolean> startup = CompletableFuture.completedFuture(true);
+
+  /** Ends when the output of the last wormhole that was started is in the audit log. */
+  private volatile CompletableFuture<Void> auditCopy = CompletableFuture.completedFuture(null);
 
   WormholeLauncher(
       HostBundle bundle, LaunchOptions options, Isolation isolation, AdminClient adminClient)
@@ -77,9 +84,15 @@ final class WormholeLauncher {
         ChildProcesses.startProcess(
             new ProcessBuilder(command)
                 .directory(bundle.getLogDirectory().toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
+                .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
     wormhole = process;
+    Consumer<String> otherOutput = new BoundedFile(logFile, Long.MAX_VALUE)::appendLine;
+    auditCopy =
+        auditCopy.thenRunAsync(
+            () ->
+                AuditLog.copyEvents(
+                    process.getInputStream(), bundle.getLogDirectory(), otherOutput),
+            Host::startDaemonThread);
     startup = CompletableFuture.supplyAsync(() -> finishStartup(process), Host::startDaemonThread);
     if (options.restartWormhole()) {
       scheduleRestart(process);
@@ -118,6 +131,11 @@ final class WormholeLauncher {
     Optional<ProcessHandle> process = findProcess();
     wormhole = null;
     return process;
+  }
+
+  /** Call it after the kill. It gives up on a disk that hangs. */
+  void waitForAuditLog() {
+    ChildProcesses.waitUntil(auditCopy::isDone, AUDIT_TIMEOUT);
   }
 
   HostBundle getBundle() {

@@ -44,7 +44,8 @@ class HostFaultTest {
   @Test
   void startsDespiteAnUnreadableLogCopyAndAuditLog() throws Exception {
     WormholeConfig config = cell.configs.get(0);
-    for (Path file : List.of(LogCopyFile.getPath(config), config.getAuditFile())) {
+    for (Path file :
+        List.of(LogCopyFile.getPath(config), AuditLog.getFile(config.logDirectory()))) {
       Files.createDirectories(file.getParent());
       Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
     }

@@ -20,6 +20,7 @@ import io.gridcast.wormhole.tools.AdminClient;
 import io.gridcast.wormhole.tools.ConfigWriter;
 import io.gridcast.wormhole.tools.ImageDigest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,8 +28,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -39,6 +43,7 @@ public final class ProcessCell implements AutoCloseable {
   final Agent[] agents = new Agent[Thresholds.SLOT_COUNT];
   final Process[] processes = new Process[Thresholds.SLOT_COUNT];
 
+  private final Map<Integer, CompletableFuture<Void>> auditCopies = new HashMap<>();
   private final Path root;
 
   public ProcessCell(Path root, List<Integer> shards, List<String> replicaCommand)
@@ -112,7 +117,7 @@ public final class ProcessCell implements AutoCloseable {
   }
 
   Path getConfigFile(int host) {
-    return root.resolve("h" + host).resolve("wormhole.properties");
+    return root.resolve("h" + host).resolve("wormhole.config");
   }
 
   Path getOutputFile(int host) {
@@ -124,9 +129,15 @@ public final class ProcessCell implements AutoCloseable {
     command.addAll(List.of("--exit-on-stdin-eof", getConfigFile(host).toString()));
     processes[host] =
         new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getOutputFile(host).toFile()))
+            .redirectError(ProcessBuilder.Redirect.appendTo(getOutputFile(host).toFile()))
             .start();
+    InputStream output = processes[host].getInputStream();
+    Path logDirectory = configs.get(host).logDirectory();
+    auditCopies.put(
+        host,
+        CompletableFuture.runAsync(
+            () -> AuditLog.copyEvents(output, logDirectory, System.err::println),
+            task -> new Thread(task).start()));
     if (agents[host] == null) {
       agents[host] = Agent.start(agentConfigs.get(host), () -> 0, System.err::println);
     }
@@ -134,7 +145,9 @@ public final class ProcessCell implements AutoCloseable {
 
   void killHost(int host) {
     if (processes[host] != null) {
-      processes[host].destroyForcibly().onExit().join();
+      processes[host].toHandle().destroyForcibly(); // It leaves the pipe open.
+      processes[host].onExit().join();
+      auditCopies.get(host).join();
     }
     if (agents[host] != null) {
       agents[host].close();

@@ -279,7 +279,7 @@ class WormholeProcessTest {
   }
 
   private static List<AuditEvent> readAudit(int host) throws IOException {
-    return Files.readAllLines(cell.configs.get(host).getAuditFile()).stream()
+    return Files.readAllLines(AuditLog.getFile(cell.configs.get(host).logDirectory())).stream()
         .map(AuditParser::parseLine)
         .toList();
   }

@@ -1,14 +1,15 @@
 package io.gridcast.wormhole.tools;
 
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
-import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes the files that a wormhole reads at its start. */
 public final class ConfigWriter {
@@ -31,41 +33,42 @@ public final class ConfigWriter {
 
   public static void writeConfig(WormholeConfig config, Path path) throws IOException {
     CoreSettings core = config.core();
-    Map<String, Object> values = new HashMap<>();
-    values.put("cell_id", config.cellId());
-    values.put("host", core.host());
-    values.put(
-        "shards", core.shards().stream().map(String::valueOf).collect(Collectors.joining(",")));
-    values.put("rebuild_interval_ms", core.rebuildInterval().toMillis());
-    values.put("rebuild_deadline_ms", core.rebuildDeadline().toMillis());
-    values.put("election_timeout_ms", core.electionTimeout().toMillis());
-    values.put("host_timeout_ms", core.hostTimeout().toMillis());
-    values.put("cold_start_timeout_ms", core.coldStartTimeout().toMillis());
-    values.put("max_clock_skew_ms", core.maxClockSkew().toMillis());
-    values.put("max_transfers_per_host", core.maxTransfersPerHost());
-    values.put("control_bytes_per_s", core.controlBytesPerSecond());
-    values.put("segment_bytes", core.segmentBytes());
-    values.put("key_file", config.keyFile());
-    values.put("data_directory", config.dataDirectory());
-    values.put("watermark_directory", config.watermarkDirectory());
-    values.put("run_directory", config.sockets().runDirectory());
+    Encoder out = new Encoder(1024).putByte(WormholeConfig.VERSION);
+    out.putInt(core.host()).putInt(core.shards().size());
+    core.shards().forEach(out::putInt);
+    Stream.of(
+            core.rebuildInterval(),
+            core.rebuildDeadline(),
+            core.electionTimeout(),
+            core.hostTimeout(),
+            core.coldStartTimeout(),
+            core.maxClockSkew())
+        .forEach(duration -> out.putLong(duration.toMillis()));
+    out.putInt(core.maxTransfersPerHost()).putLong(core.controlBytesPerSecond());
+    out.putInt(core.segmentBytes()).put(config.cellId()).putInt(config.controlAddresses().size());
+    config.controlAddresses().forEach(address -> writeAddress(out, address));
+    Stream.of(
+            config.keyFile(),
+            config.dataDirectory(),
+            config.watermarkDirectory(),
+            config.sockets().runDirectory())
+        .forEach(directory -> writePath(out, directory));
     InetSocketAddress link = config.sockets().linkAddress();
+    out.putBoolean(link != null);
     if (link != null) {
-      values.put("link_address", link.getHostString() + ":" + link.getPort());
+      writeAddress(out, link);
     }
-    values.put("log_directory", config.logDirectory());
-    values.put("max_transfer_bytes_per_s", config.maxTransferBytesPerSecond());
-    ImageManifest manifest = config.image().manifest();
-    values.put("image_digest", config.image().digest());
-    values.put("image_state_version", manifest.stateVersion());
-    for (int host = 0; host < config.controlAddresses().size(); host++) {
-      InetSocketAddress address = config.controlAddresses().get(host);
-      values.put("control_address." + host, address.getHostString() + ":" + address.getPort());
-    }
-    for (int index = 0; index < manifest.applications().size(); index++) {
-      values.put("image_application." + index, manifest.applications().get(index));
-    }
-    writePrivateFile(path, formatProperties(values));
+    writePath(out, config.logDirectory());
+    out.put(config.image()).putLong(config.maxTransferBytesPerSecond());
+    writePrivateFile(path, out.toBytes());
+  }
+
+  private static void writeAddress(Encoder out, InetSocketAddress address) {
+    out.putBytes(address.getAddress().getAddress()).putInt(address.getPort());
+  }
+
+  private static void writePath(Encoder out, Path path) {
+    out.putBytes(path.toAbsolutePath().toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /** Writes fresh keys for the hosts of a new cell, and returns their public keys. */
@@ -74,7 +77,7 @@ public final class ConfigWriter {
     List<VerificationKey> publicKeys = new ArrayList<>();
     for (Path keyFile : keyFiles) {
       WormholeKeys keys = generateKeys(controlKey, 0);
-      writePrivateFile(keyFile, formatKeys(keys));
+      writePrivateFile(keyFile, formatKeys(keys).getBytes(StandardCharsets.UTF_8));
       publicKeys.add(keys.publicKey());
     }
     return publicKeys;
@@ -125,7 +128,7 @@ public final class ConfigWriter {
 
   private static String formatProperties(Map<String, Object> values) throws IOException {
     Properties properties = new Properties();
-    properties.setProperty("version", WormholeConfig.VERSION);
+    properties.setProperty("version", WormholeKeys.VERSION);
     values.forEach((key, value) -> properties.setProperty(key, value.toString()));
     StringWriter text = new StringWriter();
     properties.store(text, null);
@@ -136,10 +139,10 @@ public final class ConfigWriter {
         .collect(Collectors.joining("\n", "", "\n"));
   }
 
-  private static void writePrivateFile(Path path, String text) throws IOException {
+  private static void writePrivateFile(Path path, byte[] content) throws IOException {
     Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
     Path temporary = Files.createTempFile(Files.createDirectories(directory), "wormhole", ".tmp");
-    Files.writeString(temporary, text);
+    Files.write(temporary, content);
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
   }
 }

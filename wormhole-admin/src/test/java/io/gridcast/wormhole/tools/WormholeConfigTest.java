@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.CellId;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.security.KeyFactory;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +38,7 @@ class WormholeConfigTest {
 
   @BeforeEach
   void writeConfig() throws IOException {
-    file = directory.resolve("wormhole.properties");
+    file = directory.resolve("wormhole.config");
     config =
         new WormholeConfig(
             CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
@@ -58,25 +60,38 @@ class WormholeConfigTest {
   }
 
   @Test
-  void readsFileWithByteOrderMarkAndCrLf() throws IOException {
+  void readsWhatWasWrittenAndRefusesAnyPrefix() throws IOException {
     assertThat(WormholeConfig.read(file)).isEqualTo(config);
-    Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
-    assertThat(WormholeConfig.read(file)).isEqualTo(config);
+    byte[] content = Files.readAllBytes(file);
+    for (int length = 0; length < content.length; length++) {
+      Files.write(file, Arrays.copyOf(content, length));
+      assertThatThrownBy(() -> WormholeConfig.read(file))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void readsKeyFileWithByteOrderMarkAndCrLf() throws IOException {
+    Path keyFile = config.keyFile();
+    VerificationKey key = ConfigWriter.generateKeyFiles(List.of(keyFile)).get(0);
+    Files.writeString(keyFile, "\uFEFF" + Files.readString(keyFile).replace("\n", "\r\n"));
+    assertThat(WormholeKeys.read(keyFile).getKey()).isEqualTo(key);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "host=seven, invalid host=seven",
-    "host=7, host=7 is outside 0..6",
+    "control_version=seven, invalid control_version=seven",
     "version=2, version=2",
     "colour=red, unknown keys [colour]",
-    "image_digest=12, invalid image_digest=12",
-    "control_address.3=nowhere, invalid control_address.3=nowhere"
+    "public_key=12, invalid public_key=12",
+    "control_secret=12, invalid control_secret=(hidden)"
   })
-  void namesFileKeyAndValueOfError(String line, String expectedMessage) throws IOException {
-    Files.writeString(file, Files.readString(file) + line + "\n");
-    assertThatThrownBy(() -> WormholeConfig.read(file))
-        .hasMessageStartingWith(file.toString())
+  void namesKeyFileKeyAndValueOfError(String line, String expectedMessage) throws IOException {
+    Path keyFile = config.keyFile();
+    ConfigWriter.generateKeyFiles(List.of(keyFile));
+    Files.writeString(keyFile, Files.readString(keyFile) + line + "\n");
+    assertThatThrownBy(() -> WormholeKeys.read(keyFile))
+        .hasMessageStartingWith(keyFile.toString())
         .hasMessageContaining(expectedMessage);
   }
 

@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Properties;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -22,9 +20,9 @@ final class PropertiesFile {
     String text = Files.readString(path);
     unread.load(new StringReader(text.startsWith("\uFEFF") ? text.substring(1) : text));
     String version = getValue("version", Function.identity());
-    if (!version.equals(WormholeConfig.VERSION)) {
+    if (!version.equals(WormholeKeys.VERSION)) {
       throw new IllegalArgumentException(
-          path + ": version=" + version + ", expected " + WormholeConfig.VERSION);
+          path + ": version=" + version + ", expected " + WormholeKeys.VERSION);
     }
   }
 
@@ -43,19 +41,6 @@ final class PropertiesFile {
       String shownValue = key.endsWith("secret") ? "(hidden)" : value + " (" + e.getMessage() + ")";
       throw new IllegalArgumentException(path + ": invalid " + key + "=" + shownValue, e);
     }
-  }
-
-  <T> T getValue(String key, Function<String, T> parser, T defaultValue) {
-    return containsKey(key) ? getValue(key, parser) : defaultValue;
-  }
-
-  /** Reads the keys {@code prefix.0}, {@code prefix.1} and so on. */
-  <T> List<T> getList(String prefix, Function<String, T> parser) {
-    List<T> values = new ArrayList<>();
-    while (containsKey(prefix + "." + values.size())) {
-      values.add(getValue(prefix + "." + values.size(), parser));
-    }
-    return values;
   }
 
   void rejectUnreadKeys() {

@@ -26,6 +26,7 @@ public record WormholeKeys(
     PrivateKey privateKey,
     VerificationKey publicKey)
     implements Signer {
+  public static final String VERSION = "1";
   private static final String ALGORITHM = "Ed25519";
 
   public static WormholeKeys read(Path path) throws IOException {

@@ -36,7 +36,7 @@ final class SystemPorts implements WormholePorts {
   private final EventLoop loop;
   private final ControlChannel channel;
   private final ReplicaSockets sockets;
-  private final AuditLog auditLog;
+  private final Executor diskWorker;
   volatile Signer signer;
   private final SyncMarker syncMarker;
   private final Executor signingWorker;
@@ -47,14 +47,14 @@ final class SystemPorts implements WormholePorts {
       EventLoop loop,
       ControlChannel channel,
       ReplicaSockets sockets,
-      AuditLog auditLog,
+      Executor diskWorker,
       Signer signer,
       SyncMarker syncMarker) {
     this.syncMarker = syncMarker;
     this.loop = loop;
     this.channel = channel;
     this.sockets = sockets;
-    this.auditLog = auditLog;
+    this.diskWorker = diskWorker;
     this.signer = signer;
     signingWorker = EventLoop.startWorker("signer");
   }
@@ -114,7 +114,8 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public void recordAudit(AuditEvent event) {
-    auditLog.recordEvent(event);
+    // The launcher writes the file. No snapshot overtakes the events that it covers.
+    diskWorker.execute(() -> System.out.println(event.formatLine()));
   }
 
   @Override

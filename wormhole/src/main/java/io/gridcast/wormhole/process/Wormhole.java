@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /** The wormhole process: the core, joined to its sockets and files. */
 public final class Wormhole {
-  /** Writes the snapshots and the audit log, for which no commit waits. */
+  /** Writes the snapshots and prints the audit events, for which no commit waits. */
   public static final String DISK_THREAD_NAME = "disk";
 
   private final WormholeConfig config;
@@ -49,17 +49,9 @@ public final class Wormhole {
     channel = new ControlChannel(config, keys.controlKeys(), filter);
     FileStorage.createPrivateDirectory(config.sockets().runDirectory());
     FileStorage.createPrivateDirectory(config.watermarkDirectory());
-    Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
     syncMarker = SyncMarker.openFirstExisting(listMarkerFiles(keys));
-    ports =
-        new SystemPorts(
-            loop,
-            channel,
-            sockets,
-            new AuditLog(config.getAuditFile(), diskWorker),
-            keys,
-            syncMarker);
+    ports = new SystemPorts(loop, channel, sockets, diskWorker, keys, syncMarker);
     storage =
         new FileStorage(
             config.dataDirectory(),

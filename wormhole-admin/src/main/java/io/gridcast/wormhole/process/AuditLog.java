@@ -1,7 +1,11 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.tools.AuditParser;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -13,12 +17,18 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Appends audit events in the background, leaving out those that an earlier boot wrote. */
-final class AuditLog {
+/**
+ * Appends the audit events that a wormhole prints, leaving out those that an earlier boot wrote. It
+ * runs in the launcher.
+ */
+public final class AuditLog {
   private static final long MAX_FILE_BYTES = 8 << 20;
 
   private static final int MAX_UNWRITTEN_LINES = 16_384;
@@ -37,12 +47,45 @@ final class AuditLog {
   private long recoveredIndex = -1;
   private long recoveredMicros;
 
-  AuditLog(Path path, Executor worker) throws IOException {
+  AuditLog(Path path, Executor worker) {
     this.file = new BoundedFile(path, MAX_FILE_BYTES);
     this.worker = worker;
-    if (Files.exists(path)) {
-      recoverLastLine(path);
+    try {
+      if (Files.exists(path)) {
+        recoverLastLine(path);
+      }
+    } catch (IOException e) {
+      System.err.println("cannot recover file=" + path + ", so lines may repeat: " + e);
     }
+  }
+
+  /** Older lines are in a file with the suffix ".1". */
+  public static Path getFile(Path logDirectory) {
+    return logDirectory.resolve("audit.log");
+  }
+
+  /**
+   * Returns when {@code wormholeOutput} has ended and is written. It never stops reading, since a
+   * full pipe would stop the wormhole's snapshots.
+   */
+  public static void copyEvents(
+      InputStream wormholeOutput, Path logDirectory, Consumer<String> onOtherLine) {
+    ExecutorService worker =
+        Executors.newSingleThreadExecutor(task -> EventLoop.createThread("audit-log", task));
+    AuditLog log = new AuditLog(getFile(logDirectory), worker);
+    try (BufferedReader lines =
+        new BufferedReader(new InputStreamReader(wormholeOutput, StandardCharsets.UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        try {
+          log.recordEvent(AuditParser.parseLine(line));
+        } catch (IllegalArgumentException notAnEvent) {
+          onOtherLine.accept(line);
+        }
+      }
+    } catch (IOException ignored) {
+      // Killing the process has closed the pipe.
+    }
+    CompletableFuture.runAsync(worker::shutdown, worker).join();
   }
 
   void recordEvent(AuditEvent event) {
@@ -66,7 +109,7 @@ final class AuditLog {
       }
     } catch (IOException e) {
       if (!isFailing) {
-        System.err.println("wormhole: cannot append to file=" + file.path() + ", retrying: " + e);
+        System.err.println("cannot append to file=" + file.path() + ", retrying: " + e);
       }
       isFailing = true;
       CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, worker)
@@ -75,8 +118,7 @@ final class AuditLog {
     }
     if (isFailing) {
       System.err.println(
-          "wormhole: file=%s is written again; droppedLineCount=%s"
-              .formatted(file.path(), droppedLineCount));
+          "file=%s is written again; droppedLineCount=%s".formatted(file.path(), droppedLineCount));
     }
     isFailing = false;
     droppedLineCount = 0;
@@ -107,7 +149,7 @@ final class AuditLog {
       text = Files.readString(path, StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
       Path keptPath = Path.of(path + ".unreadable");
-      System.err.println("wormhole: moving file=" + path + " to " + keptPath + ": " + e);
+      System.err.println("moving file=" + path + " to " + keptPath + ": " + e);
       Files.move(path, keptPath, StandardCopyOption.ATOMIC_MOVE);
       return;
     }
@@ -117,7 +159,7 @@ final class AuditLog {
     }
     Matcher lastLine =
         LINE_PREFIX.matcher(text.substring(text.lastIndexOf('\n', endIndex - 1) + 1, endIndex + 1));
-    if (lastLine.lookingAt()) { // Repeated lines are better than a wormhole that does not start.
+    if (lastLine.lookingAt()) { // Otherwise lines repeat.
       recoveredIndex = Long.parseLong(lastLine.group(1));
       recoveredMicros = Long.parseLong(lastLine.group(2));
     }
