@@ -102,6 +102,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The replica sandbox](replica-sandbox.md)
 - [Bounding a hostile replica's ports, memory and disk](resource-limits.md)
 - [An untrusted agent, and an unprivileged wormhole](host-agent.md)
+- [Evicting root by reinstalling hosts](reimaging.md)
 - [What the root process runs, and how it survives maintenance](root-process.md)
 - [How a group learns who is provisioned and revoked](client-roster.md)
 - [Replacing keys in a running deployment](key-rotation.md)

@@ -1,7 +1,7 @@
 # An untrusted agent, and an unprivileged wormhole
 
 **Problem.** The wormhole ran as root, and started, killed and erased the replicas. It could therefore not leave their machine, and root on one host had its keys.
-This entry covers the first part of the remedy: nothing that the wormhole needs is on the replicas' side any more. **Root is not tolerated yet**, since both still share a machine.
+Now nothing that it needs is on the replicas' side, and it can run on [a machine of its own](#a-separate-machine). [Reinstallations](reimaging.md) evict root.
 
 ## Decisions
 
@@ -41,7 +41,7 @@ The reflective writer stays, since the export needs it. The price is that the re
 ## Wrong guesses
 
 - **The wormhole would shrink.** About 1,050 lines of supervision left it. The frames, the link's rules and its socket added about as many, and the limits and the fence 300 more.
-  With the status outside, it has about 13,300 lines, against 13,228 before. What shrank is the code that runs as root, and the input that the wormhole believes.
+  With the status outside it had 13,313 lines, against 13,228 before, and TCP added 92. The audit file's writer then moved to the launcher, and the configuration became binary, which removed about 220. What shrank is the code that runs as root, and the input that the wormhole believes.
 - **A `chroot` changes no test.** The history harness steps the wormholes' clocks through a preloaded library, which the sandbox hid. That fault would have passed without any effect.
 
 ## Costs that were not measured
@@ -49,12 +49,19 @@ The reflective writer stays, since the export needs it. The price is that the re
 The agent runs at normal priority, and the wormhole ran it in real time. On a saturated host it may notice a killed replica later than the 40 ms of its poll, and the closed socket then reports it.
 `gridcast start` forks for each replica, where the wormhole used `vfork`.
 
-## What a separate machine still needs
+## A separate machine
 
-- The link and the replicas' sockets over TCP, with the token written by the sandbox's script.
-- The status over the link. The launcher's limits, CPU shares and capacity probes read it from the admin socket.
-- **The placement.** A launcher learns it from its replicas, and uses it to refuse a rotated key that the cell has not published. Beside a wormhole there are no replicas, so the signed placement must cross the link too.
-- `image pin` without a trial run, a bundle without `wormhole.key`, and the eviction of root on a schedule.
+| question | choice | alternative |
+| --- | --- | --- |
+| Who serves the status, the audit log and the placement to the host? | The wormhole's launcher, on a port of its own, 100 requests a second. It asks the wormhole at most 10 times a second, and passes on no request. | Frames on the agent's link need lengths, and put them on the thread that orders. The price is that a process that runs as root reads a host's bytes; `launcher-request` fuzzes that. |
+| Which way does the placement go? | Both, 4 times a second. A rotated key arrives beside the wormhole, and all other changes at the replicas. | |
+| Why copy the audit log? | A host's metrics, its dashboard and the benchmark read it there. | |
+| One listener for the replicas, or one each? | One, with the token. | A port for each would need no token, but a firewall needs a fixed port. |
+| A replica can connect its inherited socket again, and root owns that socket | `connect.pl` marks it once it is connected, and the host's firewall drops each SYN with that mark. | The design's privileged source port protects only the agent's listener. The socket could still dial anything as root. |
+| The end of a silent outage | After the host timeout and 2 s without a new connection to the launcher, the agent drops its own. | The design needs no timeout for safety. But TCP learns of the end at a retransmission, up to 2 minutes later. |
+| A network namespace on the wormhole's machine | None, since no replica is there. Its firewall tells the networks apart by interface. | |
+
+**Given up:** a restore of both volumes of 4 or more wormholes is not noticed. A position that the host stores would arrive only after the cold start has decided, since that waits for no host.
 
 ## A held request outlived its directory
 

@@ -7,7 +7,7 @@
 | | subject | outcome |
 | --- | --- | --- |
 | 1 | the deadline needs spare CPU | **Open:** [the deadline under load](deadline-missed-under-load.md). |
-| 2 | an attacker with root on a host | **Open.** The wormhole shares its host's kernel, as the threat model says. |
+| 2 | an attacker with root on a host | Fixed by [a separate wormhole](../host-agent.md) and [reinstallations](../reimaging.md). The layout on one machine still trusts root, and `status` says so. |
 | 3 | "never lost" and the operator's orders | No error: a forced start and a replay give up messages only on an explicit order. The README names both. |
 | 4 | 3 or 2 lost disks | The threat model's bound of 2 of each and 3 in all is what the cold start implements. The README and the runbook omitted parts of it. |
 | 5 | bounded rebuilds | **Open.** With fewer than 4 other members a slot outlives its bound, since its removal would stop the group. |
@@ -28,4 +28,4 @@
 | 20 | removed features | The Javadoc is corrected. `audit --help` says that `REBUILD_SKIPPED` is only in the logs of 0.1.0, which stay readable. |
 
 **Test.** `ThinLinkScenarioTest.firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary` covers row 7. Rows 1 and 13 have
-expected failures under their own bugs. Rows 2, 5 and 6 are limits of the design. `ThreatModelTest` has an expected failure for rows 2 and 5.
+expected failures under their own bugs. Rows 5 and 6 are limits of the design. `ThreatModelTest` has an expected failure for row 5.

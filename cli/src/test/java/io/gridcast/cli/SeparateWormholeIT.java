@@ -11,13 +11,14 @@ import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
 import io.gridcast.host.LaunchOptions;
 import io.gridcast.host.Ports;
-import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.IsolationSpec;
+import io.gridcast.provisioning.config.ReimageSpec;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.WormholeKeys;
@@ -38,6 +39,10 @@ class SeparateWormholeIT {
   /** It starts with its wormhole, and is converted. */
   private static final int CONVERTED_HOST = Thresholds.SLOT_COUNT - 1;
 
+  /** It stands for the BMC and the installer's erasure. It fails until the test names the pid. */
+  private static final String FENCE_SCRIPT =
+      "pid=$(cat $0.pid) && [ -n \"$pid\" ] || exit 1; kill -KILL $pid; while kill -0 $pid; do sleep 0.1; done; rm -r $0";
+
   private final Map<Path, Run> runs = new HashMap<>();
   private final ClientRuntime runtime = ClientRuntime.start();
 
@@ -54,7 +59,7 @@ class SeparateWormholeIT {
 
   @Test
   @SuppressWarnings("try") // The load only runs.
-  void servesThroughConversionAndKeyRotation() throws Exception {
+  void servesThroughConversionKeyRotationAndReinstallation() throws Exception {
     Isolation isolation = Isolation.createWithSharedNetwork();
     assumeTrue(isolation.getMissingGuards().size() == 1, "lacks " + isolation.getMissingGuards());
     gridcast = Installation.unpackHostArchive(scratch);
@@ -75,6 +80,7 @@ class SeparateWormholeIT {
       convertHost();
       rotateWormholeKey(CONVERTED_HOST);
       checkOrdersNeedTheWormhole();
+      reinstallHost(2);
     }
   }
 
@@ -108,7 +114,7 @@ class SeparateWormholeIT {
     startMachine(getWormhole(CONVERTED_HOST));
     startMachine(host).waitUntilReady();
     assertThat(gridcast.runCommand("status", "--dir", host).output())
-        .doesNotContain("Root is trusted");
+        .contains("root's exposure is unbounded");
   }
 
   /** The placement crosses this host's link to its replicas, and the others' to their wormholes. */
@@ -135,7 +141,7 @@ class SeparateWormholeIT {
     Outcome refused =
         gridcast.runCommand("rebuild", "--dir", getHost(0), "--group", 0, "--slot", 1);
     assertThat(refused.errors()).contains("run this command on its wormhole's machine");
-    assertThat(getRebuildCount(1)).isZero();
+    assertThat(getShard().slots().get(1).rebuildCount()).isZero();
 
     gridcast.getOutput("rebuild", "--dir", getWormhole(0), "--group", 0, "--slot", 1);
     Path auditLog = HostBundle.open(getHost(0)).getLogDirectory().resolve("audit.log");
@@ -144,15 +150,45 @@ class SeparateWormholeIT {
         () -> Files.readString(auditLog).contains("event=REBUILD_FINISHED shard=0 slot=1"));
   }
 
-  private long getRebuildCount(int slot) throws IOException {
-    return StatusCollector.collectStatus(List.of(HostBundle.open(getWormhole(0))))
-        .cells()
-        .get(0)
+  /** The first run of the fence command fails. */
+  private void reinstallHost(int host) throws Exception {
+    Path plantedFile = Files.createFile(getHost(host).resolve("state/planted"));
+    ProcessHandle launcher = runs.get(getHost(host)).process().toHandle();
+    Path pidFile = scratch.resolve("host-" + host + ".pid");
+    Outcome failed = gridcast.runCommand("host", "reimage", "--dir", getWormhole(host));
+    assertThat(failed.exitCode()).as(failed.toString()).isEqualTo(1);
+    Installation.waitUntil(
+        "the alarm",
+        () ->
+            gridcast
+                .runCommand("status", "--dir", getWormhole(host))
+                .output()
+                .contains("the host stays fenced"));
+    assertThat(getShard().view().isMember(host)).isFalse();
+    assertThat(plantedFile).exists();
+
+    Files.writeString(pidFile, Long.toString(launcher.pid()));
+    Path errorFile = runs.get(getWormhole(host)).errorFile();
+    Installation.waitUntil(
+        "the end of the fence",
+        () -> Files.readString(errorFile).contains("reimagePhase=UNFENCING"));
+    assertThat(launcher.isAlive()).isFalse();
+    assertThat(plantedFile).doesNotExist();
+    installHost(host);
+    startMachine(getHost(host)).waitUntilReady();
+
+    // The installation's bundle has the placement from before the rotation.
+    Installation.waitUntil(
+        "the placement", () -> HostBundle.open(getHost(host)).getRotatedKeys().version() > 0);
+  }
+
+  private ShardStatus getShard() throws IOException {
+    return HostBundle.open(getWormhole(0))
+        .createAdminClient(Installation.TIMEOUT)
+        .getStatus()
+        .cell()
         .shards()
-        .get(0)
-        .slots()
-        .get(slot)
-        .rebuildCount();
+        .get(0);
   }
 
   private void createBundles(int separateCount) throws Exception {
@@ -162,7 +198,12 @@ class SeparateWormholeIT {
       hosts.set(host, hosts.get(host).withWormhole("127.1.0." + (host + 1), "127.0.0.1"));
     }
     IsolationSpec isolation =
-        new IsolationSpec("unused", IsolationSpec.DEFAULT.firstUserId(), 4096, true);
+        new IsolationSpec(
+            "unused",
+            IsolationSpec.DEFAULT.firstUserId(),
+            4096,
+            true,
+            new ReimageSpec(List.of("sh", "-c", FENCE_SCRIPT, scratch + "/{host}"), 0));
     Inventory inventory =
         new Inventory(1, 1, 0, 1, 1, local.recovery().withInterval(0), isolation, hosts);
     Path file =

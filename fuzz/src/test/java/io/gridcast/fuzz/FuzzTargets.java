@@ -2,6 +2,7 @@ package io.gridcast.fuzz;
 
 import io.gridcast.cli.grid.JsonLinesTargets;
 import io.gridcast.grid.application.GridTargets;
+import io.gridcast.host.LinkTargets;
 import io.gridcast.protocol.transport.FramingTargets;
 import io.gridcast.storage.transfer.LsmTargets;
 import io.gridcast.storage.transfer.StorageTargets;
@@ -23,6 +24,7 @@ final class FuzzTargets {
                 Iec104Target.createTarget(),
                 ReplicaScript.createTarget(),
                 MultiplexScript.createTarget()),
+            LinkTargets.listTargets(),
             LogTargets.listTargets(),
             CoreTargets.listTargets(),
             FramingTargets.listTargets(),

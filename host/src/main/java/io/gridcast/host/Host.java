@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class Host implements AutoCloseable {
   private final @Nullable WormholeLauncher wormhole;
   private final @Nullable ReplicaLauncher replicas;
   private final @Nullable LinkServer linkServer;
+  private final @Nullable Reimager reimager;
 
   /** The separate wormhole's bundle, if this machine runs that too. */
   private final @Nullable Host wormholeHost;
@@ -76,6 +78,14 @@ public final class Host implements AutoCloseable {
     HostAlarms alarms = new HostAlarms(bundle, BootClock::getNanos);
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
+    boolean canReimage = !bundle.inventory().isolation().reimage().fenceCommand().isEmpty();
+    reimager =
+        bundle.isWormholeBundle() && canReimage
+            ? new Reimager(bundle, adminClient, alarms, options.log())
+            : null;
+    if (reimager != null) {
+      tasks.repeatTask(Reimager.POLL_INTERVAL, reimager::poll);
+    }
     if (ownWormhole != null) {
       ownWormhole.startTasks(tasks);
     }
@@ -198,6 +208,9 @@ public final class Host implements AutoCloseable {
     hosts.forEach(host -> host.detachProcesses(processes, agents));
     ChildProcesses.killTrees(processes);
     agents.forEach(Agent::close);
+    hosts.stream()
+        .flatMap(host -> Stream.ofNullable(host.wormhole))
+        .forEach(WormholeLauncher::waitForAuditLog);
   }
 
   /** Returns each replica's outermost wrapper, followed by its descendants. */
@@ -243,6 +256,9 @@ public final class Host implements AutoCloseable {
     tasks.close();
     if (replicas != null) {
       replicas.close();
+    }
+    if (reimager != null) {
+      reimager.close();
     }
     if (linkServer != null) {
       linkServer.close();

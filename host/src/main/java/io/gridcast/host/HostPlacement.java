@@ -82,11 +82,15 @@ final class HostPlacement {
     }
   }
 
-  /** Takes an encoded placement from the other end of the host link, if it is valid and newer. */
-  void offerEncodedPlacement(byte[] encoded) throws IOException {
+  /**
+   * Takes an encoded placement from the other end of the host link, if it is valid and newer.
+   * Returns the newest.
+   */
+  byte[] exchangePlacement(byte[] encoded) throws IOException {
     if (!Arrays.equals(encoded, encodePlacement())) {
       offerPlacement(Decoder.decode(encoded, Placement::readFrom));
     }
+    return encodePlacement();
   }
 
   byte[] encodePlacement() {

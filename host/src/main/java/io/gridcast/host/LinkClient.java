@@ -1,7 +1,6 @@
 package io.gridcast.host;
 
 import io.gridcast.base.BootClock;
-import io.gridcast.base.Encoder;
 import io.gridcast.host.agent.LinkConnector;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
@@ -49,22 +48,21 @@ final class LinkClient {
   }
 
   void pollServer() throws IOException {
-    placement.offerEncodedPlacement(
+    placement.exchangePlacement(
         sendRequest(
-            LinkServer.PLACEMENT_REQUEST,
+            LinkRequests.PLACEMENT_REQUEST,
             placement.encodePlacement(),
-            LinkServer.MAX_REQUEST_BYTES));
+            LinkRequests.MAX_REQUEST_BYTES));
     auditMirror.applyAnswer(
         sendRequest(
-            LinkServer.AUDIT_REQUEST, auditMirror.createRequest(), AuditMirror.MAX_ANSWER_BYTES));
+            LinkRequests.AUDIT_REQUEST, auditMirror.createRequest(), AuditMirror.MAX_ANSWER_BYTES));
   }
 
   private byte[] sendRequest(int type, byte[] message, int maxAnswerBytes) throws IOException {
     try (SocketChannel connection = openConnection()) {
       AdminCodec.closeAfter(connection, LinkServer.TIMEOUT);
-      Channels.newOutputStream(connection)
-          .write(new Encoder(256).putByte(type).putBytes(message).toBytes());
-      return LinkServer.readMessage(Channels.newInputStream(connection), maxAnswerBytes);
+      Channels.newOutputStream(connection).write(LinkRequests.encodeRequest(type, message));
+      return LinkRequests.readMessage(Channels.newInputStream(connection), maxAnswerBytes);
     }
   }
 

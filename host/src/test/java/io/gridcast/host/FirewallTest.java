@@ -188,6 +188,64 @@ class FirewallTest {
     assertThat(runProgram(program)).containsExactly("reported");
   }
 
+  @ParameterizedTest
+  @CsvSource({"192.0.2.1, 198.18.1.1", "2001:db8::1, 2001:db8:3:1::1"})
+  void onlyRootReachesTheWormholeAndAReplicasSocketCannotConnectAgain(String host, String wormhole)
+      throws IOException {
+    String program =
+        """
+        host, wormhole = "%s", "%s"
+        load_rules("ordinary", "lo", host, wormhole)
+        run_command("nft insert rule inet gridcast_ordinary input tcp dport 7402 accept") # Another machine's port.
+        listener = open_listener(0, wormhole, 7402)
+        for user_id in 0, 1000, FIRST_REPLICA:
+            print(can_connect(user_id, host, listener))
+        listener.accept()
+        replica = subprocess.run(
+            ["perl", "src/main/resources/io/gridcast/host/connect.pl", f"{wormhole}:7402/00000000000000ff", "/usr/bin/python3", "-c",
+             "import ctypes, socket; link = socket.socket(fileno=0); peer = link.getpeername(); link.send(b'call');"
+             "assert ctypes.CDLL(None).connect(0, bytes(32), 32) == 0; link.settimeout(0.5); print(link.connect_ex(peer) == 0)"],
+            check=True, capture_output=True, text=True)
+        print(replica.stdout.strip())
+        print(listener.accept()[0].recv(8).hex())
+        """;
+
+    assertThat(runProgram(program.formatted(host, wormhole)))
+        .containsExactly("True", "False", "False", "False", "00000000000000ff");
+  }
+
+  @Test
+  void wormholesMachineAdmitsItsHostOnlyToTheLink() throws IOException {
+    String program =
+        """
+        wormhole_namespace = os.open("/proc/self/ns/net", os.O_RDONLY)
+        libc, CLONE_NEWNET = ctypes.CDLL(None), 0x40000000
+        assert libc.unshare(CLONE_NEWNET) == 0
+        run_command(f"ip link add name host up type veth peer name eth1 netns /proc/{os.getpid()}/fd/{wormhole_namespace}")
+        for address in "198.18.1.2", "198.51.100.2":
+            run_command(f"ip address add dev host {address}/24")
+        clients = {port: open_socket(0, "198.18.1.2") for port in (7401, 7402, 7403, 7400, 22)}
+        forger = open_socket(0, "198.51.100.2", 7400, socket.SOCK_DGRAM)
+        assert libc.setns(wormhole_namespace, CLONE_NEWNET) == 0
+        load_rules("wormhole", "eth1", "198.18.1.1", "198.51.100.1")
+        receiver = open_socket(0, "198.51.100.1", 7400, socket.SOCK_DGRAM)
+        for port, client in clients.items():
+            listener = open_listener(0, "198.18.1.1", port)
+            client.settimeout(30 if port > 7400 else 0.5)
+            print(port, client.connect_ex(listener.getsockname()) == 0)
+            forger.sendto(b"frame", receiver.getsockname())
+        receiver.settimeout(0.1)
+        try:
+            print(receiver.recv(100))
+        except TimeoutError:
+            print("no frame")
+        """;
+
+    assertThat(runProgram(program))
+        .containsExactly(
+            "7401 True", "7402 True", "7403 True", "7400 False", "22 False", "no frame");
+  }
+
   private static List<String> runProgram(String program) throws IOException {
     assumeTrue(
         ChildProcesses.findFailure(List.of("unshare", "--net", "true")).isEmpty(),

@@ -206,6 +206,44 @@ class BackupScenarioTest {
     target.assertValues(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"order", "upload", "commit", "completion"})
+  void restoreSurvivesLossOfEveryHostLink(String phase) {
+    BackupCell source = startSource(1);
+    GroupSnapshot snapshot = runBackup(source).listSnapshots().get(0);
+    BackupCell target = startLaterCell(source, 2, ATTACKS);
+    BackupClient administrator = target.startClient(ADMINISTRATOR);
+    ShardRestore restore = administrator.startRestore(disk, snapshot);
+    Digest record =
+        Digest.compute(
+            MemberRecord.create(0, RecordHeader.Kind.ADOPT, 0, snapshot.encode())
+                .header()
+                .encode());
+    runInSmallSteps(
+        target,
+        () ->
+            switch (phase) {
+              case "order" -> administrator.lastTransferId != 0;
+              case "upload" ->
+                  target
+                          .scenario
+                          .environment
+                          .getLinks()
+                          .getLinks(target.scenario.getReplica(6).getTransferThread())
+                          .size()
+                      > 0;
+              case "commit" -> target.scenario.countCommits(record) > 0;
+              default -> restore.isComplete();
+            });
+
+    target.scenario.faults.cutAllHostLinks(4 * Nanos.SECOND);
+    target.waitForMembers();
+    administrator.process.kill();
+
+    assertThat(runRestore(target, snapshot)).isNull();
+    target.assertValues(1);
+  }
+
   @Test
   void backupContinuesWithNewerCheckpointAfterPowerFailure() {
     BackupCell source = startSource(1);

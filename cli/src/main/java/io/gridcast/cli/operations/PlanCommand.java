@@ -3,11 +3,13 @@ package io.gridcast.cli.operations;
 import io.gridcast.monitoring.status.StatusTable;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.LoadPlan;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
+import io.gridcast.provisioning.config.ReimageSpec;
 import io.gridcast.provisioning.config.ShardLayout;
 import io.gridcast.provisioning.config.StoragePlan;
 import java.nio.file.Path;
@@ -146,17 +148,40 @@ public final class PlanCommand extends OperatorCommand {
                 ? transferBytesPerSecond
                 : RecoveryPlan.computeUsableRate(diskMbPerSecond * 1_000_000));
     printPlan(spec, transferBytesPerSecond, plan, load);
+    if (inventory != null) {
+      printRootExposure(inventory);
+    }
     printStorage(storage);
     List<String> violations = new ArrayList<>(plan.violations());
     violations.addAll(load.listViolations(coreCount, memoryGib, plan.concurrentTransfers()));
     violations.addAll(
         storage.listViolations(
             diskGb == null ? Long.MAX_VALUE : diskGb * 1_000_000_000, plan.deadlineSeconds()));
+    ReimageSpec reimage = inventory == null ? ReimageSpec.DEFAULT : inventory.isolation().reimage();
+    if (reimage.isScheduled() && plan.hostRebuildSeconds() > reimage.getHalfWindow().toSeconds()) {
+      violations.add(
+          "reimage_period_s=%s leaves a host %s s to fetch its state, which takes %.0f s"
+              .formatted(
+                  reimage.periodSeconds(),
+                  reimage.getHalfWindow().toSeconds(),
+                  plan.hostRebuildSeconds()));
+    }
     violations.forEach(violation -> printLine("refused: " + violation));
     if (violations.isEmpty()) {
       printLine("feasible: rebuilds meet their deadline");
     }
     return violations.isEmpty() ? 0 : 1;
+  }
+
+  private void printRootExposure(Inventory inventory) {
+    long boundMillis = inventory.getRootExposureBound(0).toMillis();
+    String bound = "none, without a fence_command and a reimage_period_s";
+    if (boundMillis > 0) {
+      bound = StatusTable.formatDuration(boundMillis);
+    } else if (!inventory.getCellHosts(0).stream().allMatch(HostSpec::hasSeparateWormhole)) {
+      bound = "none: root is trusted on a host without a wormhole_address";
+    }
+    printLine("root's bound         " + bound);
   }
 
   private void checkOptions() {

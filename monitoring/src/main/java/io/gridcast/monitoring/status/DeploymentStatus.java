@@ -95,6 +95,15 @@ public record DeploymentStatus(
         .toList();
   }
 
+  /** Returns the longest that root on a host lasts, or 0 if that is unbounded. */
+  public long getRootExposureBoundMillis() {
+    return hosts.stream()
+        .mapToLong(
+            host -> host.bundle().inventory().getRootExposureBound(host.getCell()).toMillis())
+        .reduce((first, second) -> first == 0 || second == 0 ? 0 : Math.max(first, second))
+        .orElse(0);
+  }
+
   public Health getHealth() {
     return groups.stream().map(GroupReport::getHealth).reduce(getHostHealth(), Health::getWorse);
   }

@@ -31,6 +31,8 @@ public final class StatusJson {
     boolean bounded = cell != null && cell.exposureBoundMillis() != 0;
     root.put("exposure_bound_s", cell != null && bounded ? cell.exposureBoundMillis() / 1e3 : null);
     root.put("assume_durable_syncs", status.assumesDurableSyncs());
+    long rootBoundMillis = status.getRootExposureBoundMillis();
+    root.put("root_exposure_bound_s", rootBoundMillis == 0 ? null : rootBoundMillis / 1e3);
     root.put("trusts_root", !status.listTrustedHosts().isEmpty());
     ArrayNode alarms = root.putArray("alarms");
     for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {

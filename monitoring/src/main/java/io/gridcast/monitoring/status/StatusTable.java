@@ -143,7 +143,9 @@ public final class StatusTable {
           + String.join(", ", trustedHosts)
           + ".";
     }
-    return "hosts are not reinstalled on a schedule, so root's exposure is unbounded";
+    return status.getRootExposureBoundMillis() == 0
+        ? "hosts are not reinstalled on a schedule, so root's exposure is unbounded"
+        : "root's exposure bound " + formatDuration(status.getRootExposureBoundMillis());
   }
 
   private static String formatRollout(DeploymentStatus status, int cell, RolloutStatus rollout) {

@@ -345,6 +345,16 @@ public record Inventory(
         lan.segmentBytes());
   }
 
+  /**
+   * Returns the longest that root on a host of {@code cell} lasts, or zero if that is unbounded.
+   */
+  public Duration getRootExposureBound(int cell) {
+    List<HostSpec> cellHosts = getCellHosts(cell);
+    return cellHosts.stream().allMatch(HostSpec::hasSeparateWormhole)
+        ? isolation.reimage().getExposureBound(getCoreSettings(cellHosts.get(0)).hostTimeout())
+        : Duration.ZERO;
+  }
+
   public List<ClientId> getClients() {
     return Stream.concat(
             IntStream.range(0, substationCount).mapToObj(ClientId::ofSubstation),

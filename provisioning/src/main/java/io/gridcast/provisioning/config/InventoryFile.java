@@ -84,6 +84,11 @@ public final class InventoryFile {
     if (inventory.isolation().assumesDurableSyncs()) {
       text.append("assume_durable_syncs = true\n");
     }
+    ReimageSpec reimage = inventory.isolation().reimage();
+    if (!reimage.equals(ReimageSpec.DEFAULT)) {
+      text.append("fence_command = " + formatStrings(reimage.fenceCommand()) + "\n");
+      text.append("reimage_period_s = " + reimage.periodSeconds() + "\n");
+    }
     for (HostSpec host : inventory.hosts()) {
       appendHost(text, host);
     }
@@ -228,7 +233,22 @@ public final class InventoryFile {
         parseName(section, "control_namespace", defaults.controlNamespace()),
         section.getInt("first_user_id", 1000, 2_000_000_000, defaults.firstUserId()),
         section.getInt("replica_memory_mib", 1024, 1 << 20, defaults.replicaMemoryMib()),
-        section.getBoolean("assume_durable_syncs", false));
+        section.getBoolean("assume_durable_syncs", false),
+        parseReimage(section));
+  }
+
+  private static ReimageSpec parseReimage(TomlSection section) {
+    int periodSeconds =
+        section.getInt(
+            "reimage_period_s",
+            0,
+            ReimageSpec.MAX_PERIOD_SECONDS,
+            ReimageSpec.DEFAULT.periodSeconds());
+    if (periodSeconds > 0 && periodSeconds < ReimageSpec.MIN_PERIOD_SECONDS) {
+      throw section.createError(
+          "reimage_period_s", "expected 0, or at least " + ReimageSpec.MIN_PERIOD_SECONDS);
+    }
+    return new ReimageSpec(parseCommand(section, "fence_command"), periodSeconds);
   }
 
   private static void validateCells(Inventory inventory, TomlSection root) {

@@ -7,13 +7,23 @@ package io.gridcast.provisioning.config;
  * @param firstUserId the start of the unused user IDs from which each replica gets its own
  * @param replicaMemoryMib the limit on a replica process's private writable memory
  * @param assumesDurableSyncs the operator's statement that a host need not check its disks' syncs
+ * @param reimage what evicts root from a host with a separate wormhole
  */
 public record IsolationSpec(
-    String controlNamespace, int firstUserId, int replicaMemoryMib, boolean assumesDurableSyncs) {
+    String controlNamespace,
+    int firstUserId,
+    int replicaMemoryMib,
+    boolean assumesDurableSyncs,
+    ReimageSpec reimage) {
   public static final IsolationSpec DEFAULT =
       new IsolationSpec("gridcast-control", 1_900_000_000, 4096);
 
   public IsolationSpec(String controlNamespace, int firstUserId, int replicaMemoryMib) {
     this(controlNamespace, firstUserId, replicaMemoryMib, false);
+  }
+
+  public IsolationSpec(
+      String controlNamespace, int firstUserId, int replicaMemoryMib, boolean assumesDurableSyncs) {
+    this(controlNamespace, firstUserId, replicaMemoryMib, assumesDurableSyncs, ReimageSpec.DEFAULT);
   }
 }

@@ -7,6 +7,8 @@ import io.gridcast.protocol.Placement;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,19 @@ public final class SharedPlacement {
 
   public Placement signAssignment(GroupAssignment assignment) {
     newest = newest.withAssignment(assignment).signVersion(authority, newest.version() + 1);
+    return newest;
+  }
+
+  /** Signs a placement in which the wormhole of {@code host} has {@code key}. */
+  public Placement signWormholeKey(int host, VerificationKey key) {
+    List<VerificationKey> keys =
+        new ArrayList<>(
+            newest.keys().selectWormholeKeys(getGroup(0).getDescriptor().wormholeKeys()));
+    keys.set(host, key);
+    newest =
+        newest
+            .withKeys(newest.keys().replaceWormholeKeys(keys))
+            .signVersion(authority, newest.version() + 1);
     return newest;
   }
 
@@ -99,7 +114,7 @@ public final class SharedPlacement {
     return Objects.requireNonNull(groups.get(id));
   }
 
-  Placement getHostPlacement(int host) {
+  public Placement getHostPlacement(int host) {
     return hostPlacements[host];
   }
 

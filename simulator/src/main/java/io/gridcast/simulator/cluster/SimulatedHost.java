@@ -27,7 +27,7 @@ public final class SimulatedHost {
   private final Cell cell;
   private final Machine machine;
   private final DiskDevice device;
-  private final Signer signer;
+  private Signer signer;
   private final HostLinkFaults linkFaults = new HostLinkFaults();
   private final List<List<ReplicaDirectory>> replicaDirectories = new ArrayList<>();
   private SimulatedDirectory wormholeDirectory;
@@ -260,6 +260,10 @@ public final class SimulatedHost {
       loseWormholeDisk(false);
       endOutage();
     }
+  }
+
+  public void setSigner(Signer signer) {
+    this.signer = signer;
   }
 
   Signer getSigner() {

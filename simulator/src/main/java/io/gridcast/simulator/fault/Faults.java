@@ -187,6 +187,13 @@ public final class Faults {
     return trackDisturbance(List.of(host), outage);
   }
 
+  /** Ends every host's link for {@code durationNanos}, half of them without a word. */
+  public void cutAllHostLinks(long durationNanos) {
+    List<Fault> outages = ALL_HOSTS.stream().map(host -> cutHostLink(host, host % 2 == 0)).toList();
+    cell.runFor(durationNanos);
+    outages.forEach(Fault::end);
+  }
+
   /** Cuts a host's power. Each unsynced write survives with {@code survivalProbability}. */
   public Fault cutPower(int host, double survivalProbability) {
     cell.getHost(host).cutPower(survivalProbability);

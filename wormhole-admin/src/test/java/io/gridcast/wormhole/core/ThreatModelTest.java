@@ -5,27 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.base.Digest;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Faults that the threat model excludes, although the requirements do not. */
 class ThreatModelTest {
-  /** Root on the coordinator gives its core one hostile replica's vote as that of 3 more hosts. */
+  /** Root on a host has its replica's socket, but no key of the control channel. */
   @Test
-  @ExpectedFailure("manual-contradicts-itself")
-  void rootOnOneHostCommitsNoBatchWithOneVote() {
+  void rootOnTwoHostsCommitsNoBatchWithRepeatedVotes() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
-    int coordinatorIndex = cell.getCoordinator().index;
-    SimulatedHost voterHost = cell.getFollower(1);
-    List<SimulatedHost> impersonatedHosts =
-        List.of(cell.getFollower(2), cell.getFollower(3), cell.getFollower(4));
-    voterHost.onFrameSent =
-        frame ->
-            impersonatedHosts.forEach(
-                host -> cell.transmitFrame(host.index, coordinatorIndex, frame));
 
-    cell.getReplica(0, voterHost.index).sendVote(new Digest(9, 9, 9, 9));
-    cell.runFor(100);
+    for (int count = 0; count < Thresholds.QUORUM; count++) {
+      for (SimulatedHost host : List.of(cell.getCoordinator(), cell.getFollower(1))) {
+        cell.getReplica(0, host.index).sendVote(new Digest(9, 9, 9, 9));
+      }
+      cell.runFor(100);
+    }
 
     assertThat(cell.countBatches(0)).isZero();
   }

@@ -1,0 +1,47 @@
+package io.gridcast.host;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.fuzz.FuzzTarget;
+import io.gridcast.fuzz.Samples;
+import io.gridcast.protocol.Placement;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.AdminRequest;
+import io.gridcast.wormhole.process.AuditLog;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What a host sends to the launcher of its separate wormhole. */
+public final class LinkTargets {
+  private LinkTargets() {}
+
+  public static List<FuzzTarget> listTargets() throws IOException {
+    Path directory = Files.createTempDirectory("gridcast-fuzz");
+    directory.toFile().deleteOnExit();
+    Files.writeString(AuditLog.getFile(directory), "line\n".repeat(40)).toFile().deleteOnExit();
+    AuditMirror mirror = new AuditMirror(directory);
+    LinkRequests requests =
+        new LinkRequests(
+            offered -> Decoder.decode(offered, Placement::readFrom).encode(),
+            mirror,
+            () -> new byte[1]);
+    List<byte[]> seeds =
+        List.of(
+            LinkRequests.encodeRequest(
+                LinkRequests.PLACEMENT_REQUEST, Samples.createSample(Placement.class).encode()),
+            LinkRequests.encodeRequest(LinkRequests.AUDIT_REQUEST, mirror.createRequest()),
+            LinkRequests.encodeMessages(
+                new AdminRequest(AdminRequest.Operation.SET_FENCE, 0, 0, true, Image.NONE)));
+    return List.of(
+        FuzzTarget.create(
+                "launcher-request",
+                seeds,
+                input -> requests.answerRequest(new ByteArrayInputStream(input)))
+            .withException(IOException.class)
+            .withException(MalformedDataException.class)
+            .withAllocationMib(1));
+  }
+}

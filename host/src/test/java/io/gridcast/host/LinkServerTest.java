@@ -1,0 +1,146 @@
+package io.gridcast.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.protocol.Placement;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.process.AuditLog;
+import io.gridcast.wormhole.tools.AdminClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The launchers of a host and of its separate wormhole, without the wormhole. */
+class LinkServerTest {
+  private HostBundle hostBundle;
+  private HostBundle wormholeBundle;
+  private HostPlacement hostPlacement;
+  private HostPlacement wormholePlacement;
+  private Identity authority;
+  private LinkServer server;
+  private LinkClient client;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
+    List<HostSpec> hosts =
+        local.hosts().stream()
+            .map(host -> host.withWormhole("127.1.0.1", host.controlAddress()))
+            .toList();
+    Deployment deployment = Deployment.createDevelopment(directory, local.withHosts(hosts), null);
+    authority = Identity.parsePrivateKey(Files.readString(directory.resolve("authority.key")));
+    hostBundle = deployment.getHostBundles().get(0);
+    wormholeBundle = deployment.getWormholeBundle(hostBundle.host());
+    Files.createDirectories(hostBundle.getLogDirectory());
+    Files.createDirectories(wormholeBundle.getLogDirectory());
+    hostPlacement = new HostPlacement(hostBundle, line -> {});
+    wormholePlacement = new HostPlacement(wormholeBundle, line -> {});
+    server = LinkServer.start(wormholePlacement, System.err::println);
+    client = new LinkClient(hostPlacement, () -> {}, System.err::println);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void newerPlacementCrossesInEitherDirectionUnlessItIsForged() throws IOException {
+    Placement initial = hostBundle.getPlacement();
+    hostPlacement.exchangePlacement(initial.signVersion(authority, 2).encode());
+    client.pollServer();
+    assertThat(wormholeBundle.findStoredPlacement().orElseThrow().version()).isEqualTo(2);
+
+    wormholePlacement.exchangePlacement(initial.signVersion(authority, 3).encode());
+    client.pollServer();
+    assertThat(hostPlacement.getBundle().getPlacement().version()).isEqualTo(3);
+
+    for (Placement offered : List.of(initial, initial.signVersion(Identity.generate(), 4))) {
+      assertThat(
+              sendBytes(
+                  LinkRequests.encodeRequest(LinkRequests.PLACEMENT_REQUEST, offered.encode())))
+          .isNotEmpty();
+      assertThat(wormholePlacement.getBundle().getPlacement().version()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void refusesEveryOrderAndOutlastsRandomBytes() throws IOException {
+    Random random = new Random(1);
+    for (int count = 0; count < 30; count++) {
+      byte[] bytes = new byte[1 + random.nextInt(100)];
+      random.nextBytes(bytes);
+      bytes[0] = (byte) (count % 3);
+      assertThat(sendBytes(bytes)).isEmpty();
+    }
+
+    AdminClient adminClient = hostBundle.createAdminClient(Duration.ofMinutes(1));
+    List<PeriodicTasks.Task> orders =
+        List.of(
+            () -> adminClient.setFence(false),
+            () -> adminClient.orderRebuild(0, 1, true),
+            () -> adminClient.pinImage(Image.NONE, true),
+            () -> adminClient.orderReplay(0),
+            () -> adminClient.recoverShard(0, true),
+            adminClient::reloadKeys,
+            adminClient::forceColdStart);
+    for (PeriodicTasks.Task order : orders) {
+      assertThatThrownBy(order::run)
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("can only read the status");
+    }
+  }
+
+  @Test
+  void copiesEachAuditLineOnceAcrossARotation() throws IOException {
+    Path source = AuditLog.getFile(wormholeBundle.getLogDirectory());
+    Path copy = AuditLog.getFile(hostBundle.getLogDirectory());
+    Files.writeString(source, createLine(1) + "incomplete");
+    client.pollServer();
+    client.pollServer();
+    assertThat(copy).content().isEqualTo(createLine(1));
+
+    Files.writeString(source, createLine(1) + createLine(2));
+    Files.move(source, Path.of(source + ".1"));
+    Files.writeString(source, createLine(3));
+    for (int count = 0; count < 3; count++) {
+      client.pollServer();
+    }
+
+    assertThat(Path.of(copy + ".1")).content().isEqualTo(createLine(1) + createLine(2));
+    assertThat(copy).content().isEqualTo(createLine(3));
+  }
+
+  private static String createLine(int index) {
+    return index + " ".repeat(100) + "\n";
+  }
+
+  private byte[] sendBytes(byte[] bytes) throws IOException {
+    InetSocketAddress address = hostBundle.host().resolveLauncherAddress();
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.getOutputStream().write(bytes);
+      try {
+        socket.shutdownOutput();
+        return socket.getInputStream().readAllBytes();
+      } catch (IOException reset) {
+        return new byte[0];
+      }
+    }
+  }
+}
