@@ -21,3 +21,19 @@ The p50 was 87 ms and the p99 337, against the floor's 65 and 108. A message cos
 | garbage collection and compilation | 0.36 | 2.8 |
 
 So hashing was not the only cause. A host with all its cores was 31% idle, but made 105,000 context switches a second, and a typical message spent 37 of its 87 ms behind an ordering thread that waited for a core.
+
+At `7d7f6227`, on hosts that lost at most an eighth of their cores, the same traffic ran for 300 s. **680 of 2,496,645 messages were late.** The p50 was 64 ms and the p99 111, which are 1.12 and 1.56 times the floor's, at 3.0 ms of CPU.
+So the machines explain most of the first run's misses.
+
+### Scheduling the ordering threads
+
+In that run, a script changed the ordering threads' scheduling every 10 s, six times for each variant. The table omits each change's first second, in which 511 of the late messages were sent.
+
+| ordering threads | wait for a core, over the time running | median second's p50; p99 | late |
+| --- | --- | --- | --- |
+| as they are, two series | 1.63; 1.63 | 65, 64; 97, 99 | 11; 5 |
+| nice -15 | 1.04 | 65; 91 | 10 |
+| nice -15, and slices of 0.2 ms | 1.14 | 64; 95 | 141 |
+| in a control group of their own, with 8 times the replica's weight | 0.53 | 63; 84 | 2 |
+
+The second series was meant to be real-time scheduling, which the kernel refused. Neither gain is built. A hostile replica could put all its work into such a group, and starve its neighbours' collectors and log writers. That needs a run under attack, and a machine with cgroup version 2.
