@@ -62,6 +62,14 @@ class PrimaryTest {
   }
 
   @Test
+  void skipsPrimariesThatHaveIgnoredTheSmallRequests() {
+    hostileReplicas.forEach(ScriptedReplica::becomeSilent);
+    fixture.submitSpaced(10, 200 * MILLI);
+
+    assertThat(submitLargeUpdate().latencyNanos).isLessThan(3 * MILLI);
+  }
+
+  @Test
   void timeoutNamesMissingWholeCopy() {
     for (ScriptedReplica replica : fixture.group.replicas) {
       replica.outputFilter = frame -> frame instanceof ReplicaFrame.Reply ? null : frame;

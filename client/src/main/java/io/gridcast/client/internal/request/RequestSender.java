@@ -82,9 +82,9 @@ public final class RequestSender {
           links.getActiveMask(), new ClientFrame.Ping(request.id, true).encode(), true, nowNanos);
       links.flushFrames(); // The pings must leave before all copies, in their own packets.
     }
+    request.primarySlot = links.choosePrimary(getPrimaryCandidates());
     updateTailProbes(nowNanos);
     request.copyCount = recipientCount;
-    request.primarySlot = links.choosePrimary(links.getActiveMask());
     request.transferNanos = estimate.getTransferNanos(inFlightBytes);
     request.resendDelayNanos =
         Math.min(
@@ -206,6 +206,12 @@ public final class RequestSender {
 
   void onPong(int slot) {
     pingedMask &= ~(1 << slot);
+  }
+
+  /** A silent primary would cost the first large request a timeout, and all that follow it too. */
+  private int getPrimaryCandidates() {
+    int heardMask = links.getHeardMask(lastSentAtNanos - SILENCE_NANOS);
+    return Integer.bitCount(heardMask) >= Thresholds.QUORUM ? heardMask : links.getActiveMask();
   }
 
   /** Probes double the packets. With 5 members that answer, 3 lost replies are rare enough. */
