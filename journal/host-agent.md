@@ -61,7 +61,16 @@ The agent runs at normal priority, and the wormhole ran it in real time. On a sa
 | The end of a silent outage | After the host timeout and 2 s without a new connection to the launcher, the agent drops its own. | The design needs no timeout for safety. But TCP learns of the end at a retransmission, up to 2 minutes later. |
 | A network namespace on the wormhole's machine | None, since no replica is there. Its firewall tells the networks apart by interface. | |
 
-**Given up:** a restore of both volumes of 4 or more wormholes is not noticed. A position that the host stores would arrive only after the cold start has decided, since that waits for no host.
+### A restored or formatted cell log
+
+On one machine, the end of the cell log is copied to the replicas' disk, and `format` refuses a host with data. Separate wormholes lost both guards, and the design accepted that.
+An independent tester (a model) wrote a scenario for each. We had thought that a host's position arrives too late, since a cold start waits for no host. But the check can be the host's:
+
+- Each host stores every shard's branch and last index every 2 s. Its agent connects only after the cold start, and only if each shard's forks continue that position.
+- So 5 correct hosts stay away from such a cell, which then cannot serve, and erases nothing. The wormhole gains no line and no input, and the position needs no signature.
+- A forced start, a truncation and a replay are an operator's decisions, and pass. So does a branch with a checkpoint, since a host that was away for long cannot trace its own.
+
+The price is one synced file every 2 s, and a restart of the replicas that follows the cold start by up to the agent's retry of 100 ms and a probe.
 
 ## A held request outlived its directory
 

@@ -22,6 +22,7 @@ import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,7 @@ class SeparateWormholeIT {
       checkOrdersNeedTheWormhole();
       reinstallHost(2);
     }
+    checkSecondFormatErasesNothing();
   }
 
   private void startSeparateHosts() throws Exception {
@@ -180,6 +182,29 @@ class SeparateWormholeIT {
     // The installation's bundle has the placement from before the rotation.
     Installation.waitUntil(
         "the placement", () -> HostBundle.open(getHost(host)).getRotatedKeys().version() > 0);
+  }
+
+  private void checkSecondFormatErasesNothing() throws Exception {
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      runs.remove(getWormhole(host)).close();
+    }
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      HostBundle wormhole = HostBundle.open(getWormhole(host));
+      FileTrees.deleteTree(wormhole.getStateDirectory());
+      Files.deleteIfExists(
+          SyncMarker.getFile(WormholeKeys.read(wormhole.getKeyFile()).controlKeys().get(0), host));
+      Host.formatHost(wormhole);
+      startMachine(getWormhole(host));
+    }
+
+    Installation.waitUntil(
+        "the host's refusal",
+        () ->
+            gridcast
+                .runCommand("status", "--dir", getHost(0))
+                .output()
+                .contains("the cell log lacks commits of shard=0"));
+    assertThat(getShard().slots().get(0).incarnation()).isZero();
   }
 
   private ShardStatus getShard() throws IOException {

@@ -64,18 +64,21 @@ public final class Host implements AutoCloseable {
     placement = new HostPlacement(bundle, options.log());
     Ports.checkHostPorts(bundle, isolation.getWormholePrefix(bundle).isEmpty());
     syncBundle(bundle);
+    HostAlarms alarms = new HostAlarms(bundle, BootClock::getNanos);
     adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
     WormholeLauncher ownWormhole =
         bundle.runsWormhole()
             ? new WormholeLauncher(bundle, options, isolation, adminClient)
             : null;
     wormhole = wormholeHost == null ? ownWormhole : wormholeHost.wormhole;
-    replicas = bundle.runsReplicas() ? new ReplicaLauncher(placement, options, isolation) : null;
+    replicas =
+        bundle.runsReplicas()
+            ? new ReplicaLauncher(placement, options, isolation, alarms, adminClient)
+            : null;
     GeneratedFiles generatedFiles = new GeneratedFiles(bundle);
     linkServer = bundle.isWormholeBundle() ? LinkServer.start(placement, options.log()) : null;
     String warning = "warning: a measurement failed on " + bundle.host().name() + ": ";
     tasks = new PeriodicTasks(cause -> options.log().accept(warning + cause));
-    HostAlarms alarms = new HostAlarms(bundle, BootClock::getNanos);
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
     boolean canReimage = !bundle.inventory().isolation().reimage().fenceCommand().isEmpty();
@@ -90,7 +93,7 @@ public final class Host implements AutoCloseable {
       ownWormhole.startTasks(tasks);
     }
     if (replicas != null) {
-      replicas.startTasks(tasks, alarms, adminClient, this::isClosed);
+      replicas.startTasks(tasks, this::isClosed);
     }
     startDaemonThread(() -> generatedFiles.restoreFiles(this::isClosed, options.log()));
   }

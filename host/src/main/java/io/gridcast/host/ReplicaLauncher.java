@@ -5,9 +5,11 @@ import io.gridcast.host.agent.AgentConfig;
 import io.gridcast.host.capacity.CapacityMonitor;
 import io.gridcast.monitoring.status.HostAlarms;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -15,9 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a host's agent, and enforces the limits of its replicas. Thread-safe. */
 final class ReplicaLauncher implements AutoCloseable {
+  private static final Duration ROLLBACK_ALARM_DURATION = Duration.ofSeconds(5);
+
   private final HostBundle bundle;
   private final LaunchOptions options;
   private final HostPlacement placement;
+  private final HostAlarms alarms;
+  private final AdminClient adminClient;
+  private final RollbackGuard rollbackGuard;
   private final RosterCollector rosterCollector;
   private final RosterPublisher rosterPublisher;
   private final @Nullable Containment containment;
@@ -30,11 +37,20 @@ final class ReplicaLauncher implements AutoCloseable {
   /** That of the placement to which the generated files and the limits correspond. */
   private volatile long appliedVersion;
 
-  ReplicaLauncher(HostPlacement placement, LaunchOptions options, Isolation isolation)
+  ReplicaLauncher(
+      HostPlacement placement,
+      LaunchOptions options,
+      Isolation isolation,
+      HostAlarms alarms,
+      AdminClient adminClient)
       throws IOException {
     this.placement = placement;
     this.options = options;
+    this.alarms = alarms;
+    this.adminClient = adminClient;
     bundle = placement.getBundle();
+    rollbackGuard =
+        new RollbackGuard(bundle, () -> adminClient.exportState().core(), this::reportRollback);
     appliedVersion = bundle.getPlacement().version();
     rosterCollector = new RosterCollector(bundle, options.log());
     rosterCollector.collectUpdates();
@@ -46,9 +62,7 @@ final class ReplicaLauncher implements AutoCloseable {
     capacityMonitor = new CapacityMonitor(bundle, options.log());
   }
 
-  void startTasks(
-      PeriodicTasks tasks, HostAlarms alarms, AdminClient adminClient, BooleanSupplier isClosed)
-      throws IOException {
+  void startTasks(PeriodicTasks tasks, BooleanSupplier isClosed) throws IOException {
     tasks.repeatTask(CapacityMonitor.POLL_INTERVAL, () -> capacityMonitor.updateRate(adminClient));
     if (containment != null) {
       containment.startPolling(
@@ -60,6 +74,7 @@ final class ReplicaLauncher implements AutoCloseable {
     tasks.repeatTask(CounterCollector.POLL_INTERVAL, counterCollector::publishCounters);
     if (!bundle.runsWormhole()) {
       new LinkClient(placement, this::dropConnection, options.log()).startTasks(tasks);
+      tasks.repeatTask(RollbackGuard.POLL_INTERVAL, rollbackGuard::recordPositions);
     }
     Host.startDaemonThread(
         () ->
@@ -74,6 +89,7 @@ final class ReplicaLauncher implements AutoCloseable {
           Agent.start(
               agentConfig,
               capacityMonitor::getTransferRate,
+              () -> bundle.runsWormhole() || rollbackGuard.mayConnect(),
               line -> options.log().accept(bundle.host().name() + ": " + line));
     }
   }
@@ -118,6 +134,10 @@ final class ReplicaLauncher implements AutoCloseable {
     if (containment != null) {
       containment.close();
     }
+  }
+
+  private void reportRollback(String message) {
+    alarms.raiseAlarm(CellStatus.AlarmType.FORK, -1, message, ROLLBACK_ALARM_DURATION);
   }
 
   private void dropConnection() {

@@ -12,6 +12,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Agent implements AutoCloseable {
 
   private final AgentConfig config;
   private final LongSupplier transferRate;
+  private final BooleanSupplier mayConnect;
   private final Consumer<String> log;
   private final Thread thread = Workers.createThread("agent", this::serveConnections);
   private volatile @Nullable ReplicaSupervisor supervisor;
@@ -40,7 +42,12 @@ public final class Agent implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  private Agent(AgentConfig config, LongSupplier transferRate, Consumer<String> log) {
+  private Agent(
+      AgentConfig config,
+      LongSupplier transferRate,
+      BooleanSupplier mayConnect,
+      Consumer<String> log) {
+    this.mayConnect = mayConnect;
     this.config = config;
     this.transferRate = transferRate;
     this.log = log;
@@ -51,7 +58,16 @@ public final class Agent implements AutoCloseable {
    * a second, or 0 until it is measured.
    */
   public static Agent start(AgentConfig config, LongSupplier transferRate, Consumer<String> log) {
-    Agent agent = new Agent(config, transferRate, log);
+    return start(config, transferRate, () -> true, log);
+  }
+
+  /** The same, with a condition that is checked before each connection. */
+  public static Agent start(
+      AgentConfig config,
+      LongSupplier transferRate,
+      BooleanSupplier mayConnect,
+      Consumer<String> log) {
+    Agent agent = new Agent(config, transferRate, mayConnect, log);
     agent.thread.start();
     return agent;
   }
@@ -90,7 +106,7 @@ public final class Agent implements AutoCloseable {
   private void serveConnections() {
     String lastFailure = "";
     while (!isClosed) {
-      SocketChannel connection = tryConnect();
+      SocketChannel connection = mayConnect.getAsBoolean() ? tryConnect() : null;
       if (connection == null) {
         boolean isLocal = config.sockets().linkAddress() == null;
         LockSupport.parkNanos((isLocal ? CONNECT_INTERVAL : TCP_CONNECT_INTERVAL).toNanos());

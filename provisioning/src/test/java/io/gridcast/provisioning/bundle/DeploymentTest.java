@@ -11,6 +11,7 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.instrument.Jars;
@@ -60,6 +61,29 @@ class DeploymentTest {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
           .isEqualTo("rw-------");
     }
+  }
+
+  @Test
+  void movesTheKeysOfASeparateWormholeOutOfItsHostsBundle() throws IOException {
+    Deployment combined = Deployment.create(directory, INVENTORY, null);
+    String keys = Files.readString(combined.getHostBundle("host-2").getKeyFile());
+    List<HostSpec> hosts =
+        INVENTORY.hosts().stream()
+            .map(host -> host.withWormhole("127.1.0.1", "127.1.0.1"))
+            .toList();
+
+    Deployment separate = Deployment.create(directory, INVENTORY.withHosts(hosts), null);
+
+    assertThat(FileTrees.listTree(directory.resolve("hosts")))
+        .noneMatch(path -> path.toString().endsWith(".key"));
+    HostBundle wormhole = separate.getWormholeBundle(hosts.get(2));
+    assertThat(wormhole.getKeyFile()).content().isEqualTo(keys);
+    assertThat(wormhole.runsReplicas()).isFalse();
+    assertThat(separate.getHostBundle("host-2").runsWormhole()).isFalse();
+    assertThat(HostKeyRotation.rotateControlKey(separate, 0))
+        .hasSize(7)
+        .contains(wormhole.getKeyFile());
+    wormhole.getImageStore().verifyImage(separate.buildImage(null, List.of()));
   }
 
   @Test

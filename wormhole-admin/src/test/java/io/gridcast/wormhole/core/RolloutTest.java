@@ -235,8 +235,10 @@ class RolloutTest {
     Digest correctedVersion = new Digest(3, 0, 0, 0);
     Image image = createImage(1, correctedVersion, NEW_VERSION, OLD_VERSION);
     assertThat(pinImage(image)).isEmpty();
+    ShardLineage.Position seen = ShardLineageTest.getLineage(cell).getPosition();
     cell.getCoordinator().core.getOrders().orderReplay(0);
     cell.waitUntil(1000, () -> getVersions().contains(correctedVersion));
+    assertThat(ShardLineageTest.getLineage(cell).hasLost(seen)).isFalse();
     cell.entries.get(0).remove(activationIndex);
     cell.waitUntil(5000, cell::isComplete);
     assertThat(countSlots(image)).isEqualTo(7);
