@@ -11,7 +11,7 @@
 | F2 | a storm's p99 of 30 ms | Restored for 2 mixes. With `EQUIVOCATE` and `LIE` it is 63 to 111 ms: **expected failure**. The client's rules are not the cause: without its pacer and its primary, seed 2 has the same 86 ms. All of its slow messages fall in the first second of the attack. |
 | F2 | bursts at 25 and 60 times the rate, with repeated switches, a p99 of 20 ms and a maximum of 25 | Restored at 25, and with switches again in `switchesToProposalsKeepTheStrictLimits`, after a higher direct rate had removed them. At 60, 6 of 12 seeds missed a limit, by up to 17 ms. Since direct votes go up to 8,000 a second that rate causes no switch: seeds 3 to 10 pass, and seed 11 has a maximum of 25.2 ms. Seeds 3 to 34 pass since `8bdaec47`. With a switch at 4,000, seeds 3 and 4 must stay below 50 and 100 ms. |
 | F2 | no hedge, fetch or accusation on slow disks | Restored. It holds in 51 of 52 runs with other seeds. |
-| F2 | commands take under two thirds of the updates' median in a burst on slow disks | The client's pacer had delayed the updates. With the simulator's tiny segments the medians were 35 and 67 ms, and are now 64 and 61: **expected failure**. |
+| F2 | commands take under two thirds of the updates' median in a burst on slow disks | The client's pacer had delayed the updates. With the simulator's tiny segments the medians were 35 and 67 ms, and are now 42 and 42: **expected failure**. A prototype (`experiments/avalanche/write-priority.patch`, on `c40318bd`) gave commands writes of their own while the others are slow. With one such write in a row the medians were 34 and 47 ms, and with three 29 to 34 and 47 to 50, so 3 of 4 bursts still missed. A command takes 26 ms with segments of the real size, as do the updates, so the ratio needs updates that wait on purpose. It was not kept. |
 | F3 | the median under a slow proposer, without direct votes | Restored. It was 5.3 ms against a limit of 2.7, and members now skip peers whose pings lag. The margin is small: an intermediate commit had 3.0. A hostile proposer that answers pings promptly still costs one hedge delay. |
 | F3 | `STOLEN_KEYS` and `EXHAUST_HOST` are excluded | They always were: both act outside the replica's core. `RebuildScenarioTest` and `ContainmentTest` cover old keys and a host's resources. |
 | F4 | the audit demanded only the newest 24 MiB of a full stream | A replay that lacks events for want of space must now also hold 56 MiB, at the earlier rule's 512 bytes an event plus the payload. `CheckerTest` shows it, and a real audit passes it. |
