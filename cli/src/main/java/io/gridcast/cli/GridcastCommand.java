@@ -6,6 +6,7 @@ import io.gridcast.cli.grid.CancelCommand;
 import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
+import io.gridcast.cli.grid.GatewaysCommand;
 import io.gridcast.cli.grid.OutstationCommand;
 import io.gridcast.cli.grid.PointCommand;
 import io.gridcast.cli.grid.PublishCommand;
@@ -155,6 +156,7 @@ public final class GridcastCommand {
     subcommands.add(CallCommand.class);
     subcommands.add(ServeCommand.class);
     subcommands.add(GatewayCommand.class);
+    subcommands.add(GatewaysCommand.class);
     subcommands.add(OutstationCommand.class);
 
     // Operations.

@@ -12,6 +12,7 @@ import io.gridcast.grid.message.ConnectionStatus;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointListStatus;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
@@ -53,6 +54,16 @@ class LapsedSnapshotTest extends FleetFixture {
     emitUpdate(HEARTBEAT);
 
     expectLines("change", "change", "2 good", "change");
+  }
+
+  @Test
+  void changeOfAPointListRepeatsTheSnapshot() throws Exception {
+    takeSnapshot(FleetCursor.START);
+
+    emitUpdate(new PointListStatus(0, false, 1, 2, ""));
+    emitUpdate(new PointListStatus(0, true, 2, 2, ""));
+
+    expectLines("change", "change", "1 not_topical", "2 not_topical", "end");
   }
 
   @Test

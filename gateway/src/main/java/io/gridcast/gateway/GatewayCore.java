@@ -116,6 +116,11 @@ public final class GatewayCore {
     connections.finishStop();
   }
 
+  /** Returns whether it holds the lease, and data transfer has started. */
+  public boolean isConnected() {
+    return connections.isActive();
+  }
+
   public boolean isStopped() {
     return isStopped;
   }

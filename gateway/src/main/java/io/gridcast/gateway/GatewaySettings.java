@@ -13,6 +13,8 @@ import java.util.BitSet;
  * @param encoder the outstation's common address, time zone and command types
  * @param alarmAddresses the information object addresses whose changes raise an alarm
  * @param interrogationInterval between station interrogations; zero disables the periodic ones
+ * @param counterInterval between counter interrogations; zero for none
+ * @param clockInterval between clock synchronizations; zero for none
  */
 public record GatewaySettings(
     InetSocketAddress outstation,
@@ -20,7 +22,28 @@ public record GatewaySettings(
     CommandEncoder encoder,
     BitSet alarmAddresses,
     Duration interrogationInterval,
-    CommandSettings commands) {
+    CommandSettings commands,
+    Duration counterInterval,
+    Duration clockInterval) {
+  /** Creates settings without counter interrogations and clock synchronizations. */
+  public GatewaySettings(
+      InetSocketAddress outstation,
+      LinkParameters link,
+      CommandEncoder encoder,
+      BitSet alarmAddresses,
+      Duration interrogationInterval,
+      CommandSettings commands) {
+    this(
+        outstation,
+        link,
+        encoder,
+        alarmAddresses,
+        interrogationInterval,
+        commands,
+        Duration.ZERO,
+        Duration.ZERO);
+  }
+
   String formatAddress() {
     return outstation.getHostString() + ":" + outstation.getPort();
   }

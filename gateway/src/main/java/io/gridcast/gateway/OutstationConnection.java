@@ -200,7 +200,7 @@ final class OutstationConnection {
     }
     if (isActive()) {
       commands.advanceExchange();
-      telemetry.sendInterrogation(link);
+      telemetry.sendRequests(link);
       heartbeats.sendTestFrame();
       if (link.isAcknowledgementOverdue(context.getNanos())) {
         context

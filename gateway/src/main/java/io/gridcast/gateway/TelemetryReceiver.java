@@ -32,6 +32,7 @@ final class TelemetryReceiver {
   private final Heartbeats heartbeats;
   private final AssumptionMonitor assumptions;
   private final InterrogationSchedule interrogations;
+  private final StationRequests requests;
   private final BitSet ignoredTypeIds = new BitSet();
   private long malformedCount;
 
@@ -41,6 +42,7 @@ final class TelemetryReceiver {
     this.heartbeats = heartbeats;
     settings = context.settings();
     assumptions = new AssumptionMonitor(context, heartbeats);
+    requests = new StationRequests(context, heartbeats);
     interrogations =
         new InterrogationSchedule(
             settings.interrogationInterval(),
@@ -54,10 +56,11 @@ final class TelemetryReceiver {
       appendValues(type, asdu);
     } else if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
       interrogations.scheduleInterrogation(context.getNanos());
+      requests.scheduleRequests();
       records.appendRecord(new ConnectionRecord.DataLoss(true));
     } else if (asdu.typeId() == Asdu.TYPE_INTERROGATION) {
       handleInterrogationResponse(asdu);
-    } else {
+    } else if (!requests.handleResponse(asdu)) {
       ignoreAsdu(asdu);
     }
   }
@@ -104,8 +107,9 @@ final class TelemetryReceiver {
     }
   }
 
-  /** Sends an interrogation if one is due. */
-  void sendInterrogation(LinkLayer link) throws IOException {
+  /** Sends the requests that are due. */
+  void sendRequests(LinkLayer link) throws IOException {
+    requests.sendDueRequests(link);
     if (link.canSendAsdu() && interrogations.pollInterrogation(context.getNanos())) {
       link.sendAsdu(
           Asdu.createInterrogation(settings.encoder().commonAddress()), context.getNanos());

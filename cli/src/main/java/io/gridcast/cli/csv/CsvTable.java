@@ -258,7 +258,11 @@ public final class CsvTable<C extends CsvTable.Column> {
 
   private void readRows(Iterator<CsvRecord> records, int headerNumber, int maxRowCount) {
     for (int number = headerNumber + 1; records.hasNext(); number++) {
-      Row row = new Row(number, cleanCells(records.next()));
+      CsvRecord record = records.next();
+      Row row = new Row(number, cleanCells(record));
+      if (hasUnclosedQuote(record.getFields(), !records.hasNext())) {
+        throw row.createError("a cell begins with a quotation mark, and does not end with one");
+      }
       if (row.cells.stream().allMatch(String::isEmpty) || row.cells.equals(headings)) {
         continue;
       }
@@ -271,6 +275,23 @@ public final class CsvTable<C extends CsvTable.Column> {
       }
       rows.add(row);
     }
+  }
+
+  /** The parser lets such a cell extend to the next quotation mark, or to the end of the file. */
+  private boolean hasUnclosedQuote(List<String> cells, boolean isLastRow) {
+    String last = cells.get(cells.size() - 1);
+    if (isLastRow
+        && (last.endsWith("\n")
+            || last.endsWith("\r")
+            || (cells.size() < headings.size() && last.indexOf(separator) >= 0))) {
+      return true;
+    }
+    return cells.stream()
+        .filter(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+        .anyMatch(
+            cell ->
+                cell.chars().filter(character -> character == separator).count()
+                    >= headings.size() - 1);
   }
 
   private IllegalArgumentException createHeaderError(

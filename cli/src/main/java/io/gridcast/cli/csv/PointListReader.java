@@ -211,11 +211,7 @@ public final class PointListReader {
     SwitchState normalState =
         row.<@Nullable SwitchState>parseCell(
             PointColumn.NORMAL_STATE, text -> PointCells.parseState(text, type, offText, onText));
-    double lowLow = parseNumber(row, PointColumn.LOW_LOW, numbers, PointLimits.NO_LOW);
-    double low = parseNumber(row, PointColumn.LOW, numbers, PointLimits.NO_LOW);
-    double high = parseNumber(row, PointColumn.HIGH, numbers, PointLimits.NO_HIGH);
-    double highHigh = parseNumber(row, PointColumn.HIGH_HIGH, numbers, PointLimits.NO_HIGH);
-    double deadband = parseNumber(row, PointColumn.DEADBAND, numbers, 0);
+    PointLimits limits = parseLimits(row, type, numbers);
     int priority =
         row.parseCell(PointColumn.PRIORITY, text -> PointCells.parsePriority(text, numbers));
     Integer feedback = findAddress(row, PointColumn.FEEDBACK, numbers);
@@ -228,7 +224,6 @@ public final class PointListReader {
             ? row.parseCell(PointColumn.COMMAND_ADDRESS, text -> PointCells.getCommandType(type))
             : type;
     try {
-      PointLimits limits = new PointLimits(lowLow, low, high, highHigh, deadband);
       PointDefinition point =
           new PointDefinition(
               address,
@@ -261,6 +256,33 @@ public final class PointListReader {
                   requiresSelect,
                   pulse));
     } catch (IllegalArgumentException e) { // These messages name their columns.
+      throw row.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static PointLimits parseLimits(
+      CsvTable<PointColumn>.Row row, IecType type, CsvNumbers numbers) {
+    // The ends of its scale are the default range of a set point.
+    double first = parseNumber(row, PointColumn.SCALED_MIN, numbers, PointLimits.NO_LOW);
+    double last = parseNumber(row, PointColumn.SCALED_MAX, numbers, PointLimits.NO_HIGH);
+    double lowLow = parseNumber(row, PointColumn.LOW_LOW, numbers, PointLimits.NO_LOW);
+    double low =
+        parseNumber(
+            row,
+            PointColumn.LOW,
+            numbers,
+            type.isCommand() ? Math.min(first, last) : PointLimits.NO_LOW);
+    double high =
+        parseNumber(
+            row,
+            PointColumn.HIGH,
+            numbers,
+            type.isCommand() ? Math.max(first, last) : PointLimits.NO_HIGH);
+    double highHigh = parseNumber(row, PointColumn.HIGH_HIGH, numbers, PointLimits.NO_HIGH);
+    double deadband = parseNumber(row, PointColumn.DEADBAND, numbers, 0);
+    try {
+      return new PointLimits(lowLow, low, high, highHigh, deadband);
+    } catch (IllegalArgumentException e) {
       throw row.createError(String.valueOf(e.getMessage()));
     }
   }

@@ -2,15 +2,15 @@ package io.gridcast.cli.grid;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
-import io.gridcast.client.HistoryChangedException;
-import io.gridcast.client.Subscription;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.client.GroupClient;
 import io.gridcast.gateway.GatewaySettings;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.gateway.iec104.CommandEncoder;
 import io.gridcast.gateway.iec104.LinkParameters;
-import io.gridcast.gateway.process.ClientGroupPort;
 import io.gridcast.gateway.process.DirectorySpool;
-import io.gridcast.gateway.process.Gateway;
+import io.gridcast.grid.client.GridClient;
 import io.gridcast.json.Values;
 import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -94,6 +93,18 @@ public final class GatewayCommand extends GridSubcommand {
   private double interrogationSeconds = 900;
 
   @Option(
+      names = "--counter-interval",
+      paramLabel = "SECONDS",
+      description = "Between counter interrogations, which read without a freeze. Default: none.")
+  private double counterSeconds;
+
+  @Option(
+      names = "--clock-interval",
+      paramLabel = "SECONDS",
+      description = "Between settings of the outstation's clock to this machine's. Default: none.")
+  private double clockSeconds;
+
+  @Option(
       names = "--t0",
       paramLabel = "SECONDS",
       description = "Connection timeout. Default: ${DEFAULT-VALUE}.")
@@ -132,40 +143,34 @@ public final class GatewayCommand extends GridSubcommand {
 
   @Override
   public Integer call() throws ExecutionException, InterruptedException, IOException {
-    GatewaySettings settings = parseSettings();
+    parseSettings();
     try (Connection connection = client.connectAsNamedClient()) {
-      ClientId clientId = connection.getGroupClient().getClientId();
-      if (clientId.role() != Role.SUBSTATION) {
-        throw new IllegalArgumentException("a gateway runs as a substation, not as " + clientId);
-      }
+      requireSubstation(connection.getGroupClient().getClientId());
       Consumer<String> log =
           line -> spec.commandLine().getErr().println(Instant.now() + " " + line);
-      ClientGroupPort port =
-          new ClientGroupPort(connection.getGroupClient(), connection.getSendOptions());
-      DirectorySpool spool = openSpool(connection, log);
-      while (true) {
-        try {
-          runGateway(settings, port, spool, log);
-          return 0;
-        } catch (ExecutionException e) {
-          if (!(e.getCause() instanceof HistoryChangedException change)) {
-            throw e;
-          }
-          // Command numbers repeat in the new history, so no queued command may outlive the old
-          // one.
-          log.accept("restarting: " + change.getMessage());
-        }
-      }
+      createRunner(connection.getGroupClient(), connection.getAccess(), log).runUntilStopped();
+      return 0;
     }
   }
 
-  private static void runGateway(
-      GatewaySettings settings, ClientGroupPort port, DirectorySpool spool, Consumer<String> log)
-      throws ExecutionException, InterruptedException, IOException {
-    try (Gateway gateway = Gateway.start(settings, port, spool, log);
-        Subscription subscription = port.forwardCommands(gateway::enqueueEvent, log)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "gateway-shutdown"));
-      CompletableFuture.anyOf(gateway.getTermination(), subscription.getTermination()).get();
+  ClientBundle loadSubstationBundle() throws IOException {
+    ClientBundle bundle = client.loadNamedBundle();
+    requireSubstation(bundle.getClient());
+    return bundle;
+  }
+
+  GatewayRunner createRunner(GroupClient group, GroupAccess access, Consumer<String> log)
+      throws IOException {
+    return new GatewayRunner(
+        parseSettings(),
+        new GridClient(group, client.getSendOptions()),
+        openSpool(access.getDeploymentId() + "-" + group.getClientId(), log),
+        log);
+  }
+
+  private static void requireSubstation(ClientId clientId) {
+    if (clientId.role() != Role.SUBSTATION) {
+      throw new IllegalArgumentException("a gateway runs as a substation, not as " + clientId);
     }
   }
 
@@ -173,17 +178,13 @@ public final class GatewayCommand extends GridSubcommand {
    * Each substation of each deployment has a subdirectory, so that no record reaches another's
    * group.
    */
-  private DirectorySpool openSpool(Connection connection, Consumer<String> log) throws IOException {
+  private DirectorySpool openSpool(String name, Consumer<String> log) throws IOException {
     Path stateDirectory =
         Objects.requireNonNullElse(
             client.getDirectory(),
             Path.of(System.getProperty("user.home"), ".local/state/gridcast"));
     Path directory =
-        Objects.requireNonNullElse(spoolDirectory, stateDirectory.resolve("spool"))
-            .resolve(
-                connection.getAccess().getDeploymentId()
-                    + "-"
-                    + connection.getGroupClient().getClientId());
+        Objects.requireNonNullElse(spoolDirectory, stateDirectory.resolve("spool")).resolve(name);
     try {
       return new DirectorySpool(directory, log);
     } catch (IOException e) {
@@ -197,7 +198,11 @@ public final class GatewayCommand extends GridSubcommand {
     }
   }
 
-  private GatewaySettings parseSettings() {
+  GatewaySettings parseSettings() {
+    if (clockSeconds != 0 && !commandOptions.allowsLateCommands()) {
+      throw new IllegalArgumentException(
+          "--clock-interval needs --allow-late-commands: a delayed synchronization sets the outstation's clock back, so that it accepts expired time tags");
+    }
     CommandEncoder.SetPointFormat format =
         Values.parseEnum(
             "--set-point-format", setPointFormat, CommandEncoder.SetPointFormat.values());
@@ -212,10 +217,14 @@ public final class GatewayCommand extends GridSubcommand {
             receiveWindow),
         new CommandEncoder(commonAddress, format, commandOptions.hasTimeTags(), zone),
         parseAlarmAddresses(),
-        interrogationSeconds == 0
-            ? Duration.ZERO
-            : parseTimer("--interrogation-interval", interrogationSeconds),
-        commandOptions.parseSettings());
+        parseInterval("--interrogation-interval", interrogationSeconds),
+        commandOptions.parseSettings(),
+        parseInterval("--counter-interval", counterSeconds),
+        parseInterval("--clock-interval", clockSeconds));
+  }
+
+  private static Duration parseInterval(String option, double seconds) {
+    return seconds == 0 ? Duration.ZERO : parseTimer(option, seconds);
   }
 
   private InetSocketAddress parseEndpoint() {

@@ -74,6 +74,10 @@ final class GatewayCommandOptions {
     MAY_REPEAT
   }
 
+  boolean allowsLateCommands() {
+    return allowsLateCommands;
+  }
+
   boolean hasTimeTags() {
     return hasTimeTags;
   }

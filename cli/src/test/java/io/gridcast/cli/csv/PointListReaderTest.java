@@ -109,6 +109,27 @@ class PointListReaderTest {
   }
 
   @Test
+  void refusesAnUnclosedQuotationMark() {
+    for (String rows :
+        List.of(
+            "1,A,13,\"19 inch,5\n2,B,13,,\n",
+            "1,A,13,\"19 inch,5",
+            "1,A,13,\"19 inch,5\n2,B,13,21 inch\",\n3,C,13,,\n")) {
+      assertThatThrownBy(() -> readText("IOA,Name,Type,Description,High\n" + rows))
+          .hasMessageContaining("row 2: a cell begins with a quotation mark");
+    }
+  }
+
+  @Test
+  void takesTheRangeOfASetPointFromItsScale() throws IOException {
+    PointLimits range =
+        readText("IOA,Name,Type,Raw min,Raw max,Eng min,Eng max\n1,Q,49,-1000,1000,-25,25\n")
+            .get(0)
+            .limits();
+    assertThat(List.of(range.low(), range.high())).containsExactly(-25.0, 25.0);
+  }
+
+  @Test
   void mapsAnotherHeadingAndReportsAnUnknownOne() throws IOException {
     String text = "Adresse,Name,Type,Hihg\n1,A,13,5\n";
     assertThatThrownBy(() -> readText(text))

@@ -10,8 +10,14 @@ import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.client.PointListClient;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.host.LocalCell;
+import io.gridcast.host.Ports;
 import io.gridcast.provisioning.bundle.Deployment;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,9 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openmuc.j60870.ASdu;
 import org.openmuc.j60870.ASduType;
 import org.openmuc.j60870.CauseOfTransmission;
+import org.openmuc.j60870.ie.IeBinaryCounterReading;
 import org.openmuc.j60870.ie.IeDoubleCommand;
 import org.openmuc.j60870.ie.IeDoublePointWithQuality;
 import org.openmuc.j60870.ie.IeNormalizedValue;
+import org.openmuc.j60870.ie.IeQualifierOfCounterInterrogation;
 import org.openmuc.j60870.ie.IeQuality;
 import org.openmuc.j60870.ie.IeRegulatingStepCommand;
 import org.openmuc.j60870.ie.IeScaledValue;
@@ -49,17 +57,15 @@ class PointListIT {
         J60870Outstation device = new J60870Outstation()) {
       outstation = device;
       checkImport(cell);
-      String options =
-          " --common-address "
-              + J60870Outstation.COMMON_ADDRESS
-              + " --outstation 127.0.0.1:"
-              + device.getPort();
+      int metricsPort = Ports.findFreeRange(1);
       try (CommandRun gateway =
-          startCommand(
-              "gateway --confirmations single --allow-late-commands --confirmation-timeout 60"
-                  + options)) {
+          new CommandRun(
+              "gateways " + writeConfiguration() + " --metrics 127.0.0.1:" + metricsPort)) {
+        confirmCommand(ASduType.C_CS_NA_1, 0);
         answerInterrogation();
         gateway.waitForNotice("interrogation complete");
+        checkCounters();
+        checkMetrics(metricsPort);
         checkAlarms();
         checkCommands();
         checkTags();
@@ -95,6 +101,55 @@ class PointListIT {
     assertThat(runCommand(0, "point import --console 0 " + export).getLines())
         .containsExactly(
             "revision 2 is in force: substation-1 has 14 points (0 added, 0 changed, 0 removed)");
+  }
+
+  /** Nothing listens for the second gateway. */
+  private Path writeConfiguration() throws IOException {
+    String text =
+        """
+    dir = "cell"
+    timeout = 60
+    confirmations = "single"
+    confirmation_timeout = 60
+    allow_late_commands = true
+    [[gateway]]
+    substation = 1
+    outstation = "127.0.0.1:%s"
+    common_address = %s
+    counter_interval = 3600
+    clock_interval = 3600
+    [[gateway]]
+    substation = 2
+    outstation = "127.0.0.1:1"
+    """;
+    return Files.writeString(
+        directory.resolve("gateways.toml"),
+        text.formatted(outstation.getPort(), J60870Outstation.COMMON_ADDRESS));
+  }
+
+  private void checkCounters() throws Exception {
+    IeQualifierOfCounterInterrogation qualifier =
+        (IeQualifierOfCounterInterrogation) confirmCommand(ASduType.C_CI_NA_1, 0);
+    assertThat(List.of(qualifier.getRequest(), qualifier.getFreeze())).containsExactly(5, 0);
+    outstation.sendPoint(
+        ASduType.M_IT_NA_1,
+        CauseOfTransmission.REQUESTED_BY_GENERAL_COUNTER,
+        141,
+        new IeBinaryCounterReading(1234, 0));
+    waitForLine("read", "141\t12340 kWh\tgood");
+  }
+
+  private static void checkMetrics(int port) throws IOException {
+    try (InputStream body =
+        URI.create("http://127.0.0.1:" + port + "/metrics")
+            .toURL()
+            .openConnection(Proxy.NO_PROXY)
+            .getInputStream()) {
+      assertThat(new String(body.readAllBytes(), StandardCharsets.UTF_8))
+          .contains(
+              "gridcast_gateway_outstation_connected{substation=\"1\"} 1",
+              "gridcast_gateway_outstation_connected{substation=\"2\"} 0");
+    }
   }
 
   private void answerInterrogation() throws Exception {

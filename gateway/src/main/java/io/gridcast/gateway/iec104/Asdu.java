@@ -20,6 +20,8 @@ public record Asdu(
     int typeId, int structure, int causeOctet, int originator, int commonAddress, byte[] objects) {
   public static final int TYPE_END_OF_INITIALIZATION = 70;
   public static final int TYPE_INTERROGATION = 100;
+  public static final int TYPE_COUNTER_INTERROGATION = 101;
+  public static final int TYPE_CLOCK_SYNCHRONIZATION = 103;
   public static final int TYPE_TEST_COMMAND = 107;
 
   public static final int CAUSE_SPONTANEOUS = 3;
@@ -37,6 +39,9 @@ public record Asdu(
   private static final int FIRST_TIME_TAGGED_COMMAND = 58;
   private static final byte STATION_INTERROGATION = 20;
 
+  /** The qualifier that reads all counters, and freezes and resets none. */
+  private static final byte READ_ALL_COUNTERS = 5;
+
   /** Creates an ASDU with originator address 0. */
   public Asdu(int typeId, int structure, int causeOctet, int commonAddress, byte[] objects) {
     this(typeId, structure, causeOctet, 0, commonAddress, objects);
@@ -49,6 +54,15 @@ public record Asdu(
         CAUSE_ACTIVATION,
         commonAddress,
         new byte[] {0, 0, 0, STATION_INTERROGATION});
+  }
+
+  public static Asdu createCounterInterrogation(int commonAddress) {
+    return new Asdu(
+        TYPE_COUNTER_INTERROGATION,
+        1,
+        CAUSE_ACTIVATION,
+        commonAddress,
+        new byte[] {0, 0, 0, READ_ALL_COUNTERS});
   }
 
   public Asdu withCause(int cause) {

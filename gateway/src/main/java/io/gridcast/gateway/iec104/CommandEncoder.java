@@ -100,6 +100,14 @@ public record CommandEncoder(
         Asdu.TYPE_TEST_COMMAND, 1, Asdu.CAUSE_ACTIVATION, commonAddress, object.array());
   }
 
+  public Asdu encodeClockSynchronization(Instant time) {
+    ByteBuffer object =
+        ByteBuffer.allocate(Asdu.ADDRESS_BYTES + TimeTag.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    TimeTag.writeTime(object.position(Asdu.ADDRESS_BYTES), time, zone);
+    return new Asdu(
+        Asdu.TYPE_CLOCK_SYNCHRONIZATION, 1, Asdu.CAUSE_ACTIVATION, commonAddress, object.array());
+  }
+
   /** Returns the value that the outstation receives for the set point {@code value}. */
   public float roundSetPoint(double value) {
     return (float)

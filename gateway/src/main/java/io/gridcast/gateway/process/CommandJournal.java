@@ -42,7 +42,9 @@ final class CommandJournal {
   /** Throws unless the file is intact, and can be opened for writing and synced. */
   void verifyFile() throws IOException {
     try (FileChannel channel = openFile()) {
-      readEntries(channel, 0, FILE_BYTES);
+      for (int offset = 0; offset < FILE_BYTES; offset += DirectorySpool.MAX_TRANSFER_BYTES) {
+        readEntries(channel, offset, DirectorySpool.MAX_TRANSFER_BYTES);
+      }
       channel.force(false);
     }
   }

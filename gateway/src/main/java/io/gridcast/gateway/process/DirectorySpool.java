@@ -28,6 +28,11 @@ import java.util.stream.Stream;
  * commands.
  */
 public final class DirectorySpool implements SpoolPort {
+  /**
+   * The JDK keeps a direct buffer of the size of its largest transfer for each gateway's thread.
+   */
+  static final int MAX_TRANSFER_BYTES = 64 * 1024;
+
   private static final String LOG_SUFFIX = ".log";
   private static final String PARTIAL_SUFFIX = ".partial";
 
@@ -221,8 +226,11 @@ public final class DirectorySpool implements SpoolPort {
   private static void overwriteFile(Path file, byte[] content) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      for (ByteBuffer buffer = ByteBuffer.wrap(content); buffer.hasRemaining(); ) {
-        channel.write(buffer);
+      for (int offset = 0; offset < content.length; ) {
+        offset +=
+            channel.write(
+                ByteBuffer.wrap(
+                    content, offset, Math.min(MAX_TRANSFER_BYTES, content.length - offset)));
       }
       channel.truncate(content.length).force(true);
     }

@@ -41,6 +41,7 @@ public final class Gateway implements AutoCloseable {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread thread = new Thread(this::runCore, "gateway-outstation");
   private volatile boolean isStopRequested;
+  private volatile boolean isConnected;
 
   private Gateway(GatewaySettings settings, GroupPort group, SpoolPort spool, Consumer<String> log)
       throws IOException {
@@ -76,6 +77,11 @@ public final class Gateway implements AutoCloseable {
     selector.wakeup();
   }
 
+  /** See {@link GatewayCore#isConnected}. Thread-safe. */
+  public boolean isConnected() {
+    return isConnected;
+  }
+
   /** Returns a future that completes on {@link #close}, or fails if the gateway cannot continue. */
   public CompletableFuture<Void> getTermination() {
     return termination;
@@ -103,6 +109,7 @@ public final class Gateway implements AutoCloseable {
         for (Runnable input = inputs.poll(); input != null; input = inputs.poll()) {
           input.run();
         }
+        isConnected = core.isConnected();
         if (isStopRequested) {
           core.requestStop();
         }

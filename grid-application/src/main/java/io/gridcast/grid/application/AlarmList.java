@@ -88,6 +88,21 @@ final class AlarmList {
     }
   }
 
+  /**
+   * Makes the entry of a point that is about to be deleted inactive, and returns whether it was
+   * active.
+   */
+  static boolean endEntry(int substation, PointId point, Message message, Transaction transaction) {
+    AlarmRow row = readRow(substation, point, transaction);
+    boolean wasActive = hasOccurrence(row) && row.readEntry(message, transaction::get).isActive();
+    if (hasOccurrence(row)) {
+      writeRow(
+          new AlarmRow(row.entry().withOccurrence(row.entry().lastOccurrence(), false), 0),
+          transaction);
+    }
+    return wasActive;
+  }
+
   static AlarmEntry acknowledgeAlarm(
       Actor actor, Message message, AlarmAcknowledgement update, Transaction transaction) {
     AlarmRow row = requireRow(update, transaction);

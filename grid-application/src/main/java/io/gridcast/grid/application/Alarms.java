@@ -127,15 +127,22 @@ final class Alarms {
       return;
     }
     AlarmRow entry = AlarmList.readRow(substation, state.point(), transaction);
-    // No value reaches a named point any more once the list has that name.
-    boolean isUnmonitored =
-        state.point().hasNumber() ? entry.verdict() != null : list.findPoint(state.point()) != null;
-    if (isUnmonitored && entry.entry().isActive()) {
+    if (state.point().hasNumber() && entry.verdict() != null && entry.entry().isActive()) {
       AlarmList.writeRow(entry.withVerdict(AlarmRow.Verdict.NORMAL), transaction);
       raiseAlarm(
           createAlarm(
               PointLabels.labelUpdate(raw.withAlarm(true), definition, AlarmCondition.NORMAL),
               state.version()));
+    }
+  }
+
+  /** {@code wasActive} is whether the value had an active alarm under its name. */
+  void checkMovedValue(PointDefinition definition, PointState moved, boolean wasActive) {
+    PointUpdate raw = createUpdate(moved);
+    if (definition.isMonitored()) {
+      applyCheck(checkValue(definition, raw, ConditionCheck.Order.NEWEST, false), raw, moved);
+    } else if (wasActive) {
+      raisePointAlarm(raw.withAlarm(true), definition, moved.version(), AlarmRow.PointChange.NONE);
     }
   }
 

@@ -100,6 +100,14 @@ final class CommandBinder {
     }
     double rawValue = roundRawValue(definition, value);
     PointType type = definition.type().getPointType();
+    if (type != PointType.FLOAT
+        && !isInRange(definition, rawValue)) { // It was rounded past a limit.
+      double step = type == PointType.NORMALIZED ? 1 / NORMALIZED_SCALE : 1;
+      rawValue += Math.copySign(step, definition.scaling().computeRawValue(value) - rawValue);
+      if (!isInRange(definition, rawValue)) {
+        throw createRejection(definition, "has a range that holds no raw value");
+      }
+    }
     double count = type == PointType.NORMALIZED ? rawValue * NORMALIZED_SCALE : rawValue;
     if (type == PointType.NORMALIZED && count == NORMALIZED_SCALE) {
       return (NORMALIZED_SCALE - 1) / NORMALIZED_SCALE; // The code for full scale.
@@ -113,6 +121,13 @@ final class CommandBinder {
               + formatNumber(value));
     }
     return rawValue;
+  }
+
+  private static boolean isInRange(PointDefinition definition, double rawValue) {
+    double value = definition.scaling().computeValue(rawValue);
+    double margin = 4 * Math.ulp(value); // For a scale that is no short decimal.
+    return value + margin >= definition.limits().low()
+        && value - margin <= definition.limits().high();
   }
 
   private static @Nullable Double computeFeedback(

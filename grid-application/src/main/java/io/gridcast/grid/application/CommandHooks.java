@@ -5,6 +5,8 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
+import java.util.List;
 
 /** Where an extension takes part in {@link Commands}. */
 interface CommandHooks {
@@ -27,4 +29,9 @@ interface CommandHooks {
 
   default void onResult(
       GridEvent.CommandCompleted completed, Message message, Transaction transaction) {}
+
+  /** Returns the names by which the extension selects points of {@code substation}. */
+  default List<PointId> listSelectedNames(int substation) {
+    return List.of();
+  }
 }

@@ -15,7 +15,6 @@ import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointLabel;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.DeferringStateMachine;
 import java.util.ArrayList;
@@ -114,7 +113,9 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
   @Override
   public byte[] answerQuery(Message message, StateReader state) {
     return isExtensionCall(message)
-        ? hooks.requireExtension().answerQuery(message, new ExtensionView(message, state))
+        ? hooks
+            .requireExtension()
+            .answerQuery(message, new ExtensionView(message, state, hooks::toManifestCommand))
         : grid.answerQuery(message, state);
   }
 
@@ -154,9 +155,14 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
   }
 
   private boolean watchesUpdate(int substation, PointUpdate update) {
-    PointLabel label = update.label();
     return manifest.watchesPoint(substation, update.point())
-        || (label != null && manifest.watchesPoint(substation, new PointId(-1, label.name())));
+        || manifest.watchesPoint(substation, toManifestPoint(substation, update));
+  }
+
+  private PointId toManifestPoint(int substation, PointUpdate update) {
+    return update.label() == null
+        ? update.point()
+        : hooks.toManifestPoint(substation, update.point(), update.label().name());
   }
 
   private static List<GridUpdate<?>> decodeUpdates(List<byte[]> payloads) {
@@ -182,7 +188,9 @@ public class ExtendedGridStateMachine implements DeferringStateMachine {
       if (inbox == null) {
         inbox = new ExtensionInbox(transaction, substation, message);
       }
-      inbox.addEvent(ExtensionInbox.EventKind.UPDATE, point.withAttachment(NO_BYTES));
+      inbox.addEvent(
+          ExtensionInbox.EventKind.UPDATE,
+          point.withAttachment(NO_BYTES).withPoint(toManifestPoint(substation, point)));
     }
     if (inbox != null) {
       inbox.save();

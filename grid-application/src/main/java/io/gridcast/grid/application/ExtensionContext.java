@@ -23,7 +23,7 @@ final class ExtensionContext extends ExtensionView implements GridContext {
   private final TreeMap<Integer, ExtensionInbox> inboxes = new TreeMap<>();
 
   ExtensionContext(ExtensionHooks hooks, Message message, Transaction transaction) {
-    super(message, transaction);
+    super(message, transaction, hooks::toManifestCommand);
     this.hooks = hooks;
     this.message = message;
     this.transaction = transaction;
@@ -38,7 +38,9 @@ final class ExtensionContext extends ExtensionView implements GridContext {
         Commands.applyCommand(console, message, named, hooks, transaction);
     transaction.appendStreamUpdate(issued.command().encode());
     return new Command.Receipt(
-        issued.commandNumber(), issued.expiryMicros(), issued.computeChecksum());
+        issued.commandNumber(),
+        issued.expiryMicros(),
+        hooks.toManifestCommand(issued).computeChecksum());
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.gridcast.grid.message.CommandBinding;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Has the extension validate the commands that its manifest selects, and queues their results. */
@@ -58,11 +59,41 @@ final class ExtensionHooks implements CommandHooks {
     return command.action() != Command.Action.CANCEL && selectsCommand(command);
   }
 
-  private boolean selectsCommand(Command command) {
+  @Override
+  public List<PointId> listSelectedNames(int substation) {
+    return manifest.listNames(substation);
+  }
+
+  /**
+   * Returns a listed point as the manifest spells it, so that an import breaks no comparison in the
+   * extension.
+   */
+  PointId toManifestPoint(int substation, PointId address, String name) {
+    PointId named = new PointId(-1, name);
+    return manifest.listNames(substation).contains(named) ? named : address;
+  }
+
+  Command toManifestCommand(Command command) {
     CommandBinding binding = command.binding();
+    return binding == null
+        ? command
+        : command.withBinding(
+            toManifestPoint(command.substation(), command.point(), binding.name()),
+            command.type(),
+            binding);
+  }
+
+  GridEvent.CommandIssued toManifestCommand(GridEvent.CommandIssued issued) {
+    return new GridEvent.CommandIssued(
+        issued.commandNumber(),
+        issued.console(),
+        issued.expiryMicros(),
+        toManifestCommand(issued.command()));
+  }
+
+  private boolean selectsCommand(Command command) {
     return manifest.validatesPoint(command.substation(), command.point())
-        || (binding != null
-            && manifest.validatesPoint(command.substation(), new PointId(-1, binding.name())));
+        || manifest.validatesPoint(command.substation(), toManifestCommand(command).point());
   }
 
   @Override
@@ -74,7 +105,9 @@ final class ExtensionHooks implements CommandHooks {
     try {
       // The group stores no attachment, and both checks of a command must see the same.
       validator.validateCommand(
-          command.withAttachment(new byte[0]), console, new ExtensionView(message, state));
+          toManifestCommand(command.withAttachment(new byte[0])),
+          console,
+          new ExtensionView(message, state, this::toManifestCommand));
       return "";
     } catch (RejectedMessageException e) {
       return formatRefusal(String.valueOf(e.getMessage()));
@@ -89,7 +122,10 @@ final class ExtensionHooks implements CommandHooks {
     Command command = completed.issued().command();
     if (completed.issued().isFromExtension() || selectsCommand(command)) {
       ExtensionInbox inbox = new ExtensionInbox(transaction, command.substation(), message);
-      inbox.addEvent(ExtensionInbox.EventKind.RESULT, completed);
+      inbox.addEvent(
+          ExtensionInbox.EventKind.RESULT,
+          new GridEvent.CommandCompleted(
+              toManifestCommand(completed.issued()), completed.result()));
       inbox.save();
     }
   }

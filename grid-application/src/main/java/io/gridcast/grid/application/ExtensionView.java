@@ -9,6 +9,7 @@ import io.gridcast.grid.extension.GridContext;
 import io.gridcast.grid.extension.GridView;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
@@ -16,6 +17,7 @@ import io.gridcast.grid.message.PointState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** An extension's reads in one call. */
 class ExtensionView implements GridView {
@@ -25,7 +27,16 @@ class ExtensionView implements GridView {
   private final Message message;
   private final StateReader state;
 
+  private final UnaryOperator<GridEvent.CommandIssued> commandView;
+
   ExtensionView(Message message, StateReader state) {
+    this(message, state, UnaryOperator.identity());
+  }
+
+  /** {@code commandView} gives a stored command the point by which the extension knows it. */
+  ExtensionView(
+      Message message, StateReader state, UnaryOperator<GridEvent.CommandIssued> commandView) {
+    this.commandView = commandView;
     this.message = message;
     this.state = state;
   }
@@ -93,6 +104,13 @@ class ExtensionView implements GridView {
                   COMMANDS_PER_SCAN)
               .stream()
               .map(row -> GridFormat.decode(row.getValue(), CommandState::readFrom))
+              .map(
+                  stored ->
+                      new CommandState(
+                          commandView.apply(stored.issued()),
+                          stored.claimed(),
+                          stored.result(),
+                          stored.refusal()))
               .toList();
       hasEarlier =
           page.size() == COMMANDS_PER_SCAN

@@ -85,7 +85,7 @@ public final class GridStateMachine implements StateMachine {
           .encode();
     }
     if (update instanceof PointListUpdate step) {
-      return PointLists.applyUpdate(message, step, transaction).encode();
+      return PointLists.applyUpdate(message, step, hooks, transaction).encode();
     }
     if (update instanceof PointListPermission permission) {
       requireRole(message, Role.ADMINISTRATOR, "permit changes of point lists");

@@ -13,11 +13,13 @@ import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.ListedPoint;
 import io.gridcast.grid.message.PointDefinition;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointList;
 import io.gridcast.grid.message.PointListPage;
 import io.gridcast.grid.message.PointListPermission;
 import io.gridcast.grid.message.PointListStatus;
 import io.gridcast.grid.message.PointListUpdate;
+import io.gridcast.grid.message.PointState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class PointLists {
   private final Message message;
   private final int substation;
   private final PointListRow header;
+  private boolean hasMovedValue;
 
   private PointLists(Transaction transaction, Message message, int substation) {
     this.transaction = transaction;
@@ -44,10 +47,10 @@ final class PointLists {
   }
 
   static PointListUpdate.Receipt applyUpdate(
-      Message message, PointListUpdate update, Transaction transaction) {
+      Message message, PointListUpdate update, CommandHooks hooks, Transaction transaction) {
     requirePermission(message.sender(), transaction);
     SubstationMarkers.requireSubstation(transaction, update.substation());
-    return new PointLists(transaction, message, update.substation()).applyStep(update);
+    return new PointLists(transaction, message, update.substation()).applyStep(update, hooks);
   }
 
   static byte[] applyPermission(
@@ -94,7 +97,7 @@ final class PointLists {
     return GridFormat.decode(row.getValue(), ListedPoint::readFrom).definition();
   }
 
-  private PointListUpdate.Receipt applyStep(PointListUpdate update) {
+  private PointListUpdate.Receipt applyStep(PointListUpdate update, CommandHooks hooks) {
     if (update instanceof PointListUpdate.Begin begin) {
       header.importId = begin.importId();
       if (header.spare != null && header.deletionAddress == PointListRow.NOT_DELETING) {
@@ -103,7 +106,7 @@ final class PointLists {
     } else if (update instanceof PointListUpdate.Stage stage) {
       stageDefinitions(stage);
     } else if (update instanceof PointListUpdate.Activate activate) {
-      activateList(activate);
+      activateList(activate, hooks);
     } else if (header.hasUncheckedValues) {
       checkValues();
     } else if (header.spare != null && header.deletionAddress != PointListRow.NOT_DELETING) {
@@ -119,7 +122,7 @@ final class PointLists {
         update instanceof PointListUpdate.Activate activate ? activate.operator() : null;
     return new PointListStatus(
         substation,
-        operator != null,
+        operator != null || hasMovedValue,
         header.revision,
         header.getPointCount(),
         Objects.requireNonNullElse(operator, ""));
@@ -185,15 +188,25 @@ final class PointLists {
     transaction.put(staged.createDefinitionKey(address), linked.encode());
   }
 
-  private void activateList(PointListUpdate.Activate activate) {
+  private void activateList(PointListUpdate.Activate activate, CommandHooks hooks) {
     requireStagedCount(activate.importId(), activate.pointCount());
     PointListRow.Generation previous = header.active;
-    Tags.transferTags(
-        substation,
-        new ListedPoints(transaction, substation, previous),
-        new ListedPoints(transaction, substation, header.spare),
-        message,
-        transaction);
+    ListedPoints previousList = new ListedPoints(transaction, substation, previous);
+    ListedPoints nextList = new ListedPoints(transaction, substation, header.spare);
+    for (PointId name : hooks.listSelectedNames(substation)) {
+      PointId address = previousList.resolvePoint(name);
+      if (address.hasNumber() && !address.equals(nextList.resolvePoint(name))) {
+        throw new RejectedMessageException(
+            "extension "
+                + hooks.getName()
+                + " selects point="
+                + address
+                + " by name="
+                + name
+                + ", which the new list changes; change the extension first");
+      }
+    }
+    Tags.transferTags(substation, previousList, nextList, message, transaction);
     header.active = header.spare;
     header.spare = previous;
     header.deletionAddress = previous == null ? PointListRow.NOT_DELETING : 0;
@@ -216,13 +229,49 @@ final class PointLists {
     for (byte[] stored : rows) {
       PointRow row = PointRow.decode(stored);
       header.lastCheckedPoint = row.state().point();
-      alarms.checkStoredValue(list, row, lease);
+      PointDefinition named =
+          row.state().point().hasNumber()
+              ? null
+              : list.findDefinition(list.resolvePoint(row.state().point()));
+      if (named != null && row.source() == PointRow.Source.PUBLISHER) {
+        moveValue(row.state(), named, alarms);
+      } else {
+        alarms.checkStoredValue(list, row, lease);
+      }
     }
     alarms.saveAccount();
     if (rows.size() < GridQuery.ListPoints.PAGE_SIZE) {
       header.hasUncheckedValues = false;
       header.lastCheckedPoint = null;
     }
+  }
+
+  /** A value that was published under a listed name continues at the address, with its alarm. */
+  private void moveValue(PointState named, PointDefinition definition, Alarms alarms) {
+    boolean wasActive = AlarmList.endEntry(substation, named.point(), message, transaction);
+    hasMovedValue = true;
+    byte[] namedKey = Table.POINTS.createKey(substation, named.point());
+    transaction.delete(namedKey);
+    transaction.creditUsage(
+        ClientId.ofSubstation(substation), namedKey.length + named.encode().length);
+    byte[] key = Table.POINTS.createKey(substation, definition.getPoint());
+    PointRow present = PointRow.readRow(transaction, key);
+    if (present != null && present.state().timestampMicros() >= named.timestampMicros()) {
+      return;
+    }
+    long version = Math.max(named.version(), present == null ? 0 : present.state().version() + 1);
+    PointState moved =
+        new PointState(
+            definition.getPoint(),
+            named.value(),
+            named.quality(),
+            named.sourceTimeMicros(),
+            named.timestampMicros(),
+            version,
+            named.type());
+    ReadingHistory history = present == null ? ReadingHistory.EMPTY : present.history();
+    transaction.put(key, new PointRow(moved, PointRow.Source.PUBLISHER, false, history).encode());
+    alarms.checkMovedValue(definition, moved, wasActive);
   }
 
   private void deleteRows(PointListRow.Generation generation) {

@@ -78,6 +78,9 @@ final class Telemetry {
     int substation = query.substation();
     ListedPoints list = ListedPoints.readActive(state, substation);
     byte[] row = state.get(Table.POINTS.createKey(substation, list.resolvePoint(query.point())));
+    if (row == null && list.isPresent()) { // The sweep may not have moved it from its name yet.
+      row = state.get(Table.POINTS.createKey(substation, query.point()));
+    }
     return row == null ? List.of() : encodeStates(List.of(row), substation, list, message, state);
   }
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Declares which messages need an extension. It is data, so that a replica can select them without
@@ -96,6 +97,16 @@ public final class ExtensionManifest {
 
   public boolean validatesPoint(int substation, PointId point) {
     return substations.containsNumber(substation) && validatedPoints.containsPoint(point);
+  }
+
+  /**
+   * Returns the names in {@code watch} and {@code validate}, if they apply to {@code substation}.
+   */
+  public List<PointId> listNames(int substation) {
+    return substations.containsNumber(substation)
+        ? Stream.concat(watchedPoints.listNames().stream(), validatedPoints.listNames().stream())
+            .toList()
+        : List.of();
   }
 
   private static String decodeText(byte[] content) {

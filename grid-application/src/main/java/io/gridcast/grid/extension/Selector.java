@@ -63,4 +63,8 @@ final class Selector {
     ranges.add(new Range(first, last));
     return first <= last && last <= Integer.MAX_VALUE;
   }
+
+  List<PointId> listNames() {
+    return names;
+  }
 }

@@ -1,6 +1,7 @@
 package io.gridcast.grid.message;
 
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamFilter.Condition;
@@ -64,6 +65,23 @@ public final class StreamFilters {
               filter.points().stream().allMatch(PointId::hasNumber) ? 0 : LISTED_NAME_OFFSET));
     }
     return new StreamFilter(conditions);
+  }
+
+  /**
+   * Returns whether {@code event} says that a point list has changed. It decodes no other update.
+   */
+  public static boolean isPointListChange(Event event) {
+    byte[] payload = event.payload();
+    if (event.kind() != Event.Kind.UPDATE
+        || payload.length < HEADER_BYTES
+        || payload[1] != RequestType.POINT_LIST_STATUS.ordinal()) {
+      return false;
+    }
+    try {
+      return GridUpdate.decode(payload) instanceof PointListStatus status && status.isChanged();
+    } catch (MalformedDataException e) { // The application has further messages.
+      return false;
+    }
   }
 
   /** Selects the {@link PointListStatus} of every substation. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the grid application on a sorted map, with the rollback and the outboxes of a replica. */
 public final class InMemoryGroup implements Transaction {
-  private final GridStateMachine application = new GridStateMachine();
+  StateMachine application = new GridStateMachine();
   private final NavigableMap<byte[], byte[]> state = new TreeMap<>(Arrays::compareUnsigned);
   private final NavigableMap<byte[], DueTimer> timers = new TreeMap<>(Arrays::compareUnsigned);
   private final Map<ClientId, List<GridEvent>> outboxes = new HashMap<>();
@@ -156,6 +156,12 @@ public final class InMemoryGroup implements Transaction {
       undoLog.clear();
     }
     return dueTimers.size();
+  }
+
+  @Override
+  public void cancelTimer(byte[] key) {
+    DueTimer previous = timers.remove(key);
+    undoLog.push(() -> timers.compute(key, (unusedKey, unusedTimer) -> previous));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.gridcast.grid.application;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.Message;
+import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmCondition;
 import io.gridcast.grid.message.AlarmEntry;
@@ -11,6 +12,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointListUpdate;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
@@ -71,6 +73,28 @@ class ListedAlarmTest extends PointListFixture {
     importList(List.of(BATTERY, new PointDefinition(101, "BB1.U", IecType.M_ME_NB_1)));
     assertThat(readEntry("101").isActive()).isFalse();
     assertThat(listConditions()).containsExactly(AlarmCondition.HIGH_HIGH, AlarmCondition.NORMAL);
+  }
+
+  @Test
+  void aValueThatWasPublishedByNameContinuesAtItsAddress() {
+    publishValue("DC.OK", 0);
+    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.parse("TRIP"), 1).withAlarm(true));
+    PointListUpdate.Activate activation =
+        stageList(List.of(BATTERY, new PointDefinition(510, "TRIP", IecType.M_SP_TB_1)));
+    group.applyUpdate(ADMINISTRATOR, activation);
+    assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadPoint(INDEX, PointId.parse("TRIP"))))
+        .isPresent();
+
+    group.applyUpdate(ADMINISTRATOR, new PointListUpdate.Sweep(INDEX));
+
+    assertThat(group.answerQuery(CONSOLE, new GridQuery.ListPoints(INDEX, null)))
+        .map(state -> state.point() + "=" + state.value())
+        .containsExactly("500=0.0", "510=1.0");
+    assertThat(
+            group.answerQuery(CONSOLE, new GridQuery.ListAlarms(PointRange.ALL, false)).entries())
+        .filteredOn(AlarmEntry::isActive)
+        .map(entry -> entry.point().number())
+        .containsExactly(500, 510);
   }
 
   @Test
@@ -150,7 +174,9 @@ class ListedAlarmTest extends PointListFixture {
   void anExtensionRaisesAndClearsItsOwnAlarm() {
     Message message = new Message(SUBSTATION, 1, group.advanceTime(0), new byte[0]);
     group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(1), 0)); // Sets the sender.
-    ExtensionContext context = new ExtensionContext(null, message, group);
+    ExtensionContext context =
+        new ExtensionContext(
+            new ExtensionHooks(ExtensionManifest.parse(MANIFEST), null), message, group);
     context.clearAlarm(INDEX, "underfrequency", 50);
     context.raiseAlarm(INDEX, "underfrequency", 48.6, 1);
     context.raiseAlarm(INDEX, "underfrequency", 48.5, 1);

@@ -2,6 +2,11 @@ package io.gridcast.grid.application;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.grid.extension.ExtensionManifest;
+import io.gridcast.grid.extension.GridContext;
+import io.gridcast.grid.extension.GridExtension;
+import io.gridcast.grid.extension.GridView;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandBinding;
 import io.gridcast.grid.message.CommandClaim;
@@ -10,13 +15,17 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointLimits;
 import io.gridcast.grid.message.PointRange;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Pulse;
+import io.gridcast.grid.message.Scaling;
 import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -153,6 +162,63 @@ class ListedCommandTest extends PointListFixture {
     importList(List.of(BREAKER));
 
     assertThat(group.applyUpdate(CONSOLE, createTag("Q0")).refusedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void anInterlockThatUsesNamesOutlastsEachImport() {
+    List<String> updates = new ArrayList<>();
+    GridExtension interlock =
+        new GridExtension() {
+          @Override
+          public void validateCommand(Command command, int console, GridView grid) {
+            if (command.point().equals(PointId.parse("Q0.CMD"))
+                && grid.readPoint(INDEX, PointId.parse("DC.OK")).isPresent()) {
+              throw new RejectedMessageException("interlocked");
+            }
+          }
+
+          @Override
+          public void onPointUpdate(int substation, PointUpdate update, GridContext grid) {
+            updates.add(update.point() + "=" + update.value());
+          }
+        };
+    group.application = new ExtendedGridStateMachine(ExtensionManifest.parse(MANIFEST), interlock);
+    publishValue("DC.OK", 0);
+    importList(DEFINITIONS);
+
+    assertRejected(CONSOLE, createSwitching("2001"), "interlocked");
+    PointDefinition renamed = createCommand(2001, "Q0.Cmd", IecType.C_DC_NA_1, 501, false);
+    assertRejected(
+        ADMINISTRATOR, stageList(List.of(VOLTAGE, BREAKER, renamed)), "change the extension first");
+    publishValue("101", 11_520);
+    group.fireDueTimers();
+    assertThat(updates).containsExactly("BB1.U=115.2");
+  }
+
+  @Test
+  void roundsASetPointIntoItsRange() {
+    PointLimits range = new PointLimits(PointLimits.NO_LOW, -35, 35, PointLimits.NO_HIGH, 0);
+    importList(
+        List.of(
+            new PointDefinition(
+                1,
+                "USET",
+                "",
+                IecType.C_SE_NB_1,
+                new Scaling(10, 0),
+                "",
+                null,
+                range,
+                0,
+                null,
+                false,
+                Pulse.DEFAULT)));
+    group.applyUpdate(CONSOLE, createSetPoint(35));
+    group.applyUpdate(CONSOLE, createSetPoint(-35));
+
+    assertThat(List.of(1L, 2L))
+        .map(number -> group.getCommand(SUBSTATION, number).command().binding().rawValue())
+        .containsExactly(3.0, -3.0);
   }
 
   private List<Tag> listTags() {

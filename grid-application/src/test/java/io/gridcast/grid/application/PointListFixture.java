@@ -20,6 +20,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Pulse;
 import io.gridcast.grid.message.Scaling;
 import io.gridcast.grid.message.SwitchState;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 
@@ -61,6 +62,10 @@ abstract class PointListFixture extends ConnectionFixture {
           Pulse.DEFAULT);
   static final List<PointDefinition> DEFINITIONS =
       List.of(VOLTAGE, BATTERY, BREAKER, BREAKER_COMMAND, SET_POINT);
+
+  static final byte[] MANIFEST =
+      "name = x\nclass = X\nsubstations = *\nwatch = \"BB1.U\"\nvalidate = \"Q0.CMD\""
+          .getBytes(StandardCharsets.UTF_8);
 
   private long lastImportId;
 

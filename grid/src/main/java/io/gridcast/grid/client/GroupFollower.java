@@ -8,6 +8,7 @@ import io.gridcast.client.StreamStart;
 import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.SnapshotPoint;
+import io.gridcast.grid.message.StreamFilters;
 import io.gridcast.grid.message.SubstationPoint;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamFilter;
@@ -200,7 +201,18 @@ final class GroupFollower implements EventListener {
   private void advancePast(Event event, @Nullable FleetEvent output) {
 
     reachedSequence = event.sequence() + 1;
-    emitEvent(output, getPosition().withStream(getPosition().stream().advancePast(event)));
+    StreamCursor next = getPosition().stream().advancePast(event);
+    if (output != null && selection.hasSnapshot() && StreamFilters.isPointListChange(event)) {
+      // The values have another scale or name now, and no update says so.
+      lapsedPoints.removeAll();
+      if (!PointRange.ALL.equals(getPosition().unlisted())
+          || !snapshot.hasPageAfter(reachedSequence)) {
+        snapshot.discardPages();
+      }
+      emitEvent(output, createPosition(next, false));
+    } else {
+      emitEvent(output, getPosition().withStream(next));
+    }
     if (!lapsedPoints.isEmpty()) {
       for (SnapshotPoint entry : lapsedPoints.applyEvent(event)) {
         owner.emitEvent(

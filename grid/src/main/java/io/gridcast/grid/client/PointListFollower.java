@@ -55,9 +55,8 @@ final class PointListFollower implements EventListener {
 
   @Override
   public void onEvent(Event event) {
-    if (event.kind() == Event.Kind.UPDATE
+    if (StreamFilters.isPointListChange(event)
         && GridUpdate.decode(event.payload()) instanceof PointListStatus status
-        && status.isChanged()
         && substations.contains(status.substation())) {
       deliverList(status.substation());
     }
