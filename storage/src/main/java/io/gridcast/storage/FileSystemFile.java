@@ -2,6 +2,7 @@ package io.gridcast.storage;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.api.DataFile;
+import io.gridcast.wormhole.api.DirectFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -158,7 +158,7 @@ final class FileStorage implements Storage, AutoCloseable {
 
   private void writeFile(String name, int offset, byte[] bytes) {
     try {
-      getFile(name).applyChange(channel -> writeDurably(channel, ByteBuffer.wrap(bytes), offset));
+      getFile(name).writeDurably(offset, bytes);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write file=" + directory.resolve(name) + ": " + e, e);
     }
@@ -186,12 +186,5 @@ final class FileStorage implements Storage, AutoCloseable {
   static Path createPrivateDirectory(Path directory) throws IOException {
     return Files.setPosixFilePermissions(
         Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
-  }
-
-  static void writeDurably(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, offset + buffer.position());
-    }
-    channel.force(false);
   }
 }

@@ -4,13 +4,11 @@ import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +17,12 @@ final class LogCopyFile {
   /** Above the size of its slots. */
   private static final int MAX_FILE_BYTES = 1 << 20;
 
-  /** Opening it for each write costs CPU, but it must return soon after its deletion. */
-  private static final long REOPEN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** A check for each write costs CPU, but the file must return soon after its deletion. */
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Path path;
-  private @Nullable FileChannel writeChannel;
-  private long reopenAtNanos;
+  private @Nullable DataFile file;
+  private long checkAtNanos;
   private volatile boolean isUnreadable;
   private boolean isDirectorySynced;
 
@@ -59,7 +57,7 @@ final class LogCopyFile {
         Files.deleteIfExists(path); // A bad block would outlast the write.
         isUnreadable = false;
       }
-      FileStorage.writeDurably(getWriteChannel(), ByteBuffer.wrap(bytes), offset);
+      getFile().writeDurably(offset, bytes);
       if (!isDirectorySynced) {
         DataFile.syncDirectory(path.resolveSibling("."));
         isDirectorySynced = true;
@@ -70,16 +68,20 @@ final class LogCopyFile {
     }
   }
 
-  private FileChannel getWriteChannel() throws IOException {
+  private DataFile getFile() throws IOException {
     long nowNanos = BootClock.getNanos();
-    if (writeChannel == null || nowNanos >= reopenAtNanos) {
-      if (writeChannel != null) {
-        writeChannel.close();
+    if (file != null && nowNanos >= checkAtNanos) {
+      checkAtNanos = nowNanos + CHECK_INTERVAL_NANOS;
+      if (!file.isAtPath()) {
+        file.close();
+        file = null;
       }
-      writeChannel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      reopenAtNanos = nowNanos + REOPEN_INTERVAL_NANOS;
     }
-    return writeChannel;
+    if (file == null) {
+      file = DataFile.openUnwatched(path);
+      isDirectorySynced = false;
+    }
+    return file;
   }
 
   /** A failure is tolerated as that of a write is, and the content is still evidence. */

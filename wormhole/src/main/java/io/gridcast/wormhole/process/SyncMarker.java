@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timestamp of the newest record that this host has synced since its machine booted. The file
@@ -24,23 +25,28 @@ import java.util.Set;
 public final class SyncMarker {
   private static final int FILE_BYTES = 2 * Long.BYTES;
 
+  /** Opening the file for each sync costs CPU, but it must return soon after its deletion. */
+  private static final long REOPEN_INTERVAL_MICROS = 200_000;
+
   private Path file;
+  private @Nullable FileChannel channel;
+  private long reopenAtMicros;
   private long id = new SecureRandom().nextLong();
   private long syncedMicros;
   private boolean hasFailed;
 
   SyncMarker(Path file) {
     this.file = file;
-    try (FileChannel channel = openFile()) {
+    try {
       ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
-      if (channel.read(content, 0) == FILE_BYTES) {
+      if (reopenFile().read(content, 0) == FILE_BYTES) {
         id = content.getLong(0);
         syncedMicros = content.getLong(Long.BYTES);
       }
     } catch (IOException e) {
       handleFailure(e);
     }
-    writeFile();
+    writeFile(false);
   }
 
   /** Takes over the file of an earlier control key. The first of {@code files} has the newest. */
@@ -72,7 +78,9 @@ public final class SyncMarker {
   void recordSync(long timestampMicros) {
     if (timestampMicros > syncedMicros) {
       syncedMicros = timestampMicros;
-      writeFile();
+      boolean reopens = timestampMicros >= reopenAtMicros;
+      reopenAtMicros = reopens ? timestampMicros + REOPEN_INTERVAL_MICROS : reopenAtMicros;
+      writeFile(reopens);
     }
   }
 
@@ -85,25 +93,31 @@ public final class SyncMarker {
         handleFailure(e);
       }
       file = newFile;
-      writeFile();
+      writeFile(true);
     }
   }
 
-  private void writeFile() {
+  private void writeFile(boolean reopens) {
     if (!hasFailed) {
-      try (FileChannel channel = openFile()) {
-        channel.write(ByteBuffer.allocate(FILE_BYTES).putLong(id).putLong(syncedMicros).flip(), 0);
+      try {
+        FileChannel target = reopens || channel == null ? reopenFile() : channel;
+        target.write(ByteBuffer.allocate(FILE_BYTES).putLong(id).putLong(syncedMicros).flip(), 0);
       } catch (IOException e) {
         handleFailure(e);
       }
     }
   }
 
-  private FileChannel openFile() throws IOException {
-    return FileChannel.open(
-        file,
-        Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  private FileChannel reopenFile() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+    channel =
+        FileChannel.open(
+            file,
+            Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    return channel;
   }
 
   /** The next boot must not trust an outdated file. Without one it gets another id. */

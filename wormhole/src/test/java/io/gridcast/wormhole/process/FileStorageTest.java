@@ -3,6 +3,7 @@ package io.gridcast.wormhole.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.api.DataFile;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.channels.SeekableByteChannel;
@@ -97,6 +98,34 @@ class FileStorageTest {
 
       storage.replace("segment-0", () -> new byte[1], () -> {});
       assertThat(storage.readErrorMonitor.findReadableBlock()).isEmpty();
+    }
+  }
+
+  /** Whole blocks use a second descriptor, which must follow the file. */
+  @Test
+  void writesBlocksToTheFileThatReplacedTheOpenOne() throws IOException {
+    byte[] expected = new byte[2 * Storage.BLOCK_BYTES];
+    Arrays.fill(expected, Storage.BLOCK_BYTES, expected.length, (byte) 7);
+    byte[] block = Arrays.copyOfRange(expected, Storage.BLOCK_BYTES, expected.length);
+    try (FileStorage storage = openStorage(directory)) {
+      storage.write("segment-0", 0, block, () -> {});
+      storage.replace("segment-0", () -> new byte[expected.length], () -> {});
+      storage.write("segment-0", Storage.BLOCK_BYTES, block, () -> {});
+
+      assertThat(storage.read("segment-0")).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void writesNoBlockToAnotherFileAtThePath() throws IOException {
+    Path path = directory.resolve("segment-0");
+    try (DataFile file = DataFile.openUnwatched(path)) {
+      Files.delete(path);
+      Files.writeString(path, "foreign");
+      file.writeDurably(0, new byte[Storage.BLOCK_BYTES]);
+
+      assertThat(file.getChannel().size()).isEqualTo(Storage.BLOCK_BYTES);
+      assertThat(path).hasContent("foreign");
     }
   }
 

@@ -1,4 +1,4 @@
-package io.gridcast.storage;
+package io.gridcast.wormhole.api;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** A second descriptor of a file, with O_DIRECT. It copies through reused, aligned buffers. */
-final class DirectFile implements AutoCloseable {
-  private static final int ALIGNMENT_BYTES = DiskFile.BLOCK_BYTES;
+public final class DirectFile implements AutoCloseable {
+  private static final int ALIGNMENT_BYTES = 4096;
   private static final int MIN_BUFFER_BYTES = 64 * 1024;
 
   /** All files share it. It holds as many buffers as there have been concurrent calls. */
@@ -30,7 +30,7 @@ final class DirectFile implements AutoCloseable {
   }
 
   /** Returns null if the runtime or the file system has no direct I/O at this alignment. */
-  static @Nullable DirectFile tryOpen(Path path, boolean isWritable) {
+  public static @Nullable DirectFile tryOpen(Path path, boolean isWritable) {
     try {
       // javac warns about a plain reference to this class, and the warning cannot be suppressed.
       OpenOption direct =
@@ -46,11 +46,11 @@ final class DirectFile implements AutoCloseable {
     }
   }
 
-  static boolean isAligned(long position, int length) {
+  public static boolean isAligned(long position, int length) {
     return position % ALIGNMENT_BYTES == 0 && length % ALIGNMENT_BYTES == 0;
   }
 
-  void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
+  public void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     ByteBuffer buffer = takeBuffer(length);
     for (int index = 0; index < pieces.size(); index++) {
       buffer.put(pieces.get(index));
@@ -62,7 +62,7 @@ final class DirectFile implements AutoCloseable {
   }
 
   /** Returns false, with the pieces unchanged, if one read does not supply {@code length} bytes. */
-  boolean readPieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
+  public boolean readPieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     int skippedBytes = (int) (position % ALIGNMENT_BYTES);
     int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
     ByteBuffer buffer = takeBuffer(alignedLength).limit(alignedLength);
