@@ -3,13 +3,16 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
+import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -70,6 +73,29 @@ class FailoverTest {
       runTraffic(gapMillis);
     }
     assertMaxLatency(130);
+  }
+
+  /** With the whole timeout of 50 ms, the longest commit takes at least 55 ms. */
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSE", "PARTITION"})
+  void outageOfBusyCoordinatorDelaysNoCommitBeyond45Millis(Fault fault) {
+    startCell(Long.getLong("gridcast.seed", 1), 2);
+    for (int outageMillis : new int[] {15, 26, 28, 30, 32, 34, 100}) {
+      runTraffic(2500);
+      injectFault(fault, cell.getCoordinator(), outageMillis);
+    }
+    assertMaxLatency(45);
+  }
+
+  /** Each pause exceeds the timeout of a busy coordinator, and not the whole timeout. */
+  @Test
+  void shortPausesOfEveryCoordinatorCauseAtMostOneElectionInTwoSeconds() {
+    startCell(Long.getLong("gridcast.seed", 1), 2);
+    for (int count = 0; count < 50; count++) {
+      injectFault(Fault.PAUSE, cell.getCoordinator(), 40);
+      runTraffic(160);
+    }
+    assertThat(cell.countEvents(LogStatus.Event.ELECTION_WON)).isBetween(1L, 5L);
   }
 
   /** Whatever the other links do, one host that exchanges frames with 3 others can be elected. */

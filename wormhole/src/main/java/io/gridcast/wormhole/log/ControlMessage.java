@@ -88,6 +88,7 @@ sealed interface ControlMessage extends Encodable {
    * @param termStartIndex the first record of the coordinator's term
    * @param admitIndex if not 0, the receiver is a voter once it has synced through this index
    * @param ackRequested whether the receiver must answer now, besides after each sync
+   * @param isBusy whether the next frame follows within half of a heartbeat interval
    */
   record Append(
       long previousIndex,
@@ -96,12 +97,14 @@ sealed interface ControlMessage extends Encodable {
       long termStartIndex,
       long admitIndex,
       boolean ackRequested,
+      boolean isBusy,
       List<LogRecord> records)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(3).putLong(previousIndex).put(previousHash).putLong(commitIndex);
-      encoder.putLong(termStartIndex).putLong(admitIndex).putBoolean(ackRequested).putList(records);
+      encoder.putLong(termStartIndex).putLong(admitIndex).putBoolean(ackRequested);
+      encoder.putBoolean(isBusy).putList(records);
     }
   }
 
@@ -216,6 +219,7 @@ sealed interface ControlMessage extends Encodable {
               decoder.getCounter(),
               decoder.getCounter(),
               decoder.getCounter(),
+              decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getList(MAX_BODY_BYTES, LogRecord::readFrom));
       case 4 ->

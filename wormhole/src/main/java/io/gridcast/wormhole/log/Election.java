@@ -38,6 +38,9 @@ final class Election {
 
   private boolean isSuspecting;
 
+  /** From the last coordinator's last frame. */
+  private boolean isCoordinatorBusy;
+
   /** Whether this host was the last coordinator, and so may be the faulty one. */
   private boolean hasSteppedDown;
 
@@ -56,11 +59,12 @@ final class Election {
     suspectNow(nowNanos);
   }
 
-  void onCoordinatorHeard(long nowNanos) {
+  void onCoordinatorHeard(boolean isBusy, long nowNanos) {
     coordinatorHeardAtNanos = nowNanos;
     hasSteppedDown = false;
     voteCount = 0;
     restartTimeout(nowNanos);
+    isCoordinatorBusy = isBusy;
   }
 
   /** A pause that cost this host its role says nothing about the next coordinator. */
@@ -142,7 +146,8 @@ final class Election {
       return null;
     }
     if (selectAtNanos == NEVER) {
-      selectAtNanos = nowNanos + getExchangeNanos();
+      // Frequent frames have started all timers at nearly the same time.
+      selectAtNanos = nowNanos + getExchangeNanos() / (isCoordinatorBusy ? 2 : 1);
       campaignAtNanos =
           nowNanos + (isEligible() ? 1 : 3) * timeoutNanos + random.nextLong(timeoutNanos);
     }
@@ -204,14 +209,14 @@ final class Election {
   }
 
   private long getSuspicionDueNanos() {
+    // A candidate gets the whole timeout, since the code of its first term is not compiled.
+    long timeoutNanos = context.links().getTimeoutNanos(isCoordinatorBusy && voteCount == 0);
     return timerStartNanos
-        + (isSuspecting
-            ? getExchangeNanos()
-            : context.links().electionTimeoutNanos - getExchangeNanos());
+        + (isSuspecting ? getExchangeNanos() : timeoutNanos - timeoutNanos * 2 / 5);
   }
 
   /** Returns the time that the suspicions have to reach all hosts. */
   private long getExchangeNanos() {
-    return context.links().electionTimeoutNanos * 2 / 5;
+    return context.links().getTimeoutNanos(isCoordinatorBusy) * 2 / 5;
   }
 }

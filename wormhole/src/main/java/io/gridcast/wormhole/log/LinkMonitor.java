@@ -89,6 +89,12 @@ final class LinkMonitor {
     return electionTimeoutNanos * 3 / 2 + answerMarginNanos;
   }
 
+  /** A busy coordinator gets half of the timeout, if this host's timers and links are prompt. */
+  long getTimeoutNanos(boolean isCoordinatorBusy) {
+    long savedNanos = timeoutNanos / 2 - answerMarginNanos - 2 * quorumDelayNanos;
+    return electionTimeoutNanos - (isCoordinatorBusy ? Math.max(0, savedNanos) : 0);
+  }
+
   /** Returns the host's last ping, if the link works in both directions. */
   @Nullable Ping findRecentPing(int host, long nowNanos) {
     Ping ping = findLastPing(host, nowNanos);

@@ -62,6 +62,7 @@ class FollowerTest {
         COMMIT_INDEX + 1,
         0,
         true,
+        false,
         List.of(coordinatorLog.getRecord(index)));
   }
 

@@ -17,7 +17,7 @@ class FrameSizeTest {
     LogRecord record = createRecord(LogRecord.MAX_PAYLOAD_BYTES);
 
     assertThat(record.getEncodedSize()).isLessThanOrEqualTo(ControlMessage.MAX_BODY_BYTES);
-    assertThatMessageFits(new Append(0, Digest.ZERO, 0, 0, 0, false, List.of(record)));
+    assertThatMessageFits(new Append(0, Digest.ZERO, 0, 0, 0, false, false, List.of(record)));
   }
 
   @Test

@@ -135,7 +135,8 @@ class PeerAckTest {
   void doesNotCommitUnverifiedSuffix() {
     LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
     receiveRecord(first, 1, 1, 1);
-    receiveMessage(COORDINATOR_HOST, 2, new Append(1, first.hash(), 0, 2, 1, false, List.of()));
+    receiveMessage(
+        COORDINATOR_HOST, 2, new Append(1, first.hash(), 0, 2, 1, false, false, List.of()));
 
     receiveQuorumAcks(2, 2);
 
@@ -177,7 +178,8 @@ class PeerAckTest {
     storage.setBackground(writes::add);
     receiveRecord(LogPosition.START, 1, 1, 1);
     receiveQuorumAcks(1, 1);
-    receiveMessage(COORDINATOR_HOST, 1, new Append(1, Digest.ZERO, 1, 1, 1, false, List.of()));
+    receiveMessage(
+        COORDINATOR_HOST, 1, new Append(1, Digest.ZERO, 1, 1, 1, false, false, List.of()));
 
     while (!writes.isEmpty()) {
       writes.remove().run();
@@ -200,6 +202,7 @@ class PeerAckTest {
             0,
             termStartIndex,
             admitIndex,
+            false,
             false,
             List.of(record)));
     log.poll();

@@ -129,6 +129,7 @@ final class ScriptedHost {
               1 + records.stream().filter(record -> record.term() < term).count(),
               getNumber("admit"),
               false,
+              arguments.containsKey("busy"),
               records);
       case "ack" -> new Ack(getNumber("index"), 0, 0, Boolean.parseBoolean(arguments.get("voter")));
       case "suspicion" ->
