@@ -10,6 +10,9 @@ import java.util.Map;
  * end of its term.
  */
 final class ShardCoordinator {
+  /** A shard with a batch in the last two rounds of a busy log is expected in the next. */
+  private static final long ACTIVE_MICROS = 10_000;
+
   final CommandQueue queue;
 
   private final CellLog log;
@@ -57,6 +60,17 @@ final class ShardCoordinator {
       getTally(shard).onShardChanged(shard);
       scheduler.onApplied(command);
     }
+  }
+
+  /** A busy replica votes once after each commit. Returns whether all shards have done that. */
+  boolean isRoundComplete() {
+    for (ShardState shard : state.shards.values()) {
+      if (state.nowMicros - shard.lastBatchMicros < ACTIVE_MICROS
+          && !getTally(shard).votes.hasDecidedSinceCommit) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void poll(long nowNanos) {

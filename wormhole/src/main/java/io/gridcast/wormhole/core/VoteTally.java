@@ -18,6 +18,8 @@ final class VoteTally {
   /** Marks a digest that is queued for the log or appended to it, and not yet applied. */
   private static final int DECIDED_BIT = 1 << Thresholds.SLOT_COUNT;
 
+  boolean hasDecidedSinceCommit;
+
   private final Map<Digest, Integer> voterMasks = new HashMap<>();
 
   /**
@@ -46,6 +48,7 @@ final class VoteTally {
     int mask = previousMask | 1 << voter;
     int voteCount = Integer.bitCount(mask);
     boolean isDecided = voteCount >= Thresholds.QUORUM && queue.addCommand(batch);
+    hasDecidedSinceCommit |= isDecided;
     voterMasks.put(batch.digest(), isDecided ? mask | DECIDED_BIT : mask);
     if (mask != previousMask) {
       digestsByVoter.get(voter).add(batch.digest());
@@ -61,6 +64,7 @@ final class VoteTally {
   }
 
   void onApplied(Command.Batch batch) {
+    hasDecidedSinceCommit = false;
     Integer mask = batch.voteEpoch() == voteEpoch ? voterMasks.remove(batch.digest()) : null;
     for (int voter = 0; mask != null && voter < openCounts.length; voter++) {
       openCounts[voter] -= mask >> voter & 1;

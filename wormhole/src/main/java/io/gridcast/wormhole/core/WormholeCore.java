@@ -310,6 +310,11 @@ public final class WormholeCore {
     }
 
     @Override
+    public boolean isRoundComplete() {
+      return Objects.requireNonNull(coordinator).isRoundComplete();
+    }
+
+    @Override
     public byte[] takePayload() {
       return Objects.requireNonNull(coordinator).queue.takePayload();
     }

@@ -26,6 +26,9 @@ public interface LogApplication {
   /** On the coordinator: returns whether {@link #takePayload} would return anything. */
   boolean hasPayload();
 
+  /** On the coordinator: returns whether waiting would add little to the next payload. */
+  boolean isRoundComplete();
+
   /** On the coordinator: removes and returns at most {@link LogRecord#MAX_PAYLOAD_BYTES}. */
   byte[] takePayload();
 
