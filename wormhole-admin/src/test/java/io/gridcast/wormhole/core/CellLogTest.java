@@ -283,6 +283,21 @@ class CellLogTest {
     assertThat(follower.getLogStatus().diskEmpty()).isFalse();
   }
 
+  /** Encoding another would stop the coordinator's commits. */
+  @Test
+  void returningHostGetsTheSnapshotThatTheCoordinatorHasStored() {
+    SimulatedHost follower = cell.getFollower(2);
+    follower.crash();
+    cell.runTraffic(0, 5000);
+    cell.runFor(100);
+    byte[] expected = cell.getCoordinator().storage.read("snapshot");
+    follower.start();
+
+    cell.waitUntil(400, () -> cell.countEvents(Event.SNAPSHOT_INSTALLED) > 0);
+
+    assertThat(follower.storage.read("snapshot")).isEqualTo(expected);
+  }
+
   @Test
   void damagedSnapshotCountsAsEmptyDisk() {
     cell.runTraffic(0, 3000);
