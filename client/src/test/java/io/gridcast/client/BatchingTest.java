@@ -113,6 +113,19 @@ class BatchingTest {
   }
 
   @Test
+  void distantClientTakesTheSameQueueingDelayForJitter() {
+    fixture.group.commitNanos = () -> 60 * MILLI;
+    fixture.submitSpaced(20, 100 * MILLI);
+    fixture.getReplica(0).intervalMillis = 1000;
+    fixture.group.commitNanos = () -> 140 * MILLI;
+
+    List<CoreFixture.Call> calls = fixture.submitSpaced(50, 50 * MILLI);
+    fixture.runFor(SECOND);
+
+    assertThat(calls).allMatch(call -> call.latencyNanos < 141 * MILLI);
+  }
+
+  @Test
   void followsOnlyTheIntervalOfAQuorumAndOnlyUntilItExpires() {
     ReplicaFrame feedback = new ReplicaFrame.Feedback(0, 300, 0);
     List.of(0, 1, 2).forEach(slot -> fixture.getReplica(slot).intervalMillis = 300);

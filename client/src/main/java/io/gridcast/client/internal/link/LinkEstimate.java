@@ -56,6 +56,9 @@ public final class LinkEstimate {
 
   private static final long QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Slow syncs and single lost packets stay below it. */
+  private static final long MAX_CELL_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** The time that {@code wireBytes} took. */
   private record Measurement(long durationNanos, long wireBytes) {}
 
@@ -240,8 +243,17 @@ public final class LinkEstimate {
     return hedgeDelayNanos + MARGIN_NANOS + getQueueingNanos() + getPacketPairNanos();
   }
 
+  /**
+   * Returns the recent requests' wait in the cell, or 0 if the link or jitter may explain it.
+   * Jitter grows with the distance, and a distant client has no time to spare for an interval.
+   */
+  public long getCellQueueingNanos() {
+    long minNanos = Math.max(MAX_CELL_JITTER_NANOS, 2 * getMinLatencyNanos());
+    return isThin() || getQueueingNanos() <= minNanos ? 0 : getQueueingNanos();
+  }
+
   /** Returns by how much both the mean and the last latency exceed the shortest. */
-  public long getQueueingNanos() {
+  private long getQueueingNanos() {
     return Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
   }
 

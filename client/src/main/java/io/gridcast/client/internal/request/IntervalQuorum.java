@@ -17,9 +17,6 @@ import java.util.function.LongToIntFunction;
 final class IntervalQuorum {
   private static final long VALIDITY_NANOS = ReplicaFrame.Feedback.VALIDITY_NANOS;
 
-  /** Slow syncs and single lost packets stay below it. */
-  private static final long MIN_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   private final LongToIntFunction heardMaskSource;
   private final int[] intervalMillis = new int[Thresholds.SLOT_COUNT];
   private final long[] expiryNanos = new long[Thresholds.SLOT_COUNT];
@@ -42,7 +39,7 @@ final class IntervalQuorum {
   /**
    * A member that sends other frames asks for no interval, and a silent one does not count.
    *
-   * @param queueingNanos by how much the recent requests have exceeded the shortest latency
+   * @param queueingNanos how long the recent requests have waited in the cell
    */
   long getIntervalNanos(long queueingNanos, long nowNanos) {
     if (nowNanos >= lastExpiryNanos) {
@@ -64,6 +61,6 @@ final class IntervalQuorum {
     long highestNanos = TimeUnit.MILLISECONDS.toNanos(sortedMillis[count - 1]);
     return Math.max(
         TimeUnit.MILLISECONDS.toNanos(sortedMillis[rank - 1]),
-        queueingNanos > MIN_QUEUEING_NANOS ? Math.min(highestNanos, queueingNanos) : 0);
+        Math.min(highestNanos, queueingNanos));
   }
 }

@@ -209,8 +209,7 @@ public final class RequestPipeline {
       failOverdue(timeouts, nowNanos);
     }
     session.abandonIfExpired(lease.getCertifiedMicros());
-    long intervalNanos =
-        intervals.getIntervalNanos(estimate.isThin() ? 0 : estimate.getQueueingNanos(), nowNanos);
+    long intervalNanos = intervals.getIntervalNanos(estimate.getCellQueueingNanos(), nowNanos);
     estimate.setCellOverloaded(intervalNanos > 0);
     long deadlineNanos = Math.min(scanAtNanos, sendRequests(intervalNanos, nowNanos));
     boolean isOldest = true;
