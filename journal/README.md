@@ -115,6 +115,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Host names with several addresses](several-addresses.md)
 - [Thin links](thin-links.md)
 - [One flow control for distance, loss and overload](flow-control.md)
+- [A member that is slower than its shard](slow-members.md)
 - [What a client remembers, and what it asks for again](client-state.md)
 - [Clients when the cell begins another history](client-history.md)
 - [A random id for each branch](branch-ids.md)

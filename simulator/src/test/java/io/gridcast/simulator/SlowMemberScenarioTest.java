@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.Environment;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Cpu;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Members whose hosts lack the CPU to serve their shard's clients, in simulated time. */
 class SlowMemberScenarioTest {
@@ -61,6 +66,62 @@ class SlowMemberScenarioTest {
     long[] commandNanos = latencies.commandNanos();
     assertThat(commandNanos[commandNanos.length * 9 / 10]).isLessThan(Scenario.DEADLINE_NANOS);
     assertThat(latencies.getMaxCommandNanos()).isLessThan(3 * Scenario.DEADLINE_NANOS / 2);
+  }
+
+  enum Disturbance {
+    REBUILD_FAST_MEMBER,
+    RESTART_SLOW_MEMBER,
+    RESET_LINKS_OF_SLOW_HOST
+  }
+
+  /** The scenario checks the history, and {@code measureBurst} that no message fails. */
+  @ParameterizedTest
+  @EnumSource
+  void answersEveryMessageWhileClientsOmitTheSlowMembers(Disturbance disturbance) {
+    makeMembersLag();
+    scenario
+        .environment
+        .getScheduler()
+        .scheduleAfter(200 * Nanos.MILLISECOND, () -> injectFault(disturbance));
+
+    group.measureBurst(MESSAGES_PER_SECOND, Nanos.SECOND);
+
+    scenario.waitForConvergence();
+    assertThat(scenario.sumCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isZero();
+  }
+
+  /** The scenario checks that the log keeps every committed entry. */
+  @Test
+  void answeredMessagesSurviveAPowerFailureWhileSlowMembersLackTheirBatches() {
+    makeMembersLag();
+
+    List<Fault> outages =
+        Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
+    scenario.cell.runFor(Nanos.SECOND);
+    outages.forEach(Fault::end);
+
+    scenario.waitForConvergence();
+    scenario.runTraffic(50, Nanos.SECOND);
+    scenario.waitForConvergence();
+    assertThat(scenario.shard.getReplicas()).hasSize(7).allMatch(scenario.shard::isMember);
+  }
+
+  private void makeMembersLag() {
+    slowDownMembers(0.95);
+    group.measureBurst(MESSAGES_PER_SECOND, 2 * Nanos.SECOND);
+    assertThat(scenario.getReplica(4).getCounter(ReplicaCounter.FETCHED_BATCHES))
+        .as("batches that the clients have not sent to a slow member")
+        .isGreaterThan(100);
+  }
+
+  private void injectFault(Disturbance disturbance) {
+    Environment environment = scenario.environment;
+    switch (disturbance) {
+      case REBUILD_FAST_MEMBER -> scenario.faults.orderRebuild(FAST_SLOT, 0, FAST_SLOT);
+      case RESTART_SLOW_MEMBER -> scenario.faults.killReplica(0, 4);
+      case RESET_LINKS_OF_SLOW_HOST ->
+          environment.getLinks().resetLinks(environment.getMachine(4), () -> true);
+    }
   }
 
   private void slowDownMembers(double stolenShare) {
