@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /**
- * All groups of a shard in several sites get more alarms than they can apply, in simulated time.
+ * Most groups of a shard in several sites get more alarms than they can apply, in simulated time.
  */
 class WideAreaAvalancheTest {
   private static final long SEED = 1;
@@ -30,6 +30,10 @@ class WideAreaAvalancheTest {
   private static final long STEP_NANOS = 5 * Nanos.MILLISECOND;
   private static final int STEPS_PER_COMMAND = 4;
 
+  // The traffic of a further group, which has no avalanche.
+  private static final int STEPS_PER_REPORT = 20;
+  private static final int MESSAGES_PER_REPORT = 10;
+
   @Test
   void commandsOvertakeTheAlarmsBesideTwoSilentMembers() {
     Scenario scenario =
@@ -37,7 +41,7 @@ class WideAreaAvalancheTest {
             CellSettings.DEFAULT
                 .withRoundTripMillis(20)
                 .withCheckpointIntervalMicros(30_000_000)
-                .withLayout(new CellSettings.Layout(1, GROUP_COUNT, false)),
+                .withLayout(new CellSettings.Layout(1, GROUP_COUNT + 1, false)),
             SEED,
             environment -> {
               environment.useIoThreads();
@@ -47,14 +51,20 @@ class WideAreaAvalancheTest {
         new AttackedGroup(scenario, 2, SEED, AttackedGroup.FirstProposers.ALL_SLOTS);
     List<SimulatedClient> substations = new ArrayList<>();
     List<SimulatedClient> consoles = new ArrayList<>();
-    for (SimulatedGroup group : scenario.cell.getGroups()) {
+    for (SimulatedGroup group : scenario.cell.getGroups().subList(0, GROUP_COUNT)) {
       consoles.add(new SimulatedClient(scenario.environment, group, ClientId.ofConsole(8)));
       for (int count = 0; count < SUBSTATIONS_PER_GROUP; count++) {
         ClientId id = ClientId.ofSubstation(20 + substations.size());
         substations.add(new SimulatedClient(scenario.environment, group, id));
       }
     }
+    SimulatedClient bystander =
+        new SimulatedClient(
+            scenario.environment,
+            scenario.cell.getGroups().get(GROUP_COUNT),
+            ClientId.ofSubstation(19));
     for (int count = 0; count < 5; count++) {
+      submitUpdate(bystander, false);
       substations.forEach(client -> submitUpdate(client, false));
       consoles.forEach(client -> submitUpdate(client, false));
       scenario.cell.runFor(Nanos.SECOND / 2);
@@ -71,6 +81,9 @@ class WideAreaAvalancheTest {
       if (step < ALARM_COUNT) {
         substations.forEach(client -> submitUpdate(client, false));
       }
+      for (int count = 0; step % STEPS_PER_REPORT == 0 && count < MESSAGES_PER_REPORT; count++) {
+        submitUpdate(bystander, false);
+      }
       if (step % STEPS_PER_COMMAND == 0) {
         submitUpdate(consoles.get(random.nextInt(consoles.size())), true);
         submitUpdate(substations.get(random.nextInt(substations.size())), true); // A result.
@@ -85,6 +98,7 @@ class WideAreaAvalancheTest {
 
     assertThat(substations).allMatch(client -> client.getFailureCount() == 0);
     assertThat(alarmNanos.getMax()).isGreaterThan(2 * Scenario.DEADLINE_NANOS);
+    assertThat(bystander.getMaxLatencyNanos()).isLessThan(Scenario.DEADLINE_NANOS * 3 / 2);
     commandNanos.sort(null);
     assertThat(commandNanos.get(commandNanos.size() * 95 / 100))
         .isLessThan(Scenario.DEADLINE_NANOS);

@@ -2,7 +2,10 @@ package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ final class BacklogGate {
    */
   private static final int MAX_WINDOW_REQUESTS = 192;
 
+  /** A group with fewer has not filled the window, and must not wait for those that have. */
+  private static final int MIN_CONGESTING_REQUESTS = 8;
+
   private static final int MAX_DECREASE_FACTOR = 4;
 
   /** With one, members that have read two requests in different orders would both lack a quorum. */
@@ -45,11 +51,18 @@ final class BacklogGate {
    */
   private static final long MAX_RELEASE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  private static final Comparator<GroupGate> RELEASE_ORDER =
+      Comparator.<GroupGate>comparingInt(group -> group.releasedCount)
+          .thenComparingLong(group -> group.getOldestHeld().arrivalNanos);
+
   /** The gate of one group. */
   final class GroupGate {
     private final GroupStatus status;
     private final Set<PendingRequest> heldRequests = new LinkedHashSet<>();
     private long congestionEndNanos = Long.MIN_VALUE;
+
+    /** Its part of {@code releasedRequests}. */
+    private int releasedCount;
 
     GroupGate(GroupStatus status) {
       this.status = status;
@@ -60,14 +73,15 @@ final class BacklogGate {
       if (pending.hasPassedGate()) {
         return true;
       }
-      boolean isLight = isLightSender(pending);
-      if (!isLight && releasedRequests.size() >= MAX_WINDOW_REQUESTS) {
+      if (releasedCount >= MIN_CONGESTING_REQUESTS
+          && releasedRequests.size() >= MAX_WINDOW_REQUESTS) {
         markCongested(nowNanos);
       }
       boolean isOpen =
           !detectBacklog(nowNanos)
-              && (isLight
-                  || (heldRequests.isEmpty() && nowNanos >= congestionEndNanos)
+              && (isLightSender(pending)
+                  || (heldRequests.isEmpty()
+                      && (releasedCount == 0 || nowNanos >= congestionEndNanos))
                   || (holdingGroups.isEmpty() && hasRoom(nowNanos)));
       if (isOpen || hasUrgentRequest(pending.queue)) {
         releaseRequest(pending, nowNanos);
@@ -100,6 +114,10 @@ final class BacklogGate {
       }
     }
 
+    private PendingRequest getOldestHeld() {
+      return heldRequests.iterator().next();
+    }
+
     private boolean detectBacklog(long nowNanos) {
       boolean hasBacklog = status.getRunnableBacklogNanos(nowNanos) > MAX_BACKLOG_NANOS;
       if (hasBacklog) {
@@ -120,7 +138,8 @@ final class BacklogGate {
       removeRequest(pending);
       pending.releaseNanos = nowNanos;
       if (!isLightSender(pending)) {
-        releasedRequests.add(pending);
+        releasedRequests.put(pending, this);
+        releasedCount++;
         releasedOperations += getWindowCost(pending);
       }
     }
@@ -129,7 +148,7 @@ final class BacklogGate {
   private final Set<GroupGate> holdingGroups = new LinkedHashSet<>();
 
   /** Oldest first. */
-  private final Set<PendingRequest> releasedRequests = new LinkedHashSet<>();
+  private final Map<PendingRequest, GroupGate> releasedRequests = new LinkedHashMap<>();
 
   private long releasedOperations;
   private long windowOperations;
@@ -137,26 +156,28 @@ final class BacklogGate {
   /** When the last group's congestion ends. */
   private long windowEndNanos = Long.MIN_VALUE;
 
-  /** Returns the oldest held request that may proceed now, so that the members vote alike. */
+  /**
+   * Returns a held request that may proceed now: the oldest of the groups with the fewest released
+   * ones. So the groups get equal shares, and the members vote alike.
+   */
   @Nullable PendingRequest releaseNext(long nowNanos) {
     if (holdingGroups.isEmpty()) {
       return null;
     }
     boolean hasRoom = hasRoom(nowNanos);
-    GroupGate oldestGroup = null;
-    PendingRequest oldest = null;
+    GroupGate next = null;
     for (GroupGate group : holdingGroups) {
-      PendingRequest first = group.heldRequests.iterator().next();
       if (!group.detectBacklog(nowNanos)
           && (hasRoom || nowNanos >= group.congestionEndNanos)
-          && (oldest == null || first.arrivalNanos < oldest.arrivalNanos)) {
-        oldestGroup = group;
-        oldest = first;
+          && (next == null || RELEASE_ORDER.compare(group, next) < 0)) {
+        next = group;
       }
     }
-    if (oldestGroup != null && oldest != null) {
-      oldestGroup.releaseRequest(oldest, nowNanos);
+    if (next == null) {
+      return null;
     }
+    PendingRequest oldest = next.getOldestHeld();
+    next.releaseRequest(oldest, nowNanos);
     return oldest;
   }
 
@@ -173,7 +194,7 @@ final class BacklogGate {
   private boolean hasRoom(long nowNanos) {
     while (releasedRequests.size()
         >= (releasedOperations < windowOperations ? MAX_WINDOW_REQUESTS : MIN_WINDOW_REQUESTS)) {
-      PendingRequest oldest = releasedRequests.iterator().next();
+      PendingRequest oldest = releasedRequests.keySet().iterator().next();
       if (nowNanos - oldest.releaseNanos < MAX_RELEASE_AGE_NANOS) {
         return false;
       }
@@ -183,7 +204,9 @@ final class BacklogGate {
   }
 
   private void removeReleased(PendingRequest pending) {
-    if (releasedRequests.remove(pending)) {
+    GroupGate group = releasedRequests.remove(pending);
+    if (group != null) {
+      group.releasedCount--;
       releasedOperations -= getWindowCost(pending);
     }
   }
