@@ -104,13 +104,10 @@ public final class JvmProfile {
           "-XX:Tier0ProfileDelayFactor=1",
           "-D" + ProjectClasses.INITIALIZE_PROPERTY + "=true");
 
-  /** Lower thresholds let a run of a few hundred requests reach C2. */
+  /** C2's lower thresholds let a run of a few hundred requests reach it. */
   private static final List<String> WARM_START_TRAINING_FLAGS =
       List.of(
           "-XX:+AOTReplayTraining", // Otherwise the archive omits the record.
-          "-XX:Tier3InvocationThreshold=60",
-          "-XX:Tier3MinInvocationThreshold=30",
-          "-XX:Tier0InvokeNotifyFreqLog=5",
           "-XX:Tier4InvocationThreshold=500",
           "-XX:Tier4MinInvocationThreshold=500",
           "-D" + CompilerPriority.ENABLED_PROPERTY + "=false",

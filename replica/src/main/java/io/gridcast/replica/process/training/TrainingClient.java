@@ -64,9 +64,9 @@ final class TrainingClient implements LinkListener {
 
   /**
    * Sends one request with a message of each kind, and waits for its first reply. Without {@code
-   * updates}, it does not call the application.
+   * updates}, it does not call the application. One in {@code proposalPeriod} requests is proposed.
    */
-  void submitRequest(List<byte[]> updates) throws InterruptedException {
+  void submitRequest(List<byte[]> updates, int proposalPeriod) throws InterruptedException {
     List<Operation> operations = new ArrayList<>();
     for (byte[] update : updates) {
       operations.add(new Operation(Operation.Kind.UPDATE, update));
@@ -82,7 +82,7 @@ final class TrainingClient implements LinkListener {
             Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));
     operations.add(new Operation(Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(1).toBytes()));
     // A request that reaches too few members for direct votes is proposed.
-    sendRequest(operations, sequence % 4 == 3 ? 2 : Thresholds.SLOT_COUNT);
+    sendRequest(operations, (sequence + 1) % proposalPeriod == 0 ? 2 : Thresholds.SLOT_COUNT);
     awaitReply();
   }
 

@@ -33,16 +33,16 @@ import java.util.List;
  * hexadecimal.
  */
 public final class TrainingRun {
-  /** If true, the code of handshakes and requests runs often enough to be compiled. */
+  /** If true, the code for requests runs often enough to be compiled. */
   public static final String LONG_RUN_PROPERTY = "gridcast.training.long";
 
   private static final int JOINER_SLOT = Thresholds.QUORUM;
   private static final boolean IS_LONG_RUN = Boolean.getBoolean(LONG_RUN_PROPERTY);
-  private static final int CLIENT_COUNT = IS_LONG_RUN ? 16 : 2;
+  private static final int CLIENT_COUNT = IS_LONG_RUN ? 4 : 2;
   private static final int REQUESTS_PER_PHASE = IS_LONG_RUN ? 64 : 2 * Thresholds.SLOT_COUNT;
 
   /** With one update each, they make the profiles resemble those of a real shard. */
-  private static final int PLAIN_REQUESTS_PER_CLIENT = IS_LONG_RUN ? 32 : 0;
+  private static final int PLAIN_REQUESTS_PER_CLIENT = IS_LONG_RUN ? 128 : 0;
 
   private static final long CHECKPOINT_INTERVAL_MICROS = 100_000;
 
@@ -115,7 +115,7 @@ public final class TrainingRun {
 
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
     for (int index = 0; index < REQUESTS_PER_PHASE; index++) {
-      clients.get(index % clients.size()).submitRequest(updates);
+      clients.get(index % clients.size()).submitRequest(updates, IS_LONG_RUN ? 2 : 4);
       if (mode != ExecutionMode.DIRECT) {
         updates = List.of(); // Each may fail in the user's code, and cost a new worker.
       }
