@@ -31,6 +31,7 @@ import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.tools.AuditParser;
 import io.gridcast.wormhole.tools.ConfigWriter;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -162,7 +163,8 @@ final class FileTargets {
     Path path = Path.of("/unused");
     WormholeConfig config =
         new WormholeConfig(
-            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
+            CoreSettingsRules.createDefault(
+                2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
             new CellId(1),
             IntStream.range(0, Thresholds.SLOT_COUNT)
                 .mapToObj(

@@ -1,5 +1,8 @@
 package io.gridcast.fuzz;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.GroupOrigin;
@@ -19,11 +22,13 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.link.AgentFrame;
 import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.tools.AdminDecoder;
+import io.gridcast.wormhole.tools.AgentCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** The public wire formats. */
@@ -34,8 +39,8 @@ final class WireTargets {
     return List.of(
         FuzzTarget.createCodec("wormhole-call", WormholeCall.class, WormholeCall::readFrom),
         FuzzTarget.createCodec("wormhole-notice", WormholeNotice.class, WormholeNotice::readFrom),
-        FuzzTarget.createCodec("agent-frame", AgentFrame.class, AgentFrame::readFrom),
-        FuzzTarget.createCodec("agent-request", AgentRequest.class, AgentRequest::readFrom),
+        createAgentFrameTarget(),
+        FuzzTarget.createCodec("agent-request", AgentRequest.class, AgentCodec::readRequest),
         FuzzTarget.createCodec("client-frame", ClientFrame.class, ClientFrame::readFrom),
         FuzzTarget.createCodec("replica-frame", ReplicaFrame.class, ReplicaFrame::readFrom),
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),
@@ -68,6 +73,24 @@ final class WireTargets {
 
   private static Object decodeAdminMessage(byte[] bytes, Class<?> type) throws IOException {
     return AdminDecoder.readMessage(new DataInputStream(new ByteArrayInputStream(bytes)), type);
+  }
+
+  private static FuzzTarget createAgentFrameTarget() {
+    List<byte[]> samples =
+        Arrays.stream(AgentFrame.class.getPermittedSubclasses())
+            .map(type -> encodeAgentFrame((AgentFrame) Samples.createSample(type)))
+            .toList();
+    return FuzzTarget.create(
+            "agent-frame",
+            samples,
+            input ->
+                FuzzTarget.checkCanonical(
+                    input, encodeAgentFrame(Decoder.decode(input, AgentFrame::readFrom))))
+        .withException(MalformedDataException.class);
+  }
+
+  private static byte[] encodeAgentFrame(AgentFrame frame) {
+    return AgentCodec.writeFrame(frame, new Encoder(AgentFrame.FRAME_BYTES)).toBytes();
   }
 
   private static byte[] encodeAdminMessage(Object value) throws IOException {

@@ -17,6 +17,7 @@ import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.link.AgentFrame;
 import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.ImageError;
+import io.gridcast.wormhole.tools.AgentCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,11 +72,11 @@ class HostileHostScenarioTest {
     List<byte[]> frames =
         List.of(
             garbage,
-            new AgentFrame.Hello(AgentFrame.VERSION, new CellId(1)).encodeFrame(),
-            new AgentFrame.Report(999, 0, 0, 0).encodeFrame(),
-            new AgentFrame.Report(0, 0, -1, 0).encodeFrame(),
-            new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(999, 0)).encodeFrame(),
-            new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, 2)).encodeFrame());
+            AgentCodec.encodeFrame(new AgentFrame.Hello(AgentFrame.VERSION, new CellId(1))),
+            AgentCodec.encodeFrame(new AgentFrame.Report(999, 0, 0, 0)),
+            AgentCodec.encodeFrame(new AgentFrame.Report(0, 0, -1, 0)),
+            AgentCodec.encodeFrame(new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(999, 0))),
+            AgentCodec.encodeFrame(new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, 2))));
 
     for (byte[] frame : frames) {
       long endedCount = scenario.getCoverage("HOST_LINK_ENDED");
@@ -88,7 +89,7 @@ class HostileHostScenarioTest {
 
   @Test
   void floodEndsOnlyItsLink() {
-    byte[] frame = new AgentFrame.Report(0, 1, 1L << 40, 0).encodeFrame();
+    byte[] frame = AgentCodec.encodeFrame(new AgentFrame.Report(0, 1, 1L << 40, 0));
     runAttack(
         1,
         host -> {
@@ -161,7 +162,7 @@ class HostileHostScenarioTest {
                   new AgentFrame.Exited(0, incarnation + 1, ImageError.ALTERED),
                   new AgentFrame.Running(999, incarnation, 1),
                   new AgentFrame.ImageChecked(7, ImageError.ALTERED))) {
-            getWormhole(host).injectFrame(frame.encodeFrame());
+            getWormhole(host).injectFrame(AgentCodec.encodeFrame(frame));
           }
         });
 
@@ -230,8 +231,8 @@ class HostileHostScenarioTest {
           for (int endpoint = 0; endpoint < 2; endpoint++) {
             getWormhole(host)
                 .injectFrame(
-                    new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, endpoint))
-                        .encodeFrame());
+                    AgentCodec.encodeFrame(
+                        new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, endpoint))));
           }
         });
 
@@ -245,7 +246,8 @@ class HostileHostScenarioTest {
   /** A replica that restarts in an oversized directory is killed again before its rebuild. */
   @Test
   void heldRequestEndsWithItsDirectory() {
-    byte[] frame = new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, 0)).encodeFrame();
+    byte[] frame =
+        AgentCodec.encodeFrame(new AgentFrame.ReplaceDirectory(new ReplicaEndpoint(0, 0)));
     runAttack(2, host -> getWormhole(host).injectFrame(frame));
     runAttack(200, host -> {});
 

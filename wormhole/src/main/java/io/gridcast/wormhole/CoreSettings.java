@@ -37,7 +37,6 @@ public record CoreSettings(
     int segmentBytes) {
   public static final int MAX_SHARDS = 1000;
   public static final Duration DEFAULT_REBUILD_INTERVAL = Duration.ofMinutes(3);
-  public static final int DEFAULT_TRANSFERS_PER_HOST = 8;
 
   private static final long MAX_DURATION_MILLIS = Duration.ofDays(30).toMillis();
 
@@ -69,23 +68,6 @@ public record CoreSettings(
     checkRange("segmentBytes", segmentBytes, 1024, 1 << 28);
   }
 
-  /** Returns the settings for a LAN. A segment is as large as the snapshot of 5 busy shards. */
-  public static CoreSettings createDefault(
-      int host, List<Integer> shards, Duration rebuildInterval) {
-    return new CoreSettings(
-        host,
-        shards,
-        rebuildInterval,
-        computeBudgetPeriod(rebuildInterval).dividedBy(3),
-        Duration.ofMillis(50),
-        Duration.ofSeconds(3),
-        Duration.ofSeconds(30),
-        Duration.ofMillis(500),
-        DEFAULT_TRANSFERS_PER_HOST,
-        50_000_000,
-        Math.min(shards.size(), 5) * (2 << 20));
-  }
-
   /**
    * Returns the period of the budgets for reactive rebuilds, which also work without a schedule.
    */
@@ -114,16 +96,6 @@ public record CoreSettings(
   public Duration getSwapDelay() {
     return Duration.ofNanos(
         Math.min(2 * Budgets.SUCCESSOR_DIAL_NANOS, rebuildDeadline.toNanos() / 4));
-  }
-
-  /** Returns the longest that a compromise lasts, or zero if the schedule is disabled. */
-  public Duration getExposureBound() {
-    return rebuildInterval.isZero()
-        ? Duration.ZERO
-        : rebuildInterval
-            .multipliedBy(Thresholds.SLOT_COUNT)
-            .plus(rebuildDeadline)
-            .plusNanos(Budgets.LEASE_NANOS);
   }
 
   private static void checkRange(String name, long value, long min, long max) {

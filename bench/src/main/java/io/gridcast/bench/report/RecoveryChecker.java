@@ -10,6 +10,7 @@ import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +45,7 @@ final class RecoveryChecker {
     this.faults = faults;
     this.violations = violations;
     settings =
-        CoreSettings.createDefault(
+        CoreSettingsRules.createDefault(
             0, List.of(0), Duration.ofMillis(Math.round(workload.rebuildIntervalSeconds() * 1000)));
     warmupStartMicros = -RunClock.toMicros(workload.warmupSeconds());
   }
@@ -69,11 +70,12 @@ final class RecoveryChecker {
 
   /** A restart keeps the directory, so age runs from the slot's last rebuild or first view. */
   void checkExposure(long runEndMicros) {
-    if (settings.getExposureBound().isZero()) {
+    if (CoreSettingsRules.getExposureBound(settings).isZero()) {
       return;
     }
     long maxAgeMicros =
-        settings.getExposureBound().minusNanos(Budgets.LEASE_NANOS).toMillis() * 1000;
+        CoreSettingsRules.getExposureBound(settings).minusNanos(Budgets.LEASE_NANOS).toMillis()
+            * 1000;
     Map<List<Integer>, NavigableSet<Long>> wipeTimes = new HashMap<>();
     for (AuditEvent event : membership.listEvents(AuditEvent.Type.REBUILD_STARTED)) {
       wipeTimes

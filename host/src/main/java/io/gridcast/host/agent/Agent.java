@@ -4,6 +4,7 @@ import io.gridcast.base.BootClock;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.link.AgentFrame;
+import io.gridcast.wormhole.tools.AgentCodec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,7 +85,8 @@ public final class Agent implements AutoCloseable {
     if (connection == null) {
       throw new IOException("the agent is not connected to its wormhole");
     }
-    connection.write(ByteBuffer.wrap(new AgentFrame.ReplaceDirectory(endpoint).encodeFrame()));
+    connection.write(
+        ByteBuffer.wrap(AgentCodec.encodeFrame(new AgentFrame.ReplaceDirectory(endpoint))));
   }
 
   /** Ends the connection, and with it the replicas, and connects again. */
@@ -202,7 +204,7 @@ public final class Agent implements AutoCloseable {
   /** It blocks only while the wormhole does not read, and then no request waits for it. */
   private static void writeFrame(SocketChannel connection, AgentFrame frame) {
     try {
-      connection.write(ByteBuffer.wrap(frame.encodeFrame()));
+      connection.write(ByteBuffer.wrap(AgentCodec.encodeFrame(frame)));
     } catch (IOException ignored) {
       // The next read reports the end of the link.
     }

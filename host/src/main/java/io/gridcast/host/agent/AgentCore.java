@@ -8,6 +8,7 @@ import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.link.AgentFrame;
 import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.ImageError;
+import io.gridcast.wormhole.tools.AgentCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class AgentCore {
   }
 
   public void onFrame(byte[] frame) {
-    AgentRequest request = AgentRequest.readFrom(new Decoder(frame));
+    AgentRequest request = AgentCodec.readRequest(new Decoder(frame));
     if (request instanceof AgentRequest.Start start) {
       startReplica(start.launch(), start.token());
     } else if (request instanceof AgentRequest.Watch watch) {

@@ -6,7 +6,6 @@ import io.gridcast.base.BootClock;
 import io.gridcast.base.Digest;
 import io.gridcast.host.agent.Agent;
 import io.gridcast.host.agent.AgentConfig;
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeExport;
@@ -18,6 +17,7 @@ import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.AdminClient;
 import io.gridcast.wormhole.tools.ConfigWriter;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import io.gridcast.wormhole.tools.ImageDigest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,7 +56,7 @@ public final class ProcessCell implements AutoCloseable {
       Image image = writeImage(base.resolve("images"), "version 1");
       WormholeConfig config =
           new WormholeConfig(
-              CoreSettings.createDefault(host, shards, Duration.ZERO),
+              CoreSettingsRules.createDefault(host, shards, Duration.ZERO),
               new CellId(1),
               addresses,
               base.resolve("keys"),

@@ -10,6 +10,7 @@ import io.gridcast.wormhole.config.SocketPaths;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.link.AgentFrame;
 import io.gridcast.wormhole.link.AgentRequest;
+import io.gridcast.wormhole.tools.AgentCodec;
 import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -46,12 +47,13 @@ class TcpLinkTest {
     agent
         .getOutputStream()
         .write(
-            new AgentFrame.Hello(AgentFrame.VERSION, cell.configs.get(0).cellId()).encodeFrame());
-    agent.getOutputStream().write(new AgentFrame.Report(0, 0, 1L << 40, 0).encodeFrame());
+            AgentCodec.encodeFrame(
+                new AgentFrame.Hello(AgentFrame.VERSION, cell.configs.get(0).cellId())));
+    agent.getOutputStream().write(AgentCodec.encodeFrame(new AgentFrame.Report(0, 0, 1L << 40, 0)));
     AgentRequest request;
     do {
       request =
-          AgentRequest.readFrom(
+          AgentCodec.readRequest(
               new Decoder(agent.getInputStream().readNBytes(AgentFrame.FRAME_BYTES)));
     } while (!(request instanceof AgentRequest.Start));
     long token = ((AgentRequest.Start) request).token();
@@ -67,7 +69,7 @@ class TcpLinkTest {
     assertThat(readByte(replica)).isNotNegative();
     assertThat(readByte(sendToken(token))).isNegative();
 
-    agent.getOutputStream().write(new AgentFrame.Report(999, 0, 0, 0).encodeFrame());
+    agent.getOutputStream().write(AgentCodec.encodeFrame(new AgentFrame.Report(999, 0, 0, 0)));
     while (readByte(replica) >= 0) {
       replica.getInputStream().skipNBytes(replica.getInputStream().available());
     }

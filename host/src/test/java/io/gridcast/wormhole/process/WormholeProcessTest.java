@@ -17,6 +17,7 @@ import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.link.AgentFrame;
+import io.gridcast.wormhole.tools.AgentCodec;
 import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -179,12 +180,14 @@ class WormholeProcessTest {
     long incarnation = getIncarnation(host);
     cell.agents[host].close();
     waitUntil(() -> getIncarnation(host) == 0);
-    byte[] hello = new AgentFrame.Hello(AgentFrame.VERSION, config.cellId()).encodeFrame();
+    byte[] hello =
+        AgentCodec.encodeFrame(new AgentFrame.Hello(AgentFrame.VERSION, config.cellId()));
     byte[] garbage = new byte[AgentFrame.FRAME_BYTES];
     Arrays.fill(garbage, (byte) -1);
 
     sendUntilClosed(config, hello, garbage, 1);
-    sendUntilClosed(config, hello, new AgentFrame.Running(5, 0, 0).encodeFrame(), 1_000_000);
+    sendUntilClosed(
+        config, hello, AgentCodec.encodeFrame(new AgentFrame.Running(5, 0, 0)), 1_000_000);
 
     waitUntil(
         () -> Files.readString(cell.getOutputFile(host)).contains("exceeded framesPerSecond"));

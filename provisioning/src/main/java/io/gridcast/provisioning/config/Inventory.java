@@ -7,6 +7,7 @@ import io.gridcast.protocol.SubstationAssignment;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -325,7 +326,7 @@ public record Inventory(
   /** Returns the settings of the host's wormhole, with timers that suit the round trip. */
   public CoreSettings getCoreSettings(HostSpec host) {
     CoreSettings lan =
-        CoreSettings.createDefault(
+        CoreSettingsRules.createDefault(
             getSlot(host),
             getCellShards(host.cell()).stream().map(Placement.Shard::id).toList(),
             recovery.getRebuildInterval());

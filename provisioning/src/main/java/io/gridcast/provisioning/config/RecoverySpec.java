@@ -1,7 +1,7 @@
 package io.gridcast.provisioning.config;
 
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.List;
 
@@ -44,7 +44,7 @@ public record RecoverySpec(
           GroupLimits.DEFAULT.streamMib(),
           GroupLimits.DEFAULT.retentionSeconds(),
           10_000,
-          CoreSettings.DEFAULT_TRANSFERS_PER_HOST,
+          CoreSettingsRules.DEFAULT_TRANSFERS_PER_HOST,
           List.of(),
           List.of());
 
@@ -83,7 +83,7 @@ public record RecoverySpec(
   public Duration getRebuildDeadline() {
     checkSeconds("rebuild_interval_s", rebuildIntervalSeconds);
     if (rebuildDeadlineSeconds == 0) {
-      return CoreSettings.createDefault(0, List.of(0), getRebuildInterval()).rebuildDeadline();
+      return CoreSettingsRules.createDefault(0, List.of(0), getRebuildInterval()).rebuildDeadline();
     }
     checkSeconds("rebuild_deadline_s", rebuildDeadlineSeconds);
     if (rebuildIntervalSeconds != 0 && rebuildDeadlineSeconds > rebuildIntervalSeconds) {

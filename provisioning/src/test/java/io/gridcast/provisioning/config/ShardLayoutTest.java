@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.protocol.Placement;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +52,9 @@ class ShardLayoutTest {
         .isLessThanOrEqualTo(1330)
         .isEqualTo(
             (double)
-                inventory.getCoreSettings(inventory.hosts().get(0)).getExposureBound().toSeconds());
+                CoreSettingsRules.getExposureBound(
+                        inventory.getCoreSettings(inventory.hosts().get(0)))
+                    .toSeconds());
     assertThatThrownBy(RecoveryPlan.compute(inventory.withShardsPerCell(2))::checkFeasible)
         .hasMessageContainingAll("30 x state_mib=5120", "more `shards`");
   }

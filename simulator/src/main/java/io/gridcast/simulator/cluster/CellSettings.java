@@ -4,6 +4,7 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -112,7 +113,7 @@ public record CellSettings(
   /** Returns the settings of the wormhole on {@code host}. */
   public CoreSettings toCoreSettings(int host) {
     CoreSettings defaults =
-        CoreSettings.createDefault(
+        CoreSettingsRules.createDefault(
             host,
             IntStream.range(0, getShardCount()).boxed().toList(),
             Duration.ofMillis(rebuildIntervalMillis));

@@ -10,8 +10,8 @@ import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.link.AgentFrame;
-import io.gridcast.wormhole.link.AgentRequest;
 import io.gridcast.wormhole.link.ImageError;
+import io.gridcast.wormhole.tools.AgentCodec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,11 +52,11 @@ final class SimulatedAgent implements Supervisor {
 
   void receiveFrame(byte[] frame) {
     AgentFrame answer =
-        host.getLinkFaults().handleRequest(AgentRequest.readFrom(new Decoder(frame)));
+        host.getLinkFaults().handleRequest(AgentCodec.readRequest(new Decoder(frame)));
     if (answer == null) {
       core.onFrame(frame);
     } else {
-      sendBytes(answer.encodeFrame());
+      sendBytes(AgentCodec.encodeFrame(answer));
     }
   }
 
@@ -127,7 +127,7 @@ final class SimulatedAgent implements Supervisor {
   private void sendFrame(AgentFrame frame) {
     AgentFrame filtered = host.getLinkFaults().filterFrame(frame);
     if (filtered != null) {
-      sendBytes(filtered.encodeFrame());
+      sendBytes(AgentCodec.encodeFrame(filtered));
     }
   }
 

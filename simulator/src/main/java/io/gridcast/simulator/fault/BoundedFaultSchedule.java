@@ -8,6 +8,7 @@ import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +59,8 @@ public final class BoundedFaultSchedule {
       Collections.swap(slots, 0, slots.indexOf(cell.findCoordinator().orElseThrow().getIndex()));
     }
     badSlots = List.copyOf(slots.subList(0, Thresholds.MAX_HOSTILE));
-    Duration bound = cell.getEnvironment().getSettings().toCoreSettings(0).getExposureBound();
+    Duration bound =
+        CoreSettingsRules.getExposureBound(cell.getEnvironment().getSettings().toCoreSettings(0));
     exposureBoundNanos =
         bound.isZero()
             ? Long.MAX_VALUE

@@ -11,6 +11,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -306,7 +307,7 @@ public final class FaultInjector {
               : cutPower(FaultKind.POWER_OFF_HOST, host));
     }
     faults.suspendAllMachines(
-        environment.getSettings().toCoreSettings(0).getExposureBound().toNanos()
+        CoreSettingsRules.getExposureBound(environment.getSettings().toCoreSettings(0)).toNanos()
             + random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND);
     return Fault.combineFaults(outages);
   }

@@ -14,6 +14,7 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,7 +80,7 @@ public final class StatusBuilder {
         export.log(),
         settings.rebuildInterval().toMillis(),
         settings.rebuildDeadline().toMillis(),
-        settings.getExposureBound().toMillis(),
+        CoreSettingsRules.getExposureBound(settings).toMillis(),
         new RolloutStatus(
             rollout.pinnedImage.digest(),
             rollout.pinnedImage.manifest().getTargetApplication(),

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates a wormhole's data directory before its first start. */
 public final class DataDirectories {
+  private static final FileStorage.Writer INLINE_WRITER =
+      (task, onDone) -> {
+        task.run();
+        onDone.run();
+      };
+
   private DataDirectories() {}
 
   /**
@@ -27,7 +33,10 @@ public final class DataDirectories {
       Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
     Path unusedLogCopy = dataDirectory.resolve("log-copy");
     try (FileStorage storage =
-        new FileStorage(dataDirectory, unusedLogCopy, FileStorage.Writers.createSynchronous())) {
+        new FileStorage(
+            dataDirectory,
+            unusedLogCopy,
+            new FileStorage.Writers(INLINE_WRITER, INLINE_WRITER, INLINE_WRITER))) {
       LogFormatter.initializeStorage(storage, cellId, host, genesis);
     }
   }

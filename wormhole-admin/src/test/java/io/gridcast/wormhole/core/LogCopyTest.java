@@ -2,7 +2,7 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ class LogCopyTest {
   private static final int SYNC_MILLIS = 10;
 
   private final SimulatedCell cell =
-      new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO))
+      new SimulatedCell(1, host -> CoreSettingsRules.createDefault(host, List.of(0), Duration.ZERO))
           .startAllHosts();
 
   @Test

@@ -2,11 +2,11 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.TestLogs;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -294,7 +294,8 @@ class LogDamageTest {
   }
 
   private static SimulatedCell startCellWithLargeSegments() {
-    return new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO))
+    return new SimulatedCell(
+            1, host -> CoreSettingsRules.createDefault(host, List.of(0), Duration.ZERO))
         .startAllHosts();
   }
 

@@ -11,6 +11,7 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.tools.CoreSettingsRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,7 +73,7 @@ final class SimulatedCell {
   static CoreSettings createSettings(
       int host, int shardCount, int intervalSeconds, long bytesPerSecond, int timeoutMillis) {
     CoreSettings base =
-        CoreSettings.createDefault(
+        CoreSettingsRules.createDefault(
             host,
             IntStream.range(0, shardCount).boxed().toList(),
             Duration.ofSeconds(intervalSeconds));

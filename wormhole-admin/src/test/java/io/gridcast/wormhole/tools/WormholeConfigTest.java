@@ -41,7 +41,8 @@ class WormholeConfigTest {
     file = directory.resolve("wormhole.config");
     config =
         new WormholeConfig(
-            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
+            CoreSettingsRules.createDefault(
+                2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
             new CellId(1),
             IntStream.range(0, 7)
                 .mapToObj(

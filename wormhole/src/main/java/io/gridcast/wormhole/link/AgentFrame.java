@@ -1,8 +1,6 @@
 package io.gridcast.wormhole.link;
 
 import io.gridcast.base.Decoder;
-import io.gridcast.base.Encodable;
-import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
@@ -11,17 +9,12 @@ import io.gridcast.wormhole.config.ReplicaEndpoint;
  * What a host's agent tells its wormhole. The agent is not trusted, so a frame has a fixed size,
  * and no slot, host, time or text.
  */
-public sealed interface AgentFrame extends Encodable {
+public sealed interface AgentFrame {
   int VERSION = 1;
   int FRAME_BYTES = 64;
 
   /** The first frame. {@code cellId} is that of the marker on the replicas' disk. */
-  record Hello(int version, CellId cellId) implements AgentFrame {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(0).putInt(version).put(cellId);
-    }
-  }
+  record Hello(int version, CellId cellId) implements AgentFrame {}
 
   /**
    * Repeated for each shard.
@@ -31,48 +24,22 @@ public sealed interface AgentFrame extends Encodable {
    * @param bytesPerSecond the rate at which the host can receive and store state, or 0
    */
   record Report(int shard, int directoryMask, long freeBytes, long bytesPerSecond)
-      implements AgentFrame {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(1).putInt(shard).putByte(directoryMask).putLong(freeBytes);
-      encoder.putLong(bytesPerSecond);
-    }
-  }
+      implements AgentFrame {}
 
   /** Names an incarnation's process, which only the status shows. */
-  record Running(int shard, long incarnation, long pid) implements AgentFrame {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putInt(shard).putLong(incarnation).putLong(pid);
-    }
-  }
+  record Running(int shard, long incarnation, long pid) implements AgentFrame {}
 
   /** The process has ended, or was not started. A current {@link Report} precedes it. */
-  record Exited(int shard, long incarnation, ImageError error) implements AgentFrame {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(3).putInt(shard).putLong(incarnation).putEnum(error);
-    }
-  }
+  record Exited(int shard, long incarnation, ImageError error) implements AgentFrame {}
 
   /** Answers {@link AgentRequest.CheckImage}. */
-  record ImageChecked(long checkNumber, ImageError error) implements AgentFrame {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(4).putLong(checkNumber).putEnum(error);
-    }
-  }
+  record ImageChecked(long checkNumber, ImageError error) implements AgentFrame {}
 
   /**
    * Asks for a rebuild that discards the directory, also if that belongs to the joiner of an
    * earlier one. It waits until it is safe.
    */
-  record ReplaceDirectory(ReplicaEndpoint endpoint) implements AgentFrame {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(5).put(endpoint);
-    }
-  }
+  record ReplaceDirectory(ReplicaEndpoint endpoint) implements AgentFrame {}
 
   static AgentFrame readFrom(Decoder in) {
     return switch (Decoder.checkRange("frameType", in.getByte(), 5)) {
@@ -88,9 +55,5 @@ public sealed interface AgentFrame extends Encodable {
       case 4 -> new ImageChecked(in.getCounter(), in.getEnum(ImageError.values()));
       default -> new ReplaceDirectory(ReplicaEndpoint.readFrom(in));
     };
-  }
-
-  default byte[] encodeFrame() {
-    return new Encoder(FRAME_BYTES).put(this).toPaddedBytes();
   }
 }

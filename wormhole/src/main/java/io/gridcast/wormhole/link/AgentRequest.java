@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.link;
 
-import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -52,25 +51,6 @@ public sealed interface AgentRequest extends Encodable {
     public void writeTo(Encoder encoder) {
       encoder.putByte(4).putLong(checkNumber).put(image);
     }
-  }
-
-  static AgentRequest readFrom(Decoder in) {
-    return switch (Decoder.checkRange("requestType", in.getByte(), 4)) {
-      case 0 ->
-          new Start(
-              new ReplicaLaunch(
-                  in.getInt(),
-                  in.getCounter(),
-                  ReplicaEndpoint.readIndex(in),
-                  in.getBoolean(),
-                  in.getBoolean(),
-                  Digest.readFrom(in)),
-              in.getLong());
-      case 1 -> new Watch(ReplicaEndpoint.readFrom(in));
-      case 2 -> new Kill(ReplicaEndpoint.readFrom(in));
-      case 3 -> new Erase(ReplicaEndpoint.readFrom(in));
-      default -> new CheckImage(in.getCounter(), Digest.readFrom(in));
-    };
   }
 
   default byte[] encodeFrame() {

@@ -38,16 +38,7 @@ final class FileStorage implements Storage, AutoCloseable {
   }
 
   /** Each has a thread of its own, so that none waits for another. */
-  record Writers(Writer log, Writer logCopy, Writer snapshot) {
-    static Writers createSynchronous() {
-      Writer writer =
-          (task, onDone) -> {
-            task.run();
-            onDone.run();
-          };
-      return new Writers(writer, writer, writer);
-    }
-  }
+  record Writers(Writer log, Writer logCopy, Writer snapshot) {}
 
   private final Path directory;
   private final LogCopyFile logCopy;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.core.MemoryStorage;
@@ -49,7 +48,7 @@ class PeerAckTest {
                 });
     log =
         new CellLog(
-            CoreSettings.createDefault(0, List.of(0), Duration.ZERO),
+            TestLogs.SETTINGS,
             new CellId(1),
             ports,
             storage,

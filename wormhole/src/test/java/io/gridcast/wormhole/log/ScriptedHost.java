@@ -12,7 +12,6 @@ import io.gridcast.wormhole.log.ControlMessage.Suspicion;
 import io.gridcast.wormhole.log.ControlMessage.Vote;
 import io.gridcast.wormhole.log.LogRecord.Boot;
 import io.gridcast.wormhole.log.LogRecord.Kind;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +45,7 @@ final class ScriptedHost {
   private long nowNanos;
 
   ScriptedHost() {
-    CoreSettings settings = CoreSettings.createDefault(0, List.of(0), Duration.ZERO);
+    CoreSettings settings = TestLogs.SETTINGS;
     LinkMonitor links = new LinkMonitor(peers, settings.electionTimeout().toNanos(), 0);
     consensus =
         new Consensus(

@@ -19,6 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStorageTest {
+  private static final FileStorage.Writer INLINE_WRITER =
+      (task, onDone) -> {
+        task.run();
+        onDone.run();
+      };
+
   private static final int CONTENT_BYTES = 3 * Storage.BLOCK_BYTES;
 
   @TempDir Path directory;
@@ -159,6 +165,8 @@ class FileStorageTest {
 
   private static FileStorage openStorage(Path directory) throws IOException {
     return new FileStorage(
-        directory, directory.resolve("replicas/log-copy"), FileStorage.Writers.createSynchronous());
+        directory,
+        directory.resolve("replicas/log-copy"),
+        new FileStorage.Writers(INLINE_WRITER, INLINE_WRITER, INLINE_WRITER));
   }
 }
