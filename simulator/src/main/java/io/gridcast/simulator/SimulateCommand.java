@@ -70,6 +70,9 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
   @Option(names = "--timers", description = "The application sets and cancels timers.")
   boolean usesTimers;
 
+  @Option(names = "--sealing", description = "Hosts link and hash a predecessor's files.")
+  boolean usesSealing;
+
   @Override
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
@@ -113,6 +116,9 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
     }
     if (usesTimers) {
       features.add(Simulation.Feature.TIMERS);
+    }
+    if (usesSealing) {
+      features.add(Simulation.Feature.SEALING);
     }
     return features;
   }

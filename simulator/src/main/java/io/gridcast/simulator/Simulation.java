@@ -61,7 +61,9 @@ public final class Simulation {
     /** Like {@link #VERIFIED}, but those versions defer only some calls, as an extension does. */
     EXTENDED,
     /** A {@link TimerSchedule}. */
-    TIMERS
+    TIMERS,
+    /** Hosts that link and hash a predecessor's files. */
+    SEALING
   }
 
   private final SeededRandom random;
@@ -104,6 +106,9 @@ public final class Simulation {
     }
     if (features.contains(Feature.EXTENDED)) {
       environment.useExtendedVersions();
+    }
+    if (features.contains(Feature.SEALING)) {
+      environment.useSealing();
     }
     environment.useIoThreads();
     if (!isTimely && seed % 2 == 0) {

@@ -77,6 +77,17 @@ class SimulationTest {
   }
 
   @Test
+  void seedsPassWhileReplicasRelyOnTheirHostsHashes() {
+    SimulationSuite suite =
+        SimulationSuite.runSeeds(
+            1, SEED_COUNT / 6, Set.of(Simulation.Feature.SEALING), 4, result -> {});
+
+    assertThat(suite.getFailedSeeds()).as("failed seeds of `simulate --sealing`").isEmpty();
+    assertThat(suite.getSeedCounts())
+        .containsKeys("HASHED_FILE_AT_RESTART", "HASHED_FILE_AT_REBUILD", "DAMAGE_DETECTED");
+  }
+
+  @Test
   void seedReplaysIdenticallyWithAndWithoutTrace() {
     for (long seed = 1; seed <= 4; seed++) {
       List<String> firstTrace = new ArrayList<>();

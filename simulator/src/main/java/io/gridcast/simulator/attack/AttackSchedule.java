@@ -203,7 +203,7 @@ public final class AttackSchedule {
     KINDS.forEach(kind -> environment.addCoverage("ATTACK_" + kind, countActions(replica, kind)));
     switch (random.nextInt(3)) {
       case 0 -> replica.getDirectory().eraseAll();
-      case 1 -> replica.getDirectory().damageFiles(random.nextInt(200), random);
+      case 1 -> replica.getDirectory().tamperWithFiles(random.nextInt(200), random);
       default -> replica.getDirectory().restoreBackup();
     }
   }

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Environment implements AutoCloseable {
   private boolean hasExtendedVersions;
   private boolean hasPreemptiveTransfers;
   private boolean hasIoThreads;
+  private boolean hasSealing;
   private @Nullable SharedPlacement sharedPlacement;
   private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
@@ -150,6 +152,21 @@ public final class Environment implements AutoCloseable {
   /** Lets each transfer thread run as soon as it is woken, within the ordering thread's poll. */
   public void usePreemptiveTransfers() {
     hasPreemptiveTransfers = true;
+  }
+
+  /** Lets hosts link a predecessor's files for its successor, and hash them. */
+  public void useSealing() {
+    hasSealing = true;
+  }
+
+  /** Returns the files of {@code own} that the host has hashed. */
+  Set<String> sealFiles(ReplicaDirectory own, @Nullable ReplicaDirectory kept) {
+    if (!hasSealing) {
+      return Set.of();
+    }
+    Set<String> names = own.getSealedFiles().prepareLaunch(own, kept, getLsmOptions().blockBytes());
+    addCoverage(kept == null ? "HASHED_FILE_AT_RESTART" : "HASHED_FILE_AT_REBUILD", names.size());
+    return names;
   }
 
   /** Gives about half of the later incarnations the I/O threads of a busy replica. */

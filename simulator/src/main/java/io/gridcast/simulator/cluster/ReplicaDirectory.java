@@ -9,6 +9,7 @@ public final class ReplicaDirectory {
   private final DiskDevice device;
   private SimulatedDirectory files;
   private SimulatedDirectory backup;
+  private SealedFiles sealedFiles = new SealedFiles();
   private boolean wasDamaged;
   private boolean exists;
   private boolean existsInBackup;
@@ -43,6 +44,20 @@ public final class ReplicaDirectory {
     return wasDamaged;
   }
 
+  void markDamaged() {
+    wasDamaged = true;
+  }
+
+  SealedFiles getSealedFiles() {
+    return sealedFiles;
+  }
+
+  /** Like {@link #damageFiles}, by a replica, whose writes void the host's marks. */
+  public void tamperWithFiles(int bitCount, SeededRandom random) {
+    damageFiles(bitCount, random);
+    sealedFiles.removeMarks();
+  }
+
   /** Erases the directory on the wormhole's order. */
   void wipeFiles() {
     eraseAll();
@@ -64,6 +79,7 @@ public final class ReplicaDirectory {
   /** Loses all files, also for a successor that reads them. The replica must not be running. */
   public void eraseAll() {
     files.loseFiles();
+    sealedFiles = new SealedFiles();
     exists = false;
     files = new SimulatedDirectory(device);
   }

@@ -358,6 +358,7 @@ public final class SimulatedReplica {
     getDirectory().createDirectory();
     ReplicaDirectory kept = host.getReplicaDirectories(shard.getId()).get(1 - launch.endpoint());
     Disk keptDisk = launch.readsKeptDirectory() && kept.exists() ? kept.getFiles() : null;
+    Set<String> hashedNames = environment.sealFiles(getDirectory(), keptDisk == null ? null : kept);
     int addressIndex = Member.getAddressIndex(getSlot(), launch.endpoint());
     StatePorts statePorts =
         new StatePorts(
@@ -382,7 +383,7 @@ public final class SimulatedReplica {
                             StoreOptions.TINY,
                             environment.getLsmOptions(),
                             ports)
-                        .enableDeferredVerification(Set.of()));
+                        .enableDeferredVerification(hashedNames));
     ReplicaSettings settings = shard.createReplicaSettings(getSlot());
     batchLog = new SegmentedBatchLog(disk, keptDisk, environment.getBatchSegmentBytes());
     ReplicaPorts replicaPorts =

@@ -83,6 +83,11 @@ public final class SimulatedDirectory implements Disk {
     syncEntry(name);
   }
 
+  /** Adds a file whose content is durable, but not its entry, as a hard link does. */
+  public void linkFile(String name, byte[] content) {
+    files.put(name, new SimulatedFile(device, DiskFile.BLOCK_BYTES, content));
+  }
+
   public long getTotalBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
   }
