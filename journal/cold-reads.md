@@ -35,7 +35,20 @@ A repeated call must change and cost nothing before it completes, or replicas wi
   times its reads: after one of over 250 µs, the group's next 1,024 run in the background. A mostly cached state can therefore block the thread once in 1,024 reads, and a call makes at most 32 reads inline.
 - **Yielding for an acknowledgement in a verified application's queue.** A yield there discards the worker's results and cache.
 
+## Rows that are read outside a call
+
+Session records, stored replies, stream headers, the roster and the usage rows are read where nothing can be repeated, and a checkpoint read a block for each reply that it deleted. Making each of those callers repeatable
+would have touched admission, voting and checkpoints. Instead the store keeps a complete copy of those small sections, which it loads in the background after a restore, and which also answers that a row is absent.
+Its gain was not measured by itself. `ResidentSectionTest` shows that such reads and deletions touch no disk, and that the roots stay equal.
+
+## Reads that start at the admission
+
+A member predicts a request's reads when it admits it, so they overlap with the commit. With reads of 5 ms, slow messages then spent 3.1 ms in applying, and 3.8 in an earlier run; other changes lie between the two.
+
+**What failed.** An application that ends the process at one message did so in the prediction, on every member, before the log had that message. The cell then raised no `crash_loop` alarm, and had no entry to replay past.
+An incarnation now predicts early only after 20 s, so the client's retry commits.
+
 ## What still waits
 
-Reads outside a call cannot be repeated, and are rare: a client's session record at its first request, a stored reply for a retry, a stream's header, a view's direct call, the replacement of a call that a worker has rejected,
+A stored reply of over 4 KiB for a retry, a section that has outgrown 2 MiB or is still loading, the scans of the roster and of due timers, a view's direct call, the replacement of a call that a worker has rejected,
 and acknowledgements in a verified application's queue. Trimming a stream reads ahead, and deletes a page without reading it.

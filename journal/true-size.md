@@ -26,17 +26,60 @@ The start took 3.6 times the prediction. That assumed a disk's full rate, but wi
 
 With a device for each host, one small run on a busy machine had syncs of 1.7 ms, and a p50 of 16 ms with reads of 5 ms. It had 4 groups of 64 MiB, 2 hostile members, an old disk, and a kill of one and then of all hosts. No answer was wrong.
 
+## With hashing by the host
+
+One run of `3b4c080d` on such a machine, with a device for each host and reads of 5.3 ms. It has [hashed files](hashed-files.md) and the later changes of [cold reads](cold-reads.md).
+
+| | `c1fe1c14` | `3b4c080d` |
+| --- | --- | --- |
+| rebuilds, s | 81 and 91 | 5.0 to 6.9, of 6 |
+| a restarted replica, from its first view to its vote, s | | 2.7 and 4.4 |
+| late, of 239,740 messages, none wrong | 5.8% | 83, of which 3 commands; 1 of the floor's 4,781 probes |
+| p50 / p99, ms | 76 / 288; the floor's 86 / 265 | 10.9 / 75; the floor's 6.3 / 58 |
+| a replica's proportional set size, GiB | 1.7 | 1.6 |
+
+The latencies mostly show the change of the instrument. **The workload still fails**, since it allows no late message and a p99 of 40 ms. A second run, with reads of 2 ms, killed all 7 hosts for 3 s.
+The fourth member voted 6.2 s after the replicas' launch, and no answer was wrong.
+
+On 7 separate hosts of 8 busy cores, with 100 groups each and attackers, one run of `7d7f6227` had 46 rebuilds of 6.5 to 36 s. The ordered ones took 6.5 to 13 s, and the planned ones 7 to 33 s.
+
+## CPU time that grows with the files
+
+That cell has 28,000 files on each host. The costs are from its profiles. Only the last gain was measured, in two runs on a busy machine.
+
+| cost | change |
+| --- | --- |
+| `seal.pl` tested every lease each second: 0.23 cores | 256 a second, and all after a writer's signal |
+| The watcher made 3 system calls for each file every 2 s: 0.12 cores | One, and files that are only read take 3 turns |
+| Each background read passed through the transfer thread: 0.12 cores | It goes to an idle thread without a lock |
+| Opening a file searched all open ones: 11 and 13 s of CPU for 4,000 files | A map by path: 8 and 10 s |
+
+## Memory
+
+One store of 12 groups of 4 GiB that all merged at once, for 75 s at 1,000 messages/s. One run each, on a busy machine, with 1.5 GiB of live heap.
+
+| G1's free ratios | committed heap, MiB | resident, MiB | pauses, s | marking cycles |
+| --- | --- | --- | --- | --- |
+| 40 to 70%, the default | 4,224 | 3,315 and growing | 6.9 | 9 |
+| **20 to 40%** | 2,638 | 2,546 | 4.2 | 22 |
+
+By proportion, the replicas of 100 groups take 21 GiB if all merge at once, and 13 GiB without merges. A successor and the host's own processes add about 3 GiB. A lower `-Xmx` would only turn long keys into an exit.
+
 ## The estimates of `plan`
 
-| with reads of 5.4 ms | `plan` | measured |
+| 12 groups | `plan` | measured |
 | --- | --- | --- |
-| a host's restart, s | 9 | 8 |
-| a rebuild that reuses its files, s | 55 | 81 and 91 |
+| a rebuild with reads of 5.3 ms, s | 6.7 | 5.0 to 6.9 |
+| with reads of 2 ms, s | 4.9 | 5.9 |
+| a restart of all hosts with reads of 2 ms, s | 4.9 | 6.2 |
+| the first rebuild after a refill, with reads of 5.4 ms, s | 55 | 81 and 91 |
+| a replica's memory, MiB | 2,650 | 2,546 while all groups merge; 1,602 without a merge |
 
-The second misses the aim of 20%. It omits the sealing and the replay of what committed meanwhile, and the shared device's queue was contended. Disk space follows the factor 1.28 that one store reached just before the end of a merge of all runs.
+The replayed time was fitted to these runs. `plan` assumes idle cores, so it predicts less than half of the busy cell's rebuild times, and it omits the CPU time of reads. Disk space follows the factor 1.28 that one store reached just before the end of a merge of all runs.
 
 ## What stands in the way
 
-- **A rebuild in 10 s.** A successor hashes 49 GiB before its swap; see the [options](fast-restart.md).
-- **No late message.** It needs a run with a device for each host. Reads start only at the commit, so each cold message pays one read's latency. Starting them at the vote would hide it.
-- **Memory.** By proportion, 100 groups take 14 GiB without merges. No merge of 4 GiB has run in a cell, and `-Xmx` still allows for the longest keys.
+- **A planned rebuild in 10 s on a busy host.** Its successor needs up to 8 s of CPU to load its indexes, and gets a quarter of a share at first, so that the members stay on time.
+- **No late message.** 81 of the 83 fell in the second in which a formerly silent member, which had exited, voted again. They waited 200 ms before a voter read them, and 13 ms for applying. The cause was not found.
+  The run's longest sync of a cell log took 256 ms, and the floor's own p99 exceeds the limit.
+- **Merges.** No merge of 4 GiB has run in a cell.

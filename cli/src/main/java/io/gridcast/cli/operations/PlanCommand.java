@@ -279,7 +279,8 @@ public final class PlanCommand extends OperatorCommand {
         "disk reads           up to %d a second, of %.1f ms each",
         storage.getReadsPerSecond(), readMillis);
     printFormatted(
-        "with files reused    %.0f s to rebuild a replica", storage.getVerificationSeconds());
+        "with files reused    %.0f s to rebuild a replica, and %.0f s if all are new",
+        storage.getRebuildSeconds(), storage.getVerificationSeconds());
     printFormatted("host restart         %.0f s until it votes", storage.getRestartSeconds());
   }
 

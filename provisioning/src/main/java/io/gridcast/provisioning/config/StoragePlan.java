@@ -38,11 +38,11 @@ public record StoragePlan(
   /** The start of the wormhole and the replica, and the views that admit it. */
   private static final double PROCESS_START_SECONDS = 3;
 
-  // A restart reads each file's digest list and index, and replays up to two checkpoint intervals.
+  // A start reads each file's digest list and index, and replays half a checkpoint interval.
   private static final double INDEX_FRACTION = 0.015;
   private static final int READS_PER_OPENED_FILE = 3;
   private static final int CONCURRENT_OPENED_FILES = 24;
-  private static final int REPLAYED_SECONDS = 20;
+  private static final int REPLAYED_SECONDS = 5;
 
   // A successor reads and then hashes pieces of several files at once.
   private static final int CONCURRENT_VERIFIED_PIECES = 12;
@@ -64,16 +64,25 @@ public record StoragePlan(
 
   /** Returns the time from a host's start until all its replicas vote. */
   public double getRestartSeconds() {
+    return estimateStartSeconds(getHostBytes());
+  }
+
+  /** Returns the duration of a rebuild whose host has hashed the predecessor's files. */
+  public double getRebuildSeconds() {
+    return estimateStartSeconds(getShardBytes());
+  }
+
+  private double estimateStartSeconds(long startedBytes) {
     double fileCount = (double) getShardBytes() / LsmOptions.DEFAULT.tableBytes();
     double openSeconds =
         fileCount * READS_PER_OPENED_FILE / CONCURRENT_OPENED_FILES * readMillis / 1000
-            + INDEX_FRACTION * getHostBytes() / diskBytesPerSecond;
+            + INDEX_FRACTION * startedBytes / diskBytesPerSecond;
     double replaySeconds =
         REPLAYED_SECONDS * getConcurrentReadCount() / ReadScheduler.MAX_CONCURRENT_READS;
     return PROCESS_START_SECONDS + openSeconds + replaySeconds;
   }
 
-  /** Returns the duration of a rebuild that reuses its predecessor's files, and so hashes them. */
+  /** Returns the duration of the first rebuild after a refill, which hashes all files. */
   public double getVerificationSeconds() {
     double pieceSeconds = (readMillis + PIECE_PROCESSING_MILLIS) / 1000;
     double bytesPerSecond =
