@@ -196,6 +196,7 @@ class StateMigrationTest {
               .toList();
       case "createNonBlockingReader" -> NonBlockingReader.IMMEDIATE;
       case "getMemtableBytes" -> Long.MAX_VALUE;
+      case "keepInMemory" -> null;
       default -> throw new UnsupportedOperationException(method);
     };
   }
