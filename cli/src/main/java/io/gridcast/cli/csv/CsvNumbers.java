@@ -1,7 +1,9 @@
 package io.gridcast.cli.csv;
 
 import io.gridcast.json.Values;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,6 +26,7 @@ public final class CsvNumbers {
 
   private final char declaredSeparator;
   private final char likelySeparator;
+  private final Map<String, Double> parsedCells = new HashMap<>();
 
   /**
    * {@code declared} is an option's value, and {@code cells} are all of the file's numbers. Without
@@ -36,6 +39,7 @@ public final class CsvNumbers {
     declaredSeparator = declared == null ? UNKNOWN : declared;
     List<Character> used =
         cells
+            .distinct()
             .filter(cell -> !cell.isEmpty() && !AMBIGUOUS.matcher(cell).matches())
             .map(FRACTION::matcher)
             .filter(Matcher::matches)
@@ -51,7 +55,12 @@ public final class CsvNumbers {
     }
   }
 
+  /** A list repeats its few scales and limits in thousands of rows. */
   public double parseNumber(String cell) {
+    return parsedCells.computeIfAbsent(cell, this::parseNewNumber);
+  }
+
+  private double parseNewNumber(String cell) {
     String text = cell.replace('\u2212', '-');
     if (AMBIGUOUS.matcher(text).matches()) {
       char separator = text.charAt(text.length() - 4);

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ final class PointCells {
           "(?is)[-=+@'#].*|\\P{L}*[0-9]\\P{L}*|[0-9.,]+e[+-]?[0-9]+|true|false"
               + "|[0-9 ./-]*(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[ ./-]*[0-9]*(?<=[0-9a-z])");
 
+  /** A spreadsheet that splits at semicolons would begin a cell there. */
+  private static final Pattern INNER_FORMULA = Pattern.compile(";('*[-=+@])");
+
+  private static final Pattern ESCAPED_FORMULA = Pattern.compile(";'('*[-=+@])");
+  private static final Pattern TYPE_ID = Pattern.compile("0*([0-9]+)([.,]0+)?");
   private static final Pattern LINE_BREAK = Pattern.compile("\\s*[\\r\\n\\t]\\s*");
   private static final Map<String, IecType> TYPES = new HashMap<>();
 
@@ -52,12 +58,16 @@ final class PointCells {
 
   /** Prefixes an apostrophe where a spreadsheet would not keep {@code text} as it is. */
   static String formatText(String text) {
-    return CONVERTED_TEXT.matcher(text).matches() ? "'" + text : text;
+    String escaped = INNER_FORMULA.matcher(text).replaceAll(";'$1");
+    return CONVERTED_TEXT.matcher(text).matches() ? "'" + escaped : escaped;
   }
 
   /** The inverse of {@link #formatText}. It also joins the lines of a cell. */
   static String parseText(String cell) {
-    String text = LINE_BREAK.matcher(cell).replaceAll(" ");
+    boolean hasBreak =
+        cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0 || cell.indexOf('\t') >= 0;
+    String text = hasBreak ? LINE_BREAK.matcher(cell).replaceAll(" ") : cell;
+    text = text.indexOf(';') < 0 ? text : ESCAPED_FORMULA.matcher(text).replaceAll(";$1");
     return text.startsWith("'") && CONVERTED_TEXT.matcher(text.substring(1)).matches()
         ? text.substring(1)
         : text;
@@ -73,9 +83,12 @@ final class PointCells {
   }
 
   static IecType parseType(String text) {
-    String key =
-        text.matches("[0-9]+[.,]0+") ? text.replaceAll("[.,].*", "") : CsvTable.toKey(text);
-    IecType type = text.matches("[+-].*|[0-9]*[.,]0*[1-9].*") ? null : TYPES.get(key);
+    Matcher typeId = TYPE_ID.matcher(text);
+    boolean isWord = !text.isEmpty() && Character.isLetter(text.charAt(0));
+    IecType type =
+        typeId.matches()
+            ? TYPES.get(typeId.group(1))
+            : isWord ? TYPES.get(CsvTable.toKey(text)) : null;
     if (type == null) {
       throw createWordError(text, "a supported IEC 104 type, such as M_ME_NC_1 or 13");
     }

@@ -17,6 +17,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -52,16 +57,20 @@ public final class PointCommand {
     abstract PointList createList(int substation) throws IOException;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       int substation = client.requireSubstation();
       String operatorName = operator.parseName();
-      PointList next = createList(substation);
+      // A long file takes as long to parse as the group takes to connect and send the present list.
+      FutureTask<PointList> parsing = new FutureTask<>(() -> createList(substation));
+      ForkJoinPool.commonPool().execute(parsing);
       try (Connection connection = client.connectAsAdministrator()) {
         PointListClient lists = new PointListClient(connection.getGridClient());
-        PointList previous = connection.awaitResult(lists.readPointList(substation)).list();
+        CompletableFuture<PointListClient.Snapshot> reading = lists.readPointList(substation);
+        PointList next = awaitList(parsing);
+        PointList previous = connection.awaitResult(reading).list();
         PointListDifference difference = new PointListDifference(previous, next);
         if (isDryRun) {
-          difference.listLines().forEach(getOutput()::println);
+          difference.streamLines().forEach(getOutput()::println);
           checkTags(connection, substation, previous, next);
           getOutput()
               .println(
@@ -73,9 +82,7 @@ public final class PointCommand {
         }
         PointListUpdate.Receipt receipt =
             connection.awaitResult(lists.importPointList(substation, next, operatorName));
-        difference.listLines().stream()
-            .limit(MAX_PRINTED_CHANGE_COUNT)
-            .forEach(getOutput()::println);
+        difference.streamLines().limit(MAX_PRINTED_CHANGE_COUNT).forEach(getOutput()::println);
         getOutput()
             .println(
                 "revision "
@@ -89,6 +96,15 @@ public final class PointCommand {
               "the group stopped answering before it had checked all stored values for alarms; repeat the command");
         }
         return receipt.needsSweep() ? EXIT_NEGATIVE : 0;
+      }
+    }
+
+    private static PointList awaitList(FutureTask<PointList> parsing)
+        throws IOException, InterruptedException {
+      try {
+        return parsing.get();
+      } catch (ExecutionException e) {
+        throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
       }
     }
 

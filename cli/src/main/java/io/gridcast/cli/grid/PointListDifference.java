@@ -7,41 +7,51 @@ import io.gridcast.grid.message.PointList;
 import io.gridcast.json.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** What an import changes. Points correspond by their addresses. */
 final class PointListDifference {
-  private final List<String> removals = new ArrayList<>();
-  private final List<String> changes = new ArrayList<>();
-  private final List<String> additions = new ArrayList<>();
+  private final List<PointDefinition> removals = new ArrayList<>();
+  private final List<PointDefinition> changes = new ArrayList<>();
+  private final List<PointDefinition> additions = new ArrayList<>();
+  private final PointList previous;
   private final int pointCount;
 
   PointListDifference(PointList previous, PointList next) {
+    this.previous = previous;
     pointCount = next.getPointCount();
     for (PointDefinition point : previous.listDefinitions()) {
       if (next.findPoint(point.getPoint()) == null) {
-        removals.add(describePoint("remove", point));
+        removals.add(point);
       }
     }
     for (PointDefinition point : next.listDefinitions()) {
       ListedPoint earlier = previous.findPoint(point.getPoint());
       if (earlier == null) {
-        additions.add(describePoint("add", point));
+        additions.add(point);
       } else if (!earlier.definition().equals(point)) {
-        changes.add(
-            describePoint("change", point)
-                + ": "
-                + String.join(", ", PointListWriter.listChanges(earlier.definition(), point)));
+        changes.add(point);
       }
     }
   }
 
   /** Returns one line for each point that differs, and the additions last. */
-  List<String> listLines() {
-    return Stream.of(removals, changes, additions)
-        .flatMap(List::stream)
-        .map(Values::formatText)
-        .toList();
+  Stream<String> streamLines() {
+    return Stream.of(
+            removals.stream().map(point -> describePoint("remove", point)),
+            changes.stream().map(this::describeChange),
+            additions.stream().map(point -> describePoint("add", point)))
+        .flatMap(lines -> lines)
+        .map(Values::formatText);
+  }
+
+  private String describeChange(PointDefinition point) {
+    PointDefinition earlier =
+        Objects.requireNonNull(previous.findPoint(point.getPoint())).definition();
+    return describePoint("change", point)
+        + ": "
+        + String.join(", ", PointListWriter.listChanges(earlier, point));
   }
 
   @Override

@@ -147,9 +147,12 @@ class PointListReaderTest {
     names.forEach(
         name -> points.add(new PointDefinition(3000 + points.size(), name, IecType.M_SP_NA_1)));
 
+    points.add(new PointDefinition(4000, "x;=1;'=2", IecType.M_SP_NA_1));
+
     String text = PointListWriter.formatList(new PointList(points));
 
     assertThat(names).allMatch(name -> text.contains(",'" + name + ","));
+    assertThat(text).doesNotContain(";=");
     assertThat(readText(text)).isEqualTo(points);
   }
 
