@@ -136,6 +136,7 @@ The [bug entries](#bugs) follow the design entries.
 ### The grid application and the gateway
 
 - [Tags, cancellations, the history of actions, and read-only consoles](tags-and-permissions.md)
+- [Point lists](point-lists.md)
 - [The shared alarm list](alarm-list.md)
 - [The gateway as an ordered, durable pipe](gateway-pipe.md)
 - [The group derives a gateway's points and alarms](gateway-derivation.md)

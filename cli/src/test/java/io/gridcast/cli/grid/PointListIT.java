@@ -163,8 +163,11 @@ class PointListIT {
     outstation.sendPoint(ASduType.M_SP_NA_1, cause, 511, createContact(true));
     outstation.sendResponse(request, CauseOfTransmission.ACTIVATION_TERMINATION, false);
     waitForLine("read", "511\ton\tgood\tDC.OK");
-    for (String line : List.of(
-            "101\t115.2 kV\tgood\tBB1.U", "111\t300 A\tgood\tF01.I", "121\t62 °C\tgood\tT1.OIL")) { waitForLine("read", line); }
+    for (String line :
+        List.of(
+            "101\t115.2 kV\tgood\tBB1.U", "111\t300 A\tgood\tF01.I", "121\t62 °C\tgood\tT1.OIL")) {
+      waitForLine("read", line);
+    }
     assertThat(runCommand(0, "read BB1.U --json").getLines().get(0))
         .contains("\"value\":115.2,", "\"unit\":\"kV\"", "\"raw_value\":11520");
     // Until the connection has settled, a report may be a replay, and ends no alarm.

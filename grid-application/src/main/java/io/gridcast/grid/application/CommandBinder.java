@@ -66,7 +66,9 @@ final class CommandBinder {
       throw createRejection(
           definition,
           "is not a command"
-              + (addresses.isEmpty() ? "" : "; it shows the effect of commands=" + addresses));
+              + (addresses.isEmpty()
+                  ? ""
+                  : "; it shows the effect of commands=" + listed.formatCommands()));
     }
     boolean takesState = type == Command.Type.SINGLE || type == Command.Type.DOUBLE;
     if (takesState ? command.state() == null : command.type() != type) {
@@ -90,13 +92,11 @@ final class CommandBinder {
               : "at most " + formatNumber(range.high());
       throw createRejection(
           definition,
-          ("has a range, and value="
-                  + formatNumber(value)
-                  + " is outside it: expected "
-                  + limit
-                  + " "
-                  + definition.unit())
-              .stripTrailing());
+          "has a range, and value="
+              + formatNumber(value)
+              + " is outside it: expected "
+              + limit
+              + (definition.unit().isEmpty() ? "" : " " + definition.unit()));
     }
     double rawValue = roundRawValue(definition, value);
     PointType type = definition.type().getPointType();

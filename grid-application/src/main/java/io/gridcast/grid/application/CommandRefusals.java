@@ -14,9 +14,10 @@ import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.TagSet;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ final class CommandRefusals {
   private static final long MAX_OPERATION_MICROS = 600_000_000L;
 
   private CommandRefusals() {}
+
+  static <V> Map<PointId, V> createPointMap() {
+    return new TreeMap<>(
+        (first, second) -> Arrays.compareUnsigned(first.encode(), second.encode()));
+  }
 
   /** Stops the commands that address or move one of the points of {@code refusals}. */
   static TagSet.Receipt refusePoints(
@@ -127,7 +133,7 @@ final class CommandRefusals {
    */
   private static Function<Command, @Nullable String> createRefusalFinder(
       Map<PointId, String> refusals, ListedPoints list) {
-    Map<PointId, PointId> addresses = new HashMap<>();
+    Map<PointId, PointId> addresses = createPointMap();
     return command -> {
       String refusal = refusals.get(addresses.computeIfAbsent(command.point(), list::resolvePoint));
       Integer feedbackAddress =

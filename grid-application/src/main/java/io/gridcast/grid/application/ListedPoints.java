@@ -93,8 +93,9 @@ final class ListedPoints {
   /** {@code bucket} is the name's row of the index. */
   @Nullable ListedPoint findName(String name, byte @Nullable [] bucket) {
     Decoder entries = new Decoder(bucket == null ? new byte[0] : bucket);
+    int hash = computeHash(name);
     while (entries.getRemaining() > 0) {
-      boolean hasEqualHash = entries.getInt() == name.hashCode();
+      boolean hasEqualHash = entries.getInt() == hash;
       int address = entries.getInt();
       ListedPoint listed = hasEqualHash ? findAddress(address) : null;
       if (listed != null && listed.definition().name().equals(name)) {
@@ -109,14 +110,21 @@ final class ListedPoints {
     byte[] entries = bucket == null ? new byte[0] : bucket;
     return new Encoder(entries.length + 2 * Integer.BYTES)
         .putFixedBytes(entries)
-        .putInt(definition.name().hashCode())
+        .putInt(computeHash(definition.name()))
         .putInt(definition.address())
         .toBytes();
   }
 
-  /** {@link String#hashCode} is specified, so all replicas agree. */
+  private static int computeHash(String name) {
+    int hash = 0;
+    for (int index = 0; index < name.length(); index++) {
+      hash = 31 * hash + name.charAt(index);
+    }
+    return hash;
+  }
+
   static int computeBucket(String name) {
-    return ((name.hashCode() * 0x9E3779B9) >>> 16) % NAME_BUCKET_COUNT;
+    return ((computeHash(name) * 0x9E3779B9) >>> 16) % NAME_BUCKET_COUNT;
   }
 
   List<Map.Entry<byte[], byte[]>> scanDefinitions(long fromAddress, int maxCount) {

@@ -29,7 +29,7 @@ final class OperatorActions {
     ListedPoint listed = point.hasNumber() ? list.findPoint(point) : null;
     OperatorUpdate<?> update =
         request.withPoint(point, listed == null ? "" : listed.definition().name());
-    if (!update.equals(request)) {
+    if (!point.equals(request.point()) || !update.name().equals(request.name())) {
       transaction.setStreamPayload(update.encode());
     }
     SubstationAccount account = new SubstationAccount(transaction, update.substation());

@@ -18,7 +18,6 @@ import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -70,7 +69,7 @@ final class Tags {
             actor,
             message.timestampMicros()));
     writeTags(update.substation(), update.point(), tags, transaction);
-    Map<PointId, String> refusals = new HashMap<>();
+    Map<PointId, String> refusals = CommandRefusals.createPointMap();
     addRefusals(refusals, update.point(), listed, update.reason());
     return CommandRefusals.refusePoints(
         update.substation(), refusals, list, number, message, transaction);
@@ -86,7 +85,7 @@ final class Tags {
       ListedPoints next,
       Message message,
       Transaction transaction) {
-    Map<PointId, String> refusals = new HashMap<>();
+    Map<PointId, String> refusals = CommandRefusals.createPointMap();
     for (byte[] row :
         Table.TAGS.scanValues(
             transaction,

@@ -5,6 +5,7 @@ import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,7 @@ public record ListedPoint(PointDefinition definition, List<Integer> commandAddre
     } else if (previous != null && !previous.definition.name().equals(next.definition.name())) {
       change = "renames it from " + previous.definition.name() + " to " + next.definition.name();
     } else if (previous != null && !next.commandAddresses.containsAll(previous.commandAddresses)) {
-      change = "does not make it the feedback of each of commands=" + previous.commandAddresses;
+      change = "does not make it the feedback of each of commands=" + previous.formatCommands();
     }
     return change.isEmpty()
         ? ""
@@ -69,6 +70,12 @@ public record ListedPoint(PointDefinition definition, List<Integer> commandAddre
             + " is tagged, and the new list "
             + change
             + "; correct the list, or clear the tag first";
+  }
+
+  public String formatCommands() {
+    return commandAddresses.stream()
+        .map(address -> "" + (int) address)
+        .collect(Collectors.joining(", ", "[", "]"));
   }
 
   public static ListedPoint readFrom(Decoder decoder) {

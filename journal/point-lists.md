@@ -1,0 +1,51 @@
+# Point lists
+
+**Problem.** In a new user's trial, a tag on a breaker's position blocked nothing, a failed battery read as inactive, 115.2 kV read as 11520, and a set point of 9999 reached a device whose range was 25. The group knew only addresses.
+
+## Decisions
+
+The rejected options were reasoned about, and not built.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| All or nothing, when one message holds 66 KiB | Stage rows under a new generation, and switch with one write of a header. | One large value cannot exceed 128 KiB, and each update would decode it. |
+| Who deletes the old list | The importing client, in bounded steps. The next import finishes an interrupted sweep. | A timer is lost when its call is rejected. |
+| The index of names | 256 rows of hashes and addresses. | A row for each name is a priced seek each: 0.4 s of a client's budget for 20,000, which takes 2 s at its 20%. |
+| Where values are scaled | Rows stay raw. The group labels each read and event. | Scaling in clients needs the list in every follower, and races with a change. Scaled rows would need rewriting. |
+| How the gateway learns the list | It does not. The group decides alarms, and binds each command to its type, raw value, pulse and feedback. | A copy in the gateway can be outdated when a command arrives. |
+| Where the deadband's state is | Two optional bytes of the alarm's row. | The previous value cannot say whether an alarm was raised, least of all under new limits. |
+| A list that changes a tagged point | Refused, also for a mere rename. | A rename cannot be told from other equipment at that address. |
+| Who may import | The administrator, and consoles that it names. | Any console could then remove a range or a feedback. |
+
+A bound command has another checksum than its sender computes, so its receipt carries the group's. A name directly follows its address in each event, so a stream's filter matches either without knowing the list.
+
+## What failed
+
+An independent tester (a model) found five wrong answers within 11 minutes of the first version. Each now has a test.
+
+- I took values that were published by name for a rare leftover. The first import hid them, which ended their alarms and lifted an interlock. The sweep now moves them to their addresses.
+- An extension that compared `command.point()` with a name got the address. It now gets the manifest's spelling, and no import may change such a name.
+- A set point was checked before it was rounded, and Eng min and max gave no range.
+- A snapshot kept the old scale until the next update.
+- FastCSV accepts an unclosed quotation mark, so a third of a file imported without an error.
+
+`GridAllowListTest` refused `HashMap` and `String.hashCode` in the application. Of 69 re-saved forms of the example, one was wrongly refused (a column Remarks beside Description), and an empty Scale silently became 1. That now gets a notice.
+
+## Figures
+
+All are from a shared machine with a load average of 60 to 85.
+
+| measure | result | runs |
+| --- | --- | --- |
+| `init` of 35 hosts and 300 groups with a list of 4,000 substations | 15 s, of which 11 s CPU | 1 |
+| `client add` of 200 substations to a running cell | 2.4 s | 1 |
+| `gateways` with 200 scripted outstations, 1 report a second each | 416 MiB resident, 453 threads, 0.8 cores | 1 |
+
+Each idle gateway wakes 100 times a second, which is probably most of that CPU. The spool now reads and writes 64 KiB at a time, since the JDK keeps each thread's largest direct buffer: 2 MiB for each gateway.
+
+## Left
+
+- One gateway has one common address. A list with two needs `--common-address`.
+- A tag on a command does not block another command with the same feedback. Tag the position.
+- An import checks all tags in one call, which refuses it beyond some hundreds of tagged points at scattered addresses.
+- The substations' names are only in the administrator's directory.
