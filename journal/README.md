@@ -65,6 +65,7 @@ The [bug entries](#bugs) follow the design entries.
 - [State transfer](state-transfer.md)
 - [Reusing a predecessor's files in the sandbox](sealed-files.md)
 - [What a rebuild costs, and warm successors](warm-successors.md)
+- [A busy replica compiles its hot code before its first message](warm-start.md)
 - [Members with nothing cached](uncached-members.md)
 - [Version activation and checked pins](version-activation.md)
 
@@ -201,6 +202,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The product in a real grid's conditions](grid-baseline.md)
 - [One true-size cell on separate machines](cell-on-separate-machines.md)
 - [What the new commit path, I/O threads and flow control measure on one machine](figures-of-the-new-paths.md)
+- [Where the CPU time of `cell.toml` goes, and who waits for it](cpu-of-a-cell.md)
 - [The checks that are made at a vote](checks-at-a-vote.md)
 - [Leads on the clients that needed no change](client-leads.md)
 - [Leads on extensions and verified calls](extension-leads.md)
