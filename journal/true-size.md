@@ -65,6 +65,24 @@ One store of 12 groups of 4 GiB that all merged at once, for 75 s at 1,000 messa
 
 By proportion, the replicas of 100 groups take 21 GiB if all merge at once, and 13 GiB without merges. A successor and the host's own processes add about 3 GiB. A lower `-Xmx` would only turn long keys into an exit.
 
+## A refill, a backup, a move and a restore
+
+All 7 hosts share one machine and its disk, with 250 messages/s except during the restore. Each column is one run. [`time-operations`](../experiments/true-size/time-operations) made those with a move, whose new positions the benchmark's checker reports as violations.
+
+| one group, s | 512 MiB, busy machine | 4 GiB, busy machine, on FUSE devices |
+| --- | --- | --- |
+| an empty host, from its first view to its vote | 4.5 | 27.9 |
+| a backup | 8.0 | 11.8 |
+| a move | 15.5 | |
+| a restore | 19.1 | |
+| late messages | 96 of 12,523, at the end of the move | 0 of 21,284 |
+| the disk's direct writes, MB/s | 480 | 455 |
+
+A backup runs at the 96 MiB/s that each of its 4 sources allows. A move and a restore write 7 copies to the one disk.
+
+A host with an empty disk fetches all its shards at once, so 400 GB at 1 GB/s made each one `overdue` after 120 s. After a host's failure, an active joiner now also gets 8 times its own transfer time, up to 8 deadlines.
+A host that is down for longer than the deadline is still `overdue`, since it then really counts as a fault.
+
 ## The estimates of `plan`
 
 | 12 groups | `plan` | measured |
