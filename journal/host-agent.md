@@ -55,6 +55,7 @@ The agent runs at normal priority, and the wormhole ran it in real time. On a sa
 | --- | --- | --- |
 | Who serves the status, the audit log and the placement to the host? | The wormhole's launcher, on a port of its own, 100 requests a second. It asks the wormhole at most 10 times a second, and passes on no request. | Frames on the agent's link need lengths, and put them on the thread that orders. The price is that a process that runs as root reads a host's bytes; `launcher-request` fuzzes that. |
 | Which way does the placement go? | Both, 4 times a second. A rotated key arrives beside the wormhole, and all other changes at the replicas. | |
+| Why send the replicas' counters? | `cold-start` runs beside the wormhole, and without them would say that a truncation loses every moved group. | |
 | Why copy the audit log? | A host's metrics, its dashboard and the benchmark read it there. | |
 | One listener for the replicas, or one each? | One, with the token. | A port for each would need no token, but a firewall needs a fixed port. |
 | A replica can connect its inherited socket again, and root owns that socket | `connect.pl` marks it once it is connected, and the host's firewall drops each SYN with that mark. | The design's privileged source port protects only the agent's listener. The socket could still dial anything as root. |

@@ -1,5 +1,7 @@
 package io.gridcast.host;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.replica.GroupCounters;
@@ -27,6 +29,25 @@ final class CounterCollector {
       reader.addFile(
           bundle.getReplicaDirectory(endpoint).resolve(GroupCountersFile.FILE_NAME),
           content -> counters.put(endpoint, GroupCountersFile.decodeCounters(content)));
+    }
+  }
+
+  /** Encodes one replica's counters for the launcher of a separate wormhole. */
+  static byte[] encodeReport(ReplicaEndpoint endpoint, List<GroupCounters> counters) {
+    return new Encoder(1024)
+        .put(endpoint)
+        .putBytes(GroupCountersFile.encodeCounters(counters))
+        .toBytes();
+  }
+
+  /** Takes such a report, which is as untrusted as a replica's file. */
+  void acceptReport(byte[] report) {
+    Decoder decoder = new Decoder(report);
+    ReplicaEndpoint endpoint = ReplicaEndpoint.readFrom(decoder);
+    List<GroupCounters> reported =
+        GroupCountersFile.decodeCounters(decoder.getBytes(GroupCountersFile.MAX_FILE_BYTES));
+    if (bundle.getShardIds().contains(endpoint.shard())) {
+      counters.put(endpoint, reported);
     }
   }
 

@@ -76,10 +76,13 @@ public final class Host implements AutoCloseable {
             ? new ReplicaLauncher(placement, options, isolation, alarms, adminClient)
             : null;
     GeneratedFiles generatedFiles = new GeneratedFiles(bundle);
-    linkServer = bundle.isWormholeBundle() ? LinkServer.start(placement, options.log()) : null;
+    CounterCollector counters = new CounterCollector(bundle, options.log());
+    linkServer =
+        bundle.isWormholeBundle() ? LinkServer.start(placement, counters, options.log()) : null;
     String warning = "warning: a measurement failed on " + bundle.host().name() + ": ";
     tasks = new PeriodicTasks(cause -> options.log().accept(warning + cause));
     tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
+    tasks.repeatTask(CounterCollector.POLL_INTERVAL, counters::publishCounters);
     tasks.repeatTask(HostPlacement.POLL_INTERVAL, this::followPlacement);
     boolean canReimage = !bundle.inventory().isolation().reimage().fenceCommand().isEmpty();
     reimager =

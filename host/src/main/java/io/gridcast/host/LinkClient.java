@@ -2,6 +2,7 @@ package io.gridcast.host;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.host.agent.LinkConnector;
+import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.net.InetSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** A host's requests to the {@link LinkServer} of its separate wormhole. */
@@ -16,6 +19,10 @@ final class LinkClient {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration OUTAGE_MARGIN = Duration.ofSeconds(2);
 
+  /** It leaves half of the server's rate to the readers of the status. */
+  private static final int MAX_REPORTS_PER_POLL = 8;
+
+  private final Queue<byte[]> unsentReports = new ArrayDeque<>();
   private final HostPlacement placement;
   private final AuditMirror auditMirror;
   private final InetSocketAddress address;
@@ -56,6 +63,21 @@ final class LinkClient {
     auditMirror.applyAnswer(
         sendRequest(
             LinkRequests.AUDIT_REQUEST, auditMirror.createRequest(), AuditMirror.MAX_ANSWER_BYTES));
+    sendCounters();
+  }
+
+  /** `cold-start` runs beside the wormhole, and must know which shard has a moved group's rows. */
+  private void sendCounters() throws IOException {
+    if (unsentReports.isEmpty()) {
+      HostCounters.readCounters(placement.getBundle())
+          .countersByEndpoint()
+          .forEach(
+              (endpoint, counters) ->
+                  unsentReports.add(CounterCollector.encodeReport(endpoint, counters)));
+    }
+    for (int count = 0; count < MAX_REPORTS_PER_POLL && !unsentReports.isEmpty(); count++) {
+      sendRequest(LinkRequests.COUNTERS_REQUEST, unsentReports.remove(), 0);
+    }
   }
 
   private byte[] sendRequest(int type, byte[] message, int maxAnswerBytes) throws IOException {

@@ -3,6 +3,7 @@ package io.gridcast.host;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Placement;
+import io.gridcast.replica.process.GroupCountersFile;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import java.io.BufferedInputStream;
@@ -11,16 +12,22 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Decodes and answers what an untrusted host sends to a {@link LinkServer}. */
 record LinkRequests(
-    PlacementExchange placements, AuditMirror auditMirror, Supplier<byte[]> statusAnswer) {
+    PlacementExchange placements,
+    AuditMirror auditMirror,
+    Consumer<byte[]> onCounters,
+    Supplier<byte[]> statusAnswer) {
   // The first byte of a request. That of an admin request, which starts with its length, is 0.
   static final int PLACEMENT_REQUEST = 1;
   static final int AUDIT_REQUEST = 2;
+  static final int COUNTERS_REQUEST = 3;
 
-  static final int MAX_REQUEST_BYTES = Placement.MAX_ENCODED_BYTES;
+  static final int MAX_REQUEST_BYTES =
+      Math.max(Placement.MAX_ENCODED_BYTES, GroupCountersFile.MAX_FILE_BYTES + 16);
 
   /** Takes the other side's encoded placement, and returns this side's. */
   interface PlacementExchange {
@@ -58,6 +65,10 @@ record LinkRequests(
               ? auditMirror.answerRequest(message)
               : placements.exchangePlacement(message);
       return new Encoder(256).putBytes(answer).toBytes();
+    }
+    if (type == COUNTERS_REQUEST) {
+      onCounters.accept(readMessage(input, MAX_REQUEST_BYTES));
+      return new Encoder(4).putBytes(new byte[0]).toBytes();
     }
     input.reset();
     AdminRequest request = AdminCodec.readRequest(new DataInputStream(input));

@@ -16,8 +16,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * What a separate wormhole's launcher offers its untrusted host: the status, the audit log and an
- * exchange of signed placements. It serves one request at a time, and passes none to the wormhole.
+ * What a separate wormhole's launcher offers its untrusted host: the status, the audit log, an
+ * exchange of signed placements, and the publication of the replicas' counters. It serves one
+ * request at a time, and passes none to the wormhole.
  */
 final class LinkServer implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -37,13 +38,14 @@ final class LinkServer implements AutoCloseable {
 
   private long statusExpiryNanos = Long.MIN_VALUE;
 
-  private LinkServer(HostPlacement placement) throws IOException {
+  private LinkServer(HostPlacement placement, CounterCollector counters) throws IOException {
     HostBundle bundle = placement.getBundle();
     wormhole = bundle.createAdminClient(TIMEOUT.dividedBy(2));
     requests =
         new LinkRequests(
             placement::exchangePlacement,
             new AuditMirror(bundle.getLogDirectory()),
+            counters::acceptReport,
             this::getStatusAnswer);
     InetSocketAddress address = bundle.host().resolveLauncherAddress();
     listener = ServerSocketChannel.open();
@@ -55,8 +57,9 @@ final class LinkServer implements AutoCloseable {
     }
   }
 
-  static LinkServer start(HostPlacement placement, Consumer<String> log) throws IOException {
-    LinkServer server = new LinkServer(placement);
+  static LinkServer start(HostPlacement placement, CounterCollector counters, Consumer<String> log)
+      throws IOException {
+    LinkServer server = new LinkServer(placement, counters);
     Host.startDaemonThread(() -> server.serveRequests(log));
     return server;
   }

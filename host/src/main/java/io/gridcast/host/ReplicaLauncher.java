@@ -70,8 +70,6 @@ final class ReplicaLauncher implements AutoCloseable {
     }
     tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
     tasks.repeatTask(RosterCollector.POLL_INTERVAL, rosterCollector::pollFiles);
-    CounterCollector counterCollector = new CounterCollector(bundle, options.log());
-    tasks.repeatTask(CounterCollector.POLL_INTERVAL, counterCollector::publishCounters);
     if (!bundle.runsWormhole()) {
       new LinkClient(placement, this::dropConnection, options.log()).startTasks(tasks);
       tasks.repeatTask(RollbackGuard.POLL_INTERVAL, rollbackGuard::recordPositions);

@@ -3,14 +3,17 @@ package io.gridcast.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.monitoring.status.HostCounters;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.process.AuditLog;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
@@ -20,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +37,7 @@ class LinkServerTest {
   private HostPlacement hostPlacement;
   private HostPlacement wormholePlacement;
   private Identity authority;
+  private CounterCollector wormholeCounters;
   private LinkServer server;
   private LinkClient client;
 
@@ -51,7 +56,8 @@ class LinkServerTest {
     Files.createDirectories(wormholeBundle.getLogDirectory());
     hostPlacement = new HostPlacement(hostBundle, line -> {});
     wormholePlacement = new HostPlacement(wormholeBundle, line -> {});
-    server = LinkServer.start(wormholePlacement, System.err::println);
+    wormholeCounters = new CounterCollector(wormholeBundle, line -> {});
+    server = LinkServer.start(wormholePlacement, wormholeCounters, System.err::println);
     client = new LinkClient(hostPlacement, () -> {}, System.err::println);
   }
 
@@ -86,7 +92,7 @@ class LinkServerTest {
     for (int count = 0; count < 30; count++) {
       byte[] bytes = new byte[1 + random.nextInt(100)];
       random.nextBytes(bytes);
-      bytes[0] = (byte) (count % 3);
+      bytes[0] = (byte) (count % 4);
       assertThat(sendBytes(bytes)).isEmpty();
     }
 
@@ -105,6 +111,22 @@ class LinkServerTest {
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("can only read the status");
     }
+  }
+
+  @Test
+  void publishesTheCountersOfTheCellsShardsBesideTheWormhole() throws IOException {
+    Files.createDirectories(hostBundle.getRunDirectory());
+    Files.createDirectories(wormholeBundle.getRunDirectory());
+    List<GroupCounters> counters = List.of(new GroupCounters(0, 1, 2, 3, 4, 5, "failure"));
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(0, 1);
+    new HostCounters(Map.of(endpoint, counters, new ReplicaEndpoint(999, 0), counters))
+        .publishCounters(hostBundle);
+
+    client.pollServer();
+    wormholeCounters.publishCounters();
+
+    assertThat(HostCounters.readCounters(wormholeBundle))
+        .isEqualTo(new HostCounters(Map.of(endpoint, counters)));
   }
 
   @Test
