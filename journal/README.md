@@ -48,6 +48,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Torn writes and damage in the cell log](cell-log-blocks.md)
 - [Where the cell log syncs](cell-log-syncs.md)
 - [Two syncs in series, and a hop less between sites](commit-path.md)
+- [The cost and the pace of a round](cheaper-rounds.md)
 - [Which disks belong to a cell](cell-log-identity.md)
 - [The control channel, and the cost of a commit](control-channel.md)
 - [The wormhole's path for a commit](wormhole-short-path.md)
