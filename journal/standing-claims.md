@@ -54,7 +54,7 @@ One run each on a crowded machine: `grid-shard.toml` at 200 messages/s for 25 s,
 | with a claim, and already without the read | 110 ms | 141 ms | 2.03 |
 | with a standing claim | 47 ms | 91 ms | 1.03 |
 
-The second build also had a faster commit, which is why the last column counts. No time to a real outstation's frame was measured.
+The second build also had a faster commit, which is why the last column counts. The times to [a real outstation's frame](avalanche-window.md#from-a-consoles-call-to-an-outstations-frame) came later.
 
 ## What gets worse
 

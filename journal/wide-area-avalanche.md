@@ -1,6 +1,6 @@
 # Why the avalanche of `grid-shard.toml` takes seconds
 
-**On 16 cores, the benchmark's own clients and links leave the replicas under 3 cores.** The product adds three faults, of which one is fixed. Commands are still seconds late in every variant.
+**On 16 cores, the benchmark's own clients and links leave the replicas under 3 cores.** The product adds three faults, of which one is fixed. Commands were seconds late in every variant. [The next entry](avalanche-window.md) treats the instrument and the other two.
 
 ## Ablations
 
@@ -36,8 +36,8 @@ since the cell had 19 cores of its own. The floor probe is real-time too, so it 
 1. **Distance disabled [pages](event-pages.md). Fixed.** Pages need a stream window of 1 MiB. The window came from the latency of requests, which counts 30 ms as transfer time: about 120 kB (calculated).
    It grows with a subscription's rate, but one group's 2,700 alarms are too few. So every member encoded and sent every alarm singly to each follower. A link that is not thin now uses `LinkProbe`'s rate, which excludes the distance.
    That ignores 4 ms of a request's transit, where a near client already ignores its first 3 hedge delays and 10 ms. A follower whose only request was not measured keeps the small window.
-2. **Commands wait behind their group's unapplied entries. Open.** In the first 4 s a command commits in about 90 ms (median), and its third reply follows 0.3 to 2.5 s later. So `BacklogGate` does not bound the backlog on starved hosts.
+2. **Commands wait behind their group's unapplied entries.** In the first 4 s a command commits in about 90 ms (median), and its third reply follows 0.3 to 2.5 s later. So `BacklogGate` does not bound the backlog on starved hosts.
    From reading, it has two leaks: the member with the shortest backlog can propose for all, and a substation's urgent result releases its earlier requests.
-3. **A late command waits for a second commit. Open.** A substation's listener gets it 1 to 3 s after the console's answer. From reading, this is `RevocationCheck`: a command that is over 200 ms old causes a query, which passes the same backlog behind the substation's requests in flight.
+3. **A late command waits for a second commit.** A substation's listener gets it 1 to 3 s after the console's answer. From reading, this is `RevocationCheck`: a command that is over 200 ms old causes a query, which passes the same backlog behind the substation's requests in flight.
 
 The time "until the deciding voter has read it" includes the wait in the client's queue. It belongs to alarms and telemetry, which the intervals and the gate hold back by design, and says little about commands.

@@ -33,4 +33,4 @@ From reading, `StreamWindow` takes its least size from the latency of small requ
    A single fast interval now proves a seventh of its rate, not three sevenths.
 2. A subscription that starts over 128 events behind begins with 64 KiB, and at most doubles that, until its events have shown 4 Mbit/s. `leaseOutlastsALocatedBacklogAt256KilobitsPerSecond` covers it.
 
-A current subscription keeps the window that its requests suggest, since a slow start would add round trips to each burst of alarms.
+The script then had no report in 60 s at 256 kbit/s, in one run. A current subscription keeps the window that its requests suggest, since a slow start would add round trips to each burst of alarms.
