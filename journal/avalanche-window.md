@@ -27,7 +27,8 @@ On 18 shared cores, with three `watch` processes suspended before the avalanche,
 - **Commands.** In the undisturbed run, 19 of the 20 that their substation got late had a grant, and took at most 247 ms. All fell in the avalanche's two seconds. On shared cores, a commit then takes 55 to 100 ms (median) in place of 20,
   and the way back 70 to 80 in place of 30. A lost segment adds 40 or more.
 - **Claims.** A command whose predecessor has no result yet needs a claim, which follows its substation's own alarms.
-- **Alarms.** They were answered within 1.02 s, and the rest is their way to the slowest of 30 followers in one JVM. The cause is not traced. A model of the bulk window under this loss carries a connection's 6 MB in 0.9 s, so it is probably not that.
+- **Alarms.** They were answered within 1.02 s, and the rest is their way to the slowest of 30 followers in one JVM. The cause is not traced, and 18 shared cores did not show it: there the same cut, with 20 s of warm-up, answered the alarms within 3.0 s, and no follower was over 0.62 s behind a commit.
+  A model of the bulk window under this loss carries a connection's 6 MB in 0.9 s, so it is probably not that.
 
 
 ## The instrument
