@@ -62,6 +62,17 @@ The agent runs at normal priority, and the wormhole ran it in real time. On a sa
 | The end of a silent outage | After the host timeout and 2 s without a new connection to the launcher, the agent drops its own. | The design needs no timeout for safety. But TCP learns of the end at a retransmission, up to 2 minutes later. |
 | A network namespace on the wormhole's machine | None, since no replica is there. Its firewall tells the networks apart by interface. | |
 
+### Runs
+
+All on a shared machine of 32 cores whose load average was near 100, so only the checks and the counts are reliable.
+
+| run | result |
+| --- | --- |
+| `attacks/hostile-hosts.toml` in one process | No violation, and 0 of 7,896 messages late. |
+| the same as 15 roles with `--wormholes`, on loopback | No violation of safety. 23 messages were late, all in one second; the run's longest sync of a cell log took 130 ms. |
+| `attacks/three-hostile-hosts.toml` | It fails, with 91 wrong answers. |
+| `one-group.toml` for 20 s, on one machine / separate / one machine | p50 4.69 / 4.76 / 4.96 ms, and 14.4 / 15.8 / 15.3 ms of CPU a message. TCP on loopback costs less than that spread; a real link adds its round trip. |
+
 ### A restored or formatted cell log
 
 On one machine, the end of the cell log is copied to the replicas' disk, and `format` refuses a host with data. Separate wormholes lost both guards, and the design accepted that.

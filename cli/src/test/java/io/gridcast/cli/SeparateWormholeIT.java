@@ -157,6 +157,7 @@ class SeparateWormholeIT {
     Path plantedFile = Files.createFile(getHost(host).resolve("state/planted"));
     ProcessHandle launcher = runs.get(getHost(host)).process().toHandle();
     Path pidFile = scratch.resolve("host-" + host + ".pid");
+    gridcast.getOutput("host", "fence", "--dir", getWormhole(host));
     Outcome failed = gridcast.runCommand("host", "reimage", "--dir", getWormhole(host));
     assertThat(failed.exitCode()).as(failed.toString()).isEqualTo(1);
     Installation.waitUntil(
@@ -176,6 +177,7 @@ class SeparateWormholeIT {
         () -> Files.readString(errorFile).contains("reimagePhase=UNFENCING"));
     assertThat(launcher.isAlive()).isFalse();
     assertThat(plantedFile).doesNotExist();
+    gridcast.getOutput("host", "unfence", "--dir", getWormhole(host));
     installHost(host);
     startMachine(getHost(host)).waitUntilReady();
 

@@ -44,6 +44,7 @@ class ReimageScenarioTest extends GrowthFixture {
     final List<Long> fenceMicros = new ArrayList<>();
     ReimageState state = ReimageState.INITIAL;
     String commandFailure = "";
+    boolean isInstallerBroken;
     Optional<String> alarm = Optional.empty();
 
     Launcher(int host, ReimageSpec spec) {
@@ -68,6 +69,7 @@ class ReimageScenarioTest extends GrowthFixture {
           assertThat(shard.getReplicas(host)).isEmpty();
           scenario.faults.loseReplicaDisk(shard.getId(), host, false);
         }
+        scenario.cell.getHost(host).getLinkFaults().changeOutageCount(isInstallerBroken ? 1 : 0);
         fenceMicros.add(state.attemptMicros());
       }
       return Optional.of(commandFailure);
@@ -130,6 +132,7 @@ class ReimageScenarioTest extends GrowthFixture {
   @Test
   void keepsTheDisksUntilOtherMembersHaveTheirCommits() {
     Launcher launcher = startLaunchers(NO_SCHEDULE, List.of());
+    launcher.state = launcher.state.withHold(true); // Its request then starts at once.
     List<Integer> lateHosts = List.of(2, 3, 4);
     List<Fault> pauses =
         lateHosts.stream().map(slot -> scenario.faults.pauseReplica(0, slot)).toList();
@@ -141,6 +144,7 @@ class ReimageScenarioTest extends GrowthFixture {
     assertThat(launcher.fenceMicros).isEmpty();
     assertThat(launcher.state.failure()).contains("no checkpoint");
     pauses.forEach(Fault::end);
+    launcher.state = launcher.state.withHold(false);
     runUntil(() -> launcher.state.phase() == Phase.IDLE);
     scenario.waitForConvergence();
     reinstallHost(launcher);
@@ -168,6 +172,37 @@ class ReimageScenarioTest extends GrowthFixture {
     runUntil(() -> launcher.state.phase() == Phase.IDLE);
     assertThat(launcher.fenceMicros).hasSize(1);
     finishRun();
+  }
+
+  @Test
+  void simultaneousRequestsRunOneAfterAnother() {
+    startLaunchers(NO_SCHEDULE, List.of());
+    scenario.workload.setRate(5);
+    launchers.forEach(launcher -> launcher.state = launcher.state.withPhase(Phase.REQUESTED, ""));
+
+    runUntil(
+        () -> {
+          assertThat(countMembers()).isGreaterThanOrEqualTo(6);
+          return launchers.stream().allMatch(launcher -> launcher.state.phase() == Phase.IDLE);
+        });
+
+    assertThat(launchers).allMatch(launcher -> launcher.fenceMicros.size() == 1);
+    scenario.waitForConvergence();
+    scenario.assertTimely();
+  }
+
+  @Test
+  void brokenInstallerCostsAtMostTwoHosts() {
+    startLaunchers(SCHEDULE, List.of());
+    launchers.forEach(launcher -> launcher.isInstallerBroken = true);
+
+    runUntil(() -> launchers.stream().anyMatch(Launcher::hasAlarm));
+
+    assertThat(countMembers()).isEqualTo(5);
+  }
+
+  private long countMembers() {
+    return Faults.ALL_HOSTS.stream().filter(scenario.shard.getLog().getView()::isMember).count();
   }
 
   @Test

@@ -112,7 +112,7 @@ public final class HostCommand {
         file.requestReimage();
       }
       printNote(
-          "waiting for 4 other members in each shard, their checkpoints and the fence_command");
+          "waiting for 6 other members in each shard, or 4 if the host is fenced, and then for their checkpoints and the fence_command");
       ReimageState state;
       do {
         Thread.sleep(POLL_INTERVAL_MILLIS);

@@ -20,6 +20,9 @@ public final class ReimageCore {
   /** Without a checkpoint in this time the cell needs the host, and gets it back unchanged. */
   public static final long CHECKPOINT_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
+  /** A request starts in the first half of its slot's turn, so the next slot sees its fence. */
+  private static final long REQUEST_TURN_MICROS = TimeUnit.SECONDS.toMicros(4);
+
   /** Each method's effect is durable when it returns. */
   public interface Ports {
     void storeState(ReimageState state) throws IOException;
@@ -92,8 +95,8 @@ public final class ReimageCore {
       return;
     }
     int otherCount = countOtherMembers(cell);
-    if (otherCount >= Thresholds.QUORUM
-        && (state.phase() == Phase.REQUESTED || isDue(state, otherCount, nowMicros))) {
+    if ((state.phase() == Phase.REQUESTED && mayStartRequest(state, otherCount, nowMicros))
+        || isDue(state, otherCount, nowMicros)) {
       ports.storeState(
           state.withPhase(Phase.CHECKPOINTING, "").withTimes(nowMicros, state.cleanMicros()));
       ports.setFence(true);
@@ -101,7 +104,20 @@ public final class ReimageCore {
   }
 
   /**
-   * It first waits for all other members, but not for so long that hostile ones could prevent it.
+   * Requests on several hosts run one after another. A host that is fenced already costs no member.
+   */
+  private boolean mayStartRequest(ReimageState state, int otherCount, long nowMicros) {
+    long elapsedMicros =
+        Math.floorMod(
+            nowMicros - slot * REQUEST_TURN_MICROS, Thresholds.SLOT_COUNT * REQUEST_TURN_MICROS);
+    return state.isHeld()
+        ? otherCount >= Thresholds.QUORUM
+        : otherCount == Thresholds.SLOT_COUNT - 1 && elapsedMicros < REQUEST_TURN_MICROS / 2;
+  }
+
+  /**
+   * It first waits for all other members, and then for 5. A hostile host has 5 correct others, so
+   * none can prevent its own eviction, and a broken installer costs at most 2 hosts.
    */
   private boolean isDue(ReimageState state, int otherCount, long nowMicros) {
     if (!spec.isScheduled() || state.isHeld()) {
@@ -116,7 +132,8 @@ public final class ReimageCore {
         state.attemptMicros() >= nowMicros - elapsedMicros && state.attemptMicros() <= nowMicros;
     return !hasAttempted
         && elapsedMicros < halfWindowMicros
-        && (otherCount == Thresholds.SLOT_COUNT - 1 || elapsedMicros >= halfWindowMicros / 2);
+        && (otherCount == Thresholds.SLOT_COUNT - 1
+            || (otherCount > Thresholds.QUORUM && elapsedMicros >= halfWindowMicros / 2));
   }
 
   private void waitForCheckpoints(ReimageState state, CellStatus cell, long nowMicros)

@@ -64,7 +64,9 @@ public final class ReimageFile implements AutoCloseable {
   public void setHold(boolean isHeld) throws IOException {
     ReimageState state = readState().withHold(isHeld);
     boolean continues =
-        state.phase() == Phase.IDLE || (isHeld && state.phase() == Phase.INSTALLING);
+        state.phase() == Phase.IDLE
+            || state.phase() == Phase.UNFENCING
+            || (isHeld && state.phase() == Phase.INSTALLING);
     writeState(
         continues ? state : state.withPhase(Phase.UNFENCING, "an operator cancelled the attempt"));
   }

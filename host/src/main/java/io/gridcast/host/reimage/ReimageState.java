@@ -16,7 +16,7 @@ public record ReimageState(
   /** The steps of one attempt. */
   public enum Phase {
     IDLE,
-    /** An operator's request waits until each shard has 4 other members. */
+    /** An operator's request waits until each shard has enough other members. */
     REQUESTED,
     /** The host is fenced, and keeps its disks until the others have checkpointed without it. */
     CHECKPOINTING,
