@@ -100,4 +100,5 @@ The replayed time was fitted to these runs. `plan` assumes idle cores, so it pre
 - **A planned rebuild in 10 s on a busy host.** Its successor needs up to 8 s of CPU to load its indexes, and gets a quarter of a share at first, so that the members stay on time.
 - **No late message.** 81 of the 83 fell in the second in which a formerly silent member, which had exited, voted again. They waited 200 ms before a voter read them, and 13 ms for applying. The cause was not found.
   The run's longest sync of a cell log took 256 ms, and the floor's own p99 exceeds the limit.
+- **A refill at 80% of the disk.** It reached 157 MB/s, or 35%, through a FUSE server that syncs each write, beside other work. No run on a host's own disk separates the product from that device.
 - **Merges.** No merge of 4 GiB has run in a cell.
