@@ -31,6 +31,7 @@ Two members that report 0 and withhold their votes make clients follow the secon
 Clients cannot follow a higher report, since the same two could send that. So a member that is over 60% busy also counts as delayed while its commits take over 50 ms beyond the distance.
 This trusts nobody, and ends at 60% utilization. It covers hosts whose speeds differ by up to that ratio.
 With `FlowControlScenarioTest`'s load for 8 s on more unequal hosts (one seed), the slowest command took 300 ms without this rule and 161 with it; the updates' p99 was 136 and 155 ms. In the test's own 3 s the rule changes nothing.
+For hosts that differ more, [clients follow the highest report](slow-members.md#when-the-quorum-needs-the-slow-member) up to their own queueing delay.
 
 ## What failed
 
@@ -77,6 +78,8 @@ Fetching by index range was not built: a digest costs 32 bytes, the frames share
 
 In the simulator, 60 clients send 2,400 messages/s to hosts at a tenth of their speed. They make 1,180 requests/s, with a p50 of 48 ms and a p99 of 141. No command takes over 103 ms, and nothing is late afterwards.
 
+### First measurements, on too few cores
+
 **On real processes every target was missed.** Four cells ran at once on an otherwise idle machine of 32 cores, each with fewer cores than the 12 of the first measurements. Three alternating runs; `165f9e50` did not finish its first in three cases.
 `32417e59` also has new I/O threads and a new commit path, so no change's own effect is known.
 
@@ -91,4 +94,47 @@ In the simulator, 60 clients send 2,400 messages/s to hosts at a tenth of their 
 
 The collapse on one core is not explained. Those hosts had 3 cores before it. With 5, one run of `43a9ebc3` on a crowded machine completed 760 a second, and nothing was late from 0.5 s afterwards.
 On saturated separate machines, one run of `302baed0` excluded 6 correct members for flooding, and shards stalled. The suspect is the larger window of fetches, whose retries go to all peers and exceed a member's credit.
-Losses in bursts, reconnection and the whole fleet's load in one cell were not measured.
+
+### After [the changes for slow members](slow-members.md)
+
+These ran on 9 or 18 cores of a machine that also ran builds, at a load average of 30 to 150. Counts are more reliable than the tails.
+
+**Overload.** Seven hosts went from 7 cores to one for 15 s, at 1,000 messages/s. The first three runs of `165f9e50` and of the last row were alternated.
+
+| build | completed a second | late commands | seconds of lateness afterwards |
+| --- | --- | --- | --- |
+| `165f9e50` | 371; 321; 415 | 99 to 100% | 5.9; 5.7; 5.7 |
+| `a9a1bfa9`, before those changes | 952 (for 10 s); 913 | 63%; 73% | 0.9; 0.4 |
+| with them | 863; 903; 1,009; 968; 971; 886 | 82%; 100%; 23%; 5%; 96%; 100% | 0.5; 0.4; 0.9; 0.9; 0.9; 0.7 |
+
+So recovery meets its target, goodput is 0 to 14% below the load, and commands are late. The changes show no gain here, and the earlier collapse did not recur, so it stays unexplained.
+Each ordering thread runs for 5% of the time and waits for 90%. The compilers wait too, so the code stays cold: in the best run C2 got 0.13 cores, and in a bad one 0.01.
+
+Two attacked shards with their clients on 3 cores for 16 s (one run) completed every message, excluded no correct member, and were on time 0.5 s afterwards. But 53% of their commands were late.
+The ordering threads ran on 0.8 cores and waited for 10.5, and that wait was over half of a late message's time. No interval removes the attackers' and the compilers' load.
+
+**20,000 messages/s from 800 clients are missed.** With 13 cores for the cell (one run), none was late at 8,000/s. At 20,000/s goodput held, no command was late, and nothing was from 0.2 s afterwards, but 16% of the telemetry was.
+The intervals keep the ordering thread just below a delay of 10 ms, at 11,000 to 16,000 requests a second, which leaves no reserve. Nearly all late messages fell in 4 of 14 s, when entries waited 150 to 300 ms to apply. Why they waited was not traced.
+An interval that falls only while the thread is over 40% idle gained nothing: 17% late against 19% with 400 clients, and more late updates in 2 of 5 simulated loads.
+
+**The wide area had no regression.** At 1,000 messages/s the 9 cores were saturated, and 19% were late, nearly all in the attack's first 7 s.
+These runs have 60 clients and 400 messages/s for 60 s, at 80 ms and 1% loss each way, beside 2 silent members and an ordered rebuild. Each figure is one run of 23,853 messages.
+
+| losses | late at `165f9e50` | late now | late commands, then and now |
+| --- | --- | --- | --- |
+| independent | 102 (0.43%) | 5 and 7 (0.02 to 0.03%) | 0.83%; 0.17 and 0.25% |
+| all packets for 10 ms | 520 (2.2%) | 406 (1.7%) | 2.5%; 2.1% |
+
+The target of 0.01% is missed. The late messages took 202 to 246 ms: one retransmission costs 1.25 to 1.5 round trips, which leaves almost nothing of the deadline. 3% of the commands also need a claim's second round trip.
+A burst loses all 7 copies and their probes, so TCP's timeout applies: in `PacketLossScenarioTest` such a message takes 361 ms. A probe after the burst would have to follow every write, which doubles the packets of all distant clients.
+In that test, at 4% loss with 4 answering members, 1 of 1,374 updates is late with tail probes, and 21 without.
+A client measures its distance only while its shortest latency is high. So after its path has become longer, it sends no probes for up to 10 minutes.
+
+**Reconnection is missed.** After an outage of 15 s, 800 clients had all their links within about 2 s, but messages were late for 3.6 s, and connected clients waited up to 2.4 s (one run, 11 cores for the cell). The rebuild afterwards made none late.
+A trace with 400 clients shows that requests cause this, more than handshakes:
+
+- Each client sent about 20 requests at once, mostly with one message. Its window of 12 had filled at the outage's start, and later messages' expiries are too far apart to share a request.
+- A client sends as soon as it has 3 members. Those votes cannot commit: in the first second a member cast 1,161 direct votes and saw 558 commits. They use up the room for open votes, so the connected clients' requests need proposals.
+
+Sending only the queued messages one request at a time gained nothing (4.4 s against about 3, one run each), since the window's requests are still resent together. The next step is to resend those in turn too, and only to 4 members or more.
+The whole fleet's load in one cell was not measured.

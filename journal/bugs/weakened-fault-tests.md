@@ -18,7 +18,7 @@
 | F5 | the flood's second vote | Restored. Without it, 10 times the calls had cost 1.57 times the bytes against a limit of 1.25. Votes that never commit now have a [budget of their own](../vote-budgets.md). |
 | F6 | no full collection for 21 minutes | Replicas now use G1, which collects concurrently. The governor that caused those collections is deleted, with its tests. |
 | F7 | 450 requests in a storm | Fixed. There were 591, because the deadline's limit applied to the time between requests. Applied to the first message's wait, it gave 469. A message that was submitted during a request now also keeps its pace after that request's reply, which meets the limit. The longest wait is unchanged. |
-| F7 | `BatchingTest`'s storm, with commits of 50 ms | Since members set the intervals, it has commits of 20 ms under the same limit, so a message may wait 82 ms in place of 52. Not restored. |
+| F7 | `BatchingTest`'s storm, with commits of 50 ms | Restored with an interval of 50 ms: 102 ms and 600 requests, as before. The limit of 450 requests needs a longer interval, since one now starts at the previous request. Its test has 80 ms. |
 | F7 | a sender fills its window while the memtable is at its bound | Fixed, and restored with the whole window of 16, where the memtable had reached 20.01 MiB against the test's 20. While a checkpoint is due, a member admits only 4 requests of a client at a time. |
 | F8 | the benchmark's exact expiry of a command | A command's deadline now comes from its client's clock, and the checker accepts any earlier one. Not restored. |
 | F8 | the benchmark's garbage attackers and expensive clients | The clients' JVM now starts before their fault. One run of `expensive-client.toml` then carried 33 MB/s, against 28 to 32 before and 34 to 41 in the generator. That a garbage attacker stays down is the product's defence, and the workloads are unchanged. |
