@@ -68,8 +68,9 @@ All on a shared machine of 32 cores whose load average was near 100, so only the
 
 | run | result |
 | --- | --- |
-| `attacks/hostile-hosts.toml` in one process | No violation, and 0 of 7,896 messages late. |
+| `attacks/hostile-hosts.toml` in one process, 3 runs | No violation, and 0 of 7,896 messages late in each. |
 | the same as 15 roles with `--wormholes`, on loopback | No violation of safety. 23 messages were late, all in one second; the run's longest sync of a cell log took 130 ms. |
+| Jazzer, 45 s each | No finding in 7.3 million inputs of `agent-frame`, and 2.7 million of `launcher-request`. |
 | `attacks/three-hostile-hosts.toml` | It fails, with 91 wrong answers. |
 | `one-group.toml` for 20 s, on one machine / separate / one machine | p50 4.69 / 4.76 / 4.96 ms, and 14.4 / 15.8 / 15.3 ms of CPU a message. TCP on loopback costs less than that spread; a real link adds its round trip. |
 

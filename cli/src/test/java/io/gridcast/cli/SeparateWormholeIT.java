@@ -42,7 +42,11 @@ class SeparateWormholeIT {
 
   /** It stands for the BMC and the installer's erasure. It fails until the test names the pid. */
   private static final String FENCE_SCRIPT =
-      "pid=$(cat $0.pid) && [ -n \"$pid\" ] || exit 1; kill -KILL $pid; while kill -0 $pid; do sleep 0.1; done; rm -r $0";
+      """
+      pid=$(cat $0.pid) && [ -n "$pid" ] || exit 1
+      [ $pid = killed ] || { kill -KILL $pid; while kill -0 $pid; do sleep 0.1; done; }
+      echo killed > $0.pid
+      rm -r $0""";
 
   private final Map<Path, Run> runs = new HashMap<>();
   private final ClientRuntime runtime = ClientRuntime.start();
