@@ -9,4 +9,4 @@
 **Cost.** One more round trip for each page, until the rollout. After an epoch, a client of 0.4.0 sees a `tag_set` entry's count, which is not the tag's number. That count clears no tag, and `tag list` has the number.
 No answer can give that client both: the number must jump, and it takes every jump for an eviction.
 
-**Tests.** `RestoredNumbersTest.historyQueryOfRelease040HasNoGapAtAnEpoch` and `HistoryReadTest.readsTheHistoryOfAGroupOfRelease040`.
+**Tests.** They were deleted with the query, since clients and groups of 0.4.0 no longer work with this release.

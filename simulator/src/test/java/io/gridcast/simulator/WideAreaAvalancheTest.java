@@ -13,6 +13,7 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -34,8 +35,27 @@ class WideAreaAvalancheTest {
   private static final int STEPS_PER_REPORT = 20;
   private static final int MESSAGES_PER_REPORT = 10;
 
+  private final List<Long> commandNanos = new ArrayList<>();
+
   @Test
   void commandsOvertakeTheAlarmsBesideTwoSilentMembers() {
+    assertThat(runAvalanche()).isLessThan(Scenario.DEADLINE_NANOS * 3 / 2);
+    commandNanos.sort(null);
+    assertThat(commandNanos.get(commandNanos.size() * 95 / 100))
+        .isLessThan(Scenario.DEADLINE_NANOS);
+    assertThat(commandNanos)
+        .allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS * 3 / 2);
+  }
+
+  @Test
+  @ExpectedFailure("deadline-missed-under-load")
+  void noCommandAndNoOtherGroupIsLate() {
+    assertThat(runAvalanche()).isLessThan(Scenario.DEADLINE_NANOS);
+    assertThat(commandNanos).allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS);
+  }
+
+  /** Returns the longest latency in the further group. */
+  private long runAvalanche() {
     Scenario scenario =
         new Scenario(
             CellSettings.DEFAULT
@@ -72,7 +92,6 @@ class WideAreaAvalancheTest {
     shard.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
     scenario.cell.limitCpu(4, 0.3);
     LongSummaryStatistics alarmNanos = new LongSummaryStatistics();
-    List<Long> commandNanos = new ArrayList<>();
     substations.forEach(client -> client.setLatencyListener(alarmNanos));
     consoles.forEach(client -> client.setLatencyListener(commandNanos::add));
 
@@ -98,12 +117,7 @@ class WideAreaAvalancheTest {
 
     assertThat(substations).allMatch(client -> client.getFailureCount() == 0);
     assertThat(alarmNanos.getMax()).isGreaterThan(2 * Scenario.DEADLINE_NANOS);
-    assertThat(bystander.getMaxLatencyNanos()).isLessThan(Scenario.DEADLINE_NANOS * 3 / 2);
-    commandNanos.sort(null);
-    assertThat(commandNanos.get(commandNanos.size() * 95 / 100))
-        .isLessThan(Scenario.DEADLINE_NANOS);
-    assertThat(commandNanos)
-        .allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS * 3 / 2);
+    return bystander.getMaxLatencyNanos();
   }
 
   private static void submitUpdate(SimulatedClient client, boolean isUrgent) {

@@ -26,6 +26,26 @@ class ThreatModelTest {
     assertThat(cell.countBatches(0)).isZero();
   }
 
+  /** Beside its wormhole, root gives the core one hostile vote as that of 3 more hosts. */
+  @Test
+  @ExpectedFailure("manual-contradicts-itself")
+  void rootOnAWormholesMachineCommitsNoBatchWithOneVote() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    int coordinatorIndex = cell.getCoordinator().index;
+    SimulatedHost voterHost = cell.getFollower(1);
+    List<SimulatedHost> impersonatedHosts =
+        List.of(cell.getFollower(2), cell.getFollower(3), cell.getFollower(4));
+    voterHost.onFrameSent =
+        frame ->
+            impersonatedHosts.forEach(
+                host -> cell.transmitFrame(host.index, coordinatorIndex, frame));
+
+    cell.getReplica(0, voterHost.index).sendVote(new Digest(9, 9, 9, 9));
+    cell.runFor(100);
+
+    assertThat(cell.countBatches(0)).isZero();
+  }
+
   /** No successor gets the state. The bound is 7 intervals, the deadline and a lease. */
   @Test
   @ExpectedFailure("manual-contradicts-itself")
