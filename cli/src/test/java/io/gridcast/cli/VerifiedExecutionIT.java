@@ -152,13 +152,13 @@ class VerifiedExecutionIT {
         });
   }
 
-  /** The application aborts both sample updates, at each of 4 replicas. */
+  /** The application aborts the 3 sample updates once, at each of 4 replicas. */
   private void checkTrainingLog() throws IOException {
     HostBundle host = cell.getHosts().get(0).getBundle();
     Path image = host.getImageStore().getImageDirectory(host.image());
     assertThat(Files.readAllLines(Path.of(image + ".cache", "training.log")))
         .filteredOn(line -> line.endsWith("cause=guard"))
-        .hasSizeBetween(1, 8);
+        .hasSizeBetween(1, 3 * 4);
   }
 
   private void runRejectedCases() throws Exception {

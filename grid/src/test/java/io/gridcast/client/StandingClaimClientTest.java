@@ -95,7 +95,7 @@ class StandingClaimClientTest extends LoopbackFixture {
     followOutbox(true);
     PointUpdate update = new PointUpdate(PointId.ofNumber(9), 1);
     long updateMicros = grid.submitUpdate(update).join().position().timestampMicros();
-    emitGrant(claimId, callGroup(group::getCellMicros) - updateMicros + 100_000, true);
+    emitGrant(claimId, updateMicros - 1, true);
 
     claims.take().join();
 
@@ -209,18 +209,15 @@ class StandingClaimClientTest extends LoopbackFixture {
 
   /** Returns the grant's time. */
   private long emitGrant(long grantClaimId, long ageMicros) {
-    return emitGrant(grantClaimId, ageMicros, false);
+    long grantMicros = callGroup(group::getCellMicros) - ageMicros;
+    emitGrant(grantClaimId, grantMicros, false);
+    return grantMicros;
   }
 
-  private long emitGrant(long grantClaimId, long ageMicros, boolean isValidated) {
-    return callGroup(
-        () -> {
-          long grantMicros = group.getCellMicros() - ageMicros;
-          byte[] payload =
-              new GridEvent.CommandGranted(grantClaimId, grantMicros, isValidated, ISSUED).encode();
-          group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, payload);
-          return grantMicros;
-        });
+  private void emitGrant(long grantClaimId, long grantMicros, boolean isValidated) {
+    byte[] payload =
+        new GridEvent.CommandGranted(grantClaimId, grantMicros, isValidated, ISSUED).encode();
+    runInGroup(() -> group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, payload));
   }
 
   private Outcome refuseFirstEnd(Operation operation) {

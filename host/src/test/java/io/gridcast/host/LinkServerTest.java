@@ -70,11 +70,11 @@ class LinkServerTest {
   void newerPlacementCrossesInEitherDirectionUnlessItIsForged() throws IOException {
     Placement initial = hostBundle.getPlacement();
     hostPlacement.exchangePlacement(initial.signVersion(authority, 2).encode());
-    client.pollServer();
+    pollServer();
     assertThat(wormholeBundle.findStoredPlacement().orElseThrow().version()).isEqualTo(2);
 
     wormholePlacement.exchangePlacement(initial.signVersion(authority, 3).encode());
-    client.pollServer();
+    pollServer();
     assertThat(hostPlacement.getBundle().getPlacement().version()).isEqualTo(3);
 
     for (Placement offered : List.of(initial, initial.signVersion(Identity.generate(), 4))) {
@@ -122,7 +122,7 @@ class LinkServerTest {
     new HostCounters(Map.of(endpoint, counters, new ReplicaEndpoint(999, 0), counters))
         .publishCounters(hostBundle);
 
-    client.pollServer();
+    pollServer();
     wormholeCounters.publishCounters();
 
     assertThat(HostCounters.readCounters(wormholeBundle))
@@ -134,19 +134,33 @@ class LinkServerTest {
     Path source = AuditLog.getFile(wormholeBundle.getLogDirectory());
     Path copy = AuditLog.getFile(hostBundle.getLogDirectory());
     Files.writeString(source, createLine(1) + "incomplete");
-    client.pollServer();
-    client.pollServer();
+    pollServer();
+    pollServer();
     assertThat(copy).content().isEqualTo(createLine(1));
 
     Files.writeString(source, createLine(1) + createLine(2));
     Files.move(source, Path.of(source + ".1"));
     Files.writeString(source, createLine(3));
     for (int count = 0; count < 3; count++) {
-      client.pollServer();
+      pollServer();
     }
 
     assertThat(Path.of(copy + ".1")).content().isEqualTo(createLine(1) + createLine(2));
     assertThat(copy).content().isEqualTo(createLine(3));
+  }
+
+  /** Like the product's periodic task, it polls again after the link's timeout of 2 s. */
+  private void pollServer() throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        client.pollServer();
+        return;
+      } catch (IOException e) {
+        if (attemptCount == 5) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static String createLine(int index) {
