@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class ListedPoints {
   /**
    * The index of names has this many rows, each with the hashes and addresses of its names. A row
-   * for each name would make an import seek once for each point.
+   * for each name would make an import seek once for each point. Each row that a step misses in the
+   * cache repeats that call, so there are few.
    */
-  static final int NAME_BUCKET_COUNT = 256;
+  static final int NAME_BUCKET_COUNT = 32;
 
   private final StateReader state;
   private final int substation;

@@ -156,10 +156,16 @@ final class PointLists {
     header.spare = new PointListRow.Generation(number, pointCount, message.sender());
     ListedPoints staged = new ListedPoints(transaction, substation, header.spare);
     Map<Integer, byte[]> buckets = new TreeMap<>();
+    // These reads come first, so that a miss of the cache repeats little work.
+    for (int index = 0; index < ListedPoints.NAME_BUCKET_COUNT; index++) {
+      byte[] stored = transaction.get(staged.createNameKey(index));
+      if (stored != null) {
+        buckets.put(index, stored);
+      }
+    }
     for (PointDefinition definition : stage.definitions()) {
       int bucketIndex = ListedPoints.computeBucket(definition.name());
       byte[] bucket = buckets.get(bucketIndex);
-      bucket = bucket != null ? bucket : transaction.get(staged.createNameKey(bucketIndex));
       byte[] key = staged.createDefinitionKey(definition.address());
       if (staged.findName(definition.name(), bucket) != null || transaction.get(key) != null) {
         throw new RejectedMessageException(
