@@ -10,7 +10,7 @@ The rejected options were reasoned about, and not built.
 | --- | --- | --- |
 | All or nothing, when one message holds 66 KiB | Stage rows under a new generation, and switch with one write of a header. | One large value cannot exceed 128 KiB, and each update would decode it. |
 | Who deletes the old list | The importing client, in bounded steps. The next import finishes an interrupted sweep. | A timer is lost when its call is rejected. |
-| The index of names | 256 rows of hashes and addresses. | A row for each name is a priced seek each: 0.4 s of a client's budget for 20,000, which takes 2 s at its 20%. |
+| The index of names | 32 rows of hashes and addresses. | A row for each name is a priced seek each: 0.4 s of a client's budget for 20,000, which takes 2 s at its 20%. |
 | Where values are scaled | Rows stay raw. The group labels each read and event. | Scaling in clients needs the list in every follower, and races with a change. Scaled rows would need rewriting. |
 | How the gateway learns the list | It does not. The group decides alarms, and binds each command to its type, raw value, pulse and feedback. | A copy in the gateway can be outdated when a command arrives. |
 | Where the deadband's state is | Two optional bytes of the alarm's row. | The previous value cannot say whether an alarm was raised, least of all under new limits. |
@@ -31,20 +31,31 @@ An independent tester (a model) found five wrong answers within 11 minutes of th
 
 `GridAllowListTest` refused `HashMap` and `String.hashCode` in the application. Of 69 re-saved forms of the example, one was wrongly refused (a column Remarks beside Description), and an empty Scale silently became 1. That now gets a notice.
 
+**The index first had 256 rows,** and about 1 import in 4 of 20,000 points stalled its shard for 0.5 to 1.4 s. I blamed the disk, and then the checkpoint's back pressure, but a stage every 50 ms changed nothing.
+The ordering thread had used 1.4 to 1.9 s more CPU in those imports. The likely cause: after a checkpoint the next stage misses the cache for each row of the index, and each miss [repeats the call](cold-reads.md).
+With 32 rows that a stage reads before its other work, none of 13 imports stalled.
+
 ## Figures
 
-All are from a shared machine with a load average of 60 to 85.
+All are from a shared machine with a load average of 50 to 130.
 
 | measure | result | runs |
 | --- | --- | --- |
+| import of 20,000 points, with the command's start | 2.1 to 3.2 s; 2.9 to 3.3 s over an equal list | 10; 3 |
+| the slowest of another substation's 190 messages a second meanwhile | 98 ms | 13 |
+| replacing 20,000 points by others, with one list's addresses 700 apart (256 rows) | 5.0 to 5.9 s | 3 |
+| CPU a message with lists of 600 points and without, one shard of `cell.toml`'s traffic | 3.79 and 3.73 ms; 4.21 and 3.61 ms | 2 pairs |
 | `init` of 35 hosts and 300 groups with a list of 4,000 substations | 15 s, of which 11 s CPU | 1 |
 | `client add` of 200 substations to a running cell | 2.4 s | 1 |
 | `gateways` with 200 scripted outstations, 1 report a second each | 416 MiB resident, 453 threads, 0.8 cores | 1 |
+
+The two pairs disagree, so the target of 5% more CPU is not shown. Lists allocated 2.9 kB more a message, over all replicas. Measure `point_lists = true` on a quiet machine.
 
 Each idle gateway wakes 100 times a second, which is probably most of that CPU. The spool now reads and writes 64 KiB at a time, since the JDK keeps each thread's largest direct buffer: 2 MiB for each gateway.
 
 ## Left
 
+- No test has a list during an upgrade, a rollout or hostile members. A move and a restore have one.
 - One gateway has one common address. A list with two needs `--common-address`.
 - A tag on a command does not block another command with the same feedback. Tag the position.
 - An import checks all tags in one call, which refuses it beyond some hundreds of tagged points at scattered addresses.
