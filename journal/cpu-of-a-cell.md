@@ -1,26 +1,50 @@
 # Where the CPU time of `cell.toml` goes, and who waits for it
 
 **Problem.** [The new paths](figures-of-the-new-paths.md) cost a cell under attack 24% more CPU, and made more messages late. No profile had attributed that.
-**The late messages had causes that could be removed. The CPU time has no large one, and the target of 1.5 ms is missed.**
+**No message is late now on a quiet machine. The CPU time has no large cause, is still 18% above that of `165f9e50`, and misses the target of 1.5 ms.**
 
 `experiments/thread-times/measure` prints the tables by thread. Profiles are from `perf record -g`, with frame pointers and a map of the compiled code. Times are µs a message, summed over the cell.
 
 ## By thread
 
-`cell.toml` cut to 60 s, with 2 MiB a group, on a quiet machine of 32 cores. One run each; other guests took 0.1 and 1.8 cores.
+`cell.toml` cut to 45 s, on a quiet machine of 32 cores. The commits alternated three times, and other guests took at most 0.3 cores.
+[The manual](../docs/performance.md#a-cell-under-attack) has the latencies. They improved, but `165f9e50` was hardly late on this machine either, so these runs say little about a noisy one.
 
-| threads | `165f9e50` | `0d472dbe` | why it rose |
+| threads | `165f9e50` | `4fc5ac60` | why it rose |
 | --- | --- | --- | --- |
-| ordering | 1,020 | 1,226 | see below |
-| batch log, without successors | 147 | 206 | each replica now syncs its own log, where the wormhole's flush served all |
-| C2 | 185 | 224 | more code |
-| C1 | 64 | 115 | the [warm start](warm-start.md), which has since been cut |
-| collector, state, handshakes and others | 230 | 294 | |
-| wormholes | 364 | 460 | a thread for each of two files |
-| **the benchmark's total** | **2,032** | **2,554** | |
-| the clients' threads, not in that total | 375 | 415 | |
+| ordering | 1,068; 1,044; 1,071 | 1,179; 1,208; 1,285 | see below |
+| batch log, without successors | 144; 143; 149 | 219; 221; 229 | each replica now syncs its own log, where the wormhole's flush served all |
+| C2 | 205; 208; 210 | 217; 221; 225 | |
+| C1 | 74; 77; 78 | 98; 102; 108 | the [warm start](warm-start.md) |
+| collector, state, handshakes and others | 254; 243; 252 | 300; 309; 326 | |
+| wormholes | 356; 356; 360 | 403; 418; 436 | a thread for each of two files |
+| **the benchmark's total** | **2,134; 2,097; 2,138** | **2,455; 2,515; 2,647** | |
+| the clients' threads, not in that total | 389; 402; 395 | 391; 395; 418 | |
 
-Sockets, TLS, the store, the application and the rounds' system calls add up to a floor of 580. Successors are 14% and 16% of the total, and half of their time is compilation.
+Sockets, TLS, the store, the application and the rounds' system calls add up to a floor of 580. Successors are 17 to 18% of the total, and nearly half of their time is compilation.
+The longest rebuild rose from 3 to 5 s. The warm start may be the cause, which was not traced.
+
+## By stage
+
+One run of `5cfe2e09` with `--time-breakdown`: 60 s with 1 MiB a group, on **18 cores beside other work**. It had 4,674 late of 340,769, and the floor probe had 2 of 1,215. Means in ms:
+
+| until | limit | p45 to p55 | p90 to p99 | slowest 1% |
+| --- | --- | --- | --- | --- |
+| the deciding voter has read it | 0.1 | 8.9 | 37.1 | 143.7 |
+| that voter has queued its write and vote | 0.0 | 2.1 | 7.6 | 31.8 |
+| the deciding replier has the commit | 2.4 | 7.2 | 20.5 | 88.4 |
+| it has fetched and applied the message | 0.0 | 2.2 | 9.4 | 22.4 |
+| the sender has 3 replies | 0.1 | -0.9 | 1.5 | 7.8 |
+| a message | 2.5 | 19.5 | 76.2 | 294.2 |
+
+| phase | half done | 90% | the last |
+| --- | --- | --- | --- |
+| a message, ms | 20.5 | 60.5 | 797 |
+| a command until its substation may act, ms | 21.0 | 58.0 | 571 |
+| a reactive rebuild, s | 7.2 | 10.3 | 10.3 |
+
+The cores spent 61% computing, 32% in the kernel, 4% waiting for the disk and 3% idle. The ordering threads waited for a core 3.3 times as long as they ran.
+Of the slowest 101, 23 were sent in the attacks' first 2 s, and 78 in seconds 38 to 40, around the start of the burst. The cause of the latter was not traced.
 
 ## The ordering thread
 

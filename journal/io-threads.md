@@ -12,7 +12,7 @@ and a permanent I/O thread adds two wake-ups to each round of each replica.
 | `IoBridge`, `LinkProxy` | give the replica's core each link under the unchanged contract of `Link`, so the hostile wrappers still see every frame |
 | `ElasticLoops` | runs the two event loops on the ordering thread, or on their own threads |
 
-- **Threads.** The loops get their threads when the ordering thread was over 80% busy for 30 ms, and had a core for half of that time. They return when the three together were under 60% busy for 500 ms.
+- **Threads.** The loops get their threads when the ordering thread was over 80% busy for 30 ms, and had a core for half of that time. They return when the three together were under 60% busy for 500 ms. [Both conditions now count CPU time more strictly.](cpu-of-a-cell.md#who-waits)
   A change registers each socket with another selector. Java cannot nest selectors, and a socket that stays in an idle selector never closes.
 - **Bounds.** A link has at most 32 frames, or one largest frame's bytes and one more frame, on their way to the ordering thread. Output counts as the link's queued bytes from the call of `send`, so the existing limits bound it.
 - **Hellos.** The multiplexer checks a channel's next frames against the hello's result, and counts forged hellos. So a connection is not read while one of its hellos waits for the ordering thread.
