@@ -127,7 +127,10 @@ These runs have 60 clients and 400 messages/s for 60 s, at 80 ms and 1% loss eac
 
 The target of 0.01% is missed. The late messages took 202 to 246 ms: one retransmission costs 1.25 to 1.5 round trips, which leaves almost nothing of the deadline. 3% of the commands also need a claim's second round trip.
 A burst loses all 7 copies and their probes, so TCP's timeout applies: in `PacketLossScenarioTest` such a message takes 361 ms. A probe after the burst would have to follow every write, which doubles the packets of all distant clients.
-In that test, at 4% loss with 4 answering members, 1 of 1,374 updates is late with tail probes, and 21 without.
+In that test, at 4% loss with 4 answering members, 21 of 1,374 updates are late without tail probes, in one seed. With them, 24 seeds have 1 to 10, and 4.8 on average.
+
+**That test first judged one lucky seed,** which had 1 late update against a limit of 5. Later changes of timing gave it 9. Over 24 seeds the mean went from 3.6 at `3b4c080d` to 4.8, with a standard error of 0.5 each, so a regression is possible but not shown.
+Even the earlier commit exceeded the limit in 5 seeds. The test now applies the same limit to the mean of seeds 1 to 8, and passes narrowly.
 A client measures its distance only while its shortest latency is high. So after its path has become longer, it sends no probes for up to 10 minutes.
 
 **Reconnection is missed.** After an outage of 15 s, 800 clients had all their links within about 2 s, but messages were late for 3.6 s, and connected clients waited up to 2.4 s (one run, 11 cores for the cell). The rebuild afterwards made none late.

@@ -19,26 +19,36 @@ import org.junit.jupiter.api.Test;
 class PacketLossScenarioTest {
   private static final int MESSAGES_PER_SECOND = 240;
 
-  private final Scenario scenario = new Scenario();
-  private final Environment environment = scenario.environment;
+  /** One seed has about 5 late updates, with a standard deviation of half of that. */
+  private static final int SEED_COUNT = 8;
 
   /** At 4% loss, 2 of the 4 replies to one request in 100 are lost. */
   @Test
   void tailProbesRecoverLostRepliesInTimeWhileOnlyFourMembersAnswer() {
-    SplittableRandom random = new SplittableRandom(1);
-    AttackedGroup group = startGroup(timeNanos -> random.nextDouble() < 0.04);
-    Faults.blockTraffic(environment.getLinks().getConditions(), List.of(2), Faults.ALL_MACHINES);
+    long lateCount = 0;
+    long updateCount = 0;
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Scenario scenario = new Scenario();
+      AttackedGroup group = startGroup(scenario, timeNanos -> random.nextDouble() < 0.04);
+      Faults.blockTraffic(
+          scenario.environment.getLinks().getConditions(), List.of(2), Faults.ALL_MACHINES);
 
-    long[] latencyNanos = measureLatencies(group);
+      long[] latencyNanos = measureLatencies(group);
 
-    assertThat(countLate(latencyNanos)).isLessThan(latencyNanos.length / 200);
+      lateCount += countLate(latencyNanos);
+      updateCount += latencyNanos.length;
+    }
+
+    assertThat(lateCount).isLessThan(updateCount / 275);
   }
 
   /** All copies of a frame are lost together, so TCP's timeout makes its message late. */
   @Test
   void burstOfLossesDelaysOnlyTheMessagesInFlight() {
     AttackedGroup group =
-        startGroup(timeNanos -> timeNanos % (2 * Nanos.SECOND) < 20 * Nanos.MILLISECOND);
+        startGroup(
+            new Scenario(), timeNanos -> timeNanos % (2 * Nanos.SECOND) < 20 * Nanos.MILLISECOND);
 
     long[] latencyNanos = measureLatencies(group);
 
@@ -46,7 +56,8 @@ class PacketLossScenarioTest {
     assertThat(latencyNanos[latencyNanos.length - 1]).isLessThan(3 * Scenario.DEADLINE_NANOS);
   }
 
-  private AttackedGroup startGroup(LongPredicate lossModel) {
+  private static AttackedGroup startGroup(Scenario scenario, LongPredicate lossModel) {
+    Environment environment = scenario.environment;
     for (int index = 0; index < Environment.CLIENT_MACHINE_COUNT; index++) {
       AccessLink link = new AccessLink(1_000_000_000, 80 * Nanos.MILLISECOND);
       link.setLossModel(lossModel);
