@@ -48,6 +48,10 @@ A fleet's cursor of 300 groups still fits 8 KiB. Command numbers jump at each ep
 Each record failed the negative control. Only the two runs with a forced start refused a cursor whose event survived, as a new history must. `audit/run commands` passed, which includes a replay.
 The simulator passed 150 seeds with `--restore` and 100 with `--verified`, with every client watching [progress](pushed-progress.md).
 
+At `f94eaedd`, seeds 1 to 12 ran: the odd ones with `--slow-clocks`, and half with 2 hostile members. **Eleven passed, and seed 7 failed** at a load average of 230. Seed 1's record failed the negative control.
+In seed 7, one recorder's file ends where the harness paused it, without any later invocation, although its senders do not wait for answers. So that process was presumably killed: its parent shell was ended at about that time.
+Its record was not kept. The same schedule then passed once. The harness now reports a recorder's exit code as its own error.
+
 ## What still rests on clocks
 
 - A number's base is its epoch in whole seconds, since a number must increase and fit a double. If one copy of all disks is restored twice under slow clocks, both epochs follow the same last record, and [numbers can repeat](bugs/second-restore-repeats-numbers.md).

@@ -49,7 +49,8 @@ All are from a shared machine with a load average of 50 to 130.
 | `client add` of 200 substations to a running cell | 2.4 s | 1 |
 | `gateways` with 200 scripted outstations, 1 report a second each | 416 MiB resident, 453 threads, 0.8 cores | 1 |
 
-The two pairs disagree, so the target of 5% more CPU is not shown. Lists allocated 2.9 kB more a message, over all replicas. Measure `point_lists = true` on a quiet machine.
+**Lists cost 14% more CPU, against a target of 5%.** The two pairs above disagree, so `cell.toml` ran in three alternated pairs on a quiet machine at `629662c2`: 25 s, 1 MiB a group, and no burst, attacker or rebuild.
+A message took 2.77, 2.82 and 2.64 ms with `point_lists = true`, and 2.43, 2.46 and 2.26 without. It allocated 14.0 kB in place of 10.3, and none was late. That is not profiled. Every update also reads one more row, even without a list.
 
 Each idle gateway wakes 100 times a second, which is probably most of that CPU. The spool now reads and writes 64 KiB at a time, since the JDK keeps each thread's largest direct buffer: 2 MiB for each gateway.
 
