@@ -214,7 +214,7 @@ The [bug entries](#bugs) follow the design entries.
 
 ## Bugs
 
-Each entry has a bug's cause, and its fix if it has one. The [known issues](../README.md#known-issues) are those that are open.
+Each entry has a bug's cause, and its fix if it has one. The [known issues](../docs/known-issues.md) are those that are open.
 
 ### Ordering, links and limits
 
