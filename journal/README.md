@@ -83,6 +83,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The host hashes each sealed file once](hashed-files.md)
 - [One flush for all replicas of a host](shared-flush.md)
 - [A host refuses to start unless its syncs are durable](durable-syncs.md)
+- [`start` checks the firewall and the cell log's disk](start-checks.md)
 - [Torn blocks, failed syncs, deleted files and full disks](disk-faults.md)
 - [Leads on disks and outages](disk-and-outage-leads.md)
 

@@ -147,7 +147,7 @@ class Cell:
                         host_count=7, addresses=None):
         lines = [f"groups = {groups}", f"shards = {shards}", f"substations = {substations}", f"consoles = {consoles}",
                  f"groups_per_console = {groups}", "[recovery]", f"rebuild_interval_s = {rebuild_interval_s}",
-                 f"rebuild_deadline_s = {min(120, rebuild_interval_s or 120)}", f"state_mib = {state_mib}", "[isolation]",
+                 f"rebuild_deadline_s = {min(120, rebuild_interval_s or 120)}", f"state_mib = {state_mib}", "[isolation]", "allow_shared_log_disk = true", "assume_firewall = true",
                  f'control_namespace = "{self.namespace}"', f"first_user_id = {1000000000 + BASE_PORT * 10000}"]
         for host in range(host_count):
             lines += ["[[host]]", f'address = "{(addresses or {}).get(host, "127.0.0.1")}"',

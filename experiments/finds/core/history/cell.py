@@ -243,7 +243,7 @@ class Cell:
             "[recovery]",
             f"rebuild_interval_s = {settings.rebuild_interval_s}",
             f"state_mib = {settings.state_mib}",
-            "[isolation]",
+            "[isolation]", "allow_shared_log_disk = true", "assume_firewall = true",
             f'control_namespace = "{self.control_namespace}"',
         ]
         for host in ALL_HOSTS:

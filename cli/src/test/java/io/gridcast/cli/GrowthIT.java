@@ -23,6 +23,7 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.RecoverySpec;
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.ByteBuffer;
@@ -269,7 +270,7 @@ class GrowthIT {
 
   private void runInit() throws Exception {
     IsolationSpec isolation =
-        new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096, true);
+        new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096, Waiver.values());
     Inventory inventory =
         new Inventory(
             GROUP_COUNT,

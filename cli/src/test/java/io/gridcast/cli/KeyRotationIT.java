@@ -290,7 +290,9 @@ class KeyRotationIT {
         scratch.resolve("inventory.toml"),
         InventoryFile.format(inventory.withClients(substationCount, 0, 1))
             .replace(IsolationSpec.DEFAULT.controlNamespace(), namespace)
-            .replace("[isolation]", "[isolation]\nassume_durable_syncs = true"));
+            .replace(
+                "[isolation]",
+                "[isolation]\nassume_durable_syncs = true\nallow_shared_log_disk = true\nassume_firewall = true"));
   }
 
   /** Starts an empty cell. */

@@ -20,6 +20,7 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.RecoverySpec;
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -65,7 +66,8 @@ class ProductionCellIT {
             1,
             1,
             new RecoverySpec(0, 0, 32, 600, 10_000, 4, reimageCommand, List.of()),
-            new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096, true),
+            new IsolationSpec(
+                namespace, IsolationSpec.DEFAULT.firstUserId(), 4096, Waiver.values()),
             local.hosts());
     Path file =
         Files.writeString(scratch.resolve("inventory.toml"), InventoryFile.format(inventory));
@@ -92,26 +94,6 @@ class ProductionCellIT {
   }
 
   @Test
-  void refusesToStartOnDiskWhoseSyncsAreNotDurable() throws Exception {
-    createControlNamespace();
-    Path inventory = getMachine(0).resolve("inventory.toml");
-    Files.writeString(
-        inventory, Files.readString(inventory).replace("syncs = true", "syncs = false"));
-    Path memoryDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "gridcast");
-    try {
-      Path state = Files.createDirectories(getMachine(0).resolve("state"));
-      Files.createSymbolicLink(state.resolve("wormhole"), memoryDirectory);
-      Outcome outcome = gridcast.runCommand("start", "--dir", getMachine(0));
-      assertThat(outcome.exitCode()).isEqualTo(2);
-      assertThat(outcome.errors()).contains("type=tmpfs", "assume_durable_syncs");
-    } finally {
-      FileTrees.deleteTree(memoryDirectory);
-    }
-    assertThat(gridcast.runCommand("status", "--dir", getMachine(1)).output())
-        .contains("assume_durable_syncs");
-  }
-
-  @Test
   void keepsDataThroughReplacementRolloutAndForcedColdStart() throws Exception {
     createControlNamespace();
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
@@ -124,6 +106,7 @@ class ProductionCellIT {
     sendMessage(client -> client.update(new byte[] {42}));
 
     checkRootProcess(0);
+    checkWaivers();
     replaceHost(6);
     rollOutImage();
     forceColdStart();
@@ -141,6 +124,14 @@ class ProductionCellIT {
     String tools = "glob:**/gridcast-{bench,hostile,simulator}*.jar";
     assertThat(library.resolve("tools")).doesNotExist();
     assertThat(library).isDirectoryNotContaining(tools);
+  }
+
+  /** The hosts report their own waivers, which this inventory lacks. */
+  private void checkWaivers() throws Exception {
+    Path inventory = scratch.resolve("inventory.toml");
+    Files.writeString(inventory, Files.readString(inventory).replace(" = true", " = false"));
+    assertThat(gridcast.runCommand("status", "--inventory", inventory).output())
+        .contains("assume_durable_syncs", "allow_shared_log_disk", "assume_firewall");
   }
 
   private void replaceHost(int host) throws Exception {

@@ -17,6 +17,7 @@ import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.provisioning.config.ReimageSpec;
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.admin.ShardStatus;
 import io.gridcast.wormhole.api.Thresholds;
@@ -233,7 +234,7 @@ class SeparateWormholeIT {
             "unused",
             IsolationSpec.DEFAULT.firstUserId(),
             4096,
-            true,
+            List.of(Waiver.values()),
             new ReimageSpec(List.of("sh", "-c", FENCE_SCRIPT, scratch + "/{host}"), 0));
     Inventory inventory =
         new Inventory(1, 1, 0, 1, 1, local.recovery().withInterval(0), isolation, hosts);

@@ -1,7 +1,6 @@
 package io.gridcast.host;
 
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.BlockDevices;
 import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
@@ -19,7 +18,7 @@ import java.util.Set;
  * Checks that an fdatasync survives a power failure, as far as the kernel can tell.
  * journal/durable-syncs.md has the reason for each rule.
  */
-public final class SyncDurability {
+final class SyncDurability {
   private static final int SYNC_COUNT = 32;
 
   /** The index in a block device's stat file, since Linux 5.5. */
@@ -32,30 +31,22 @@ public final class SyncDurability {
     this.kernelRoot = kernelRoot;
   }
 
-  /** Throws unless the host's data directories pass, or its inventory waives the check. */
-  public static void checkHost(HostBundle bundle) throws IOException {
-    if (bundle.inventory().isolation().assumesDurableSyncs()) {
-      return;
-    }
-    List<Path> directories = new ArrayList<>(bundle.listDataDirectories());
-    directories.addAll(FileTrees.listDirectory(bundle.getReplicasDirectory()));
+  /** Returns the failure of the first data directory that does not pass, and its remedy. */
+  static Optional<String> findHostFailure(HostBundle bundle) throws IOException {
     Set<Object> checkedDevices = new HashSet<>();
-    for (Path directory : directories) {
-      Path existing = directory.toAbsolutePath();
-      while (!Files.isDirectory(existing)) {
-        existing = Objects.requireNonNull(existing.getParent());
-      }
+    for (Path directory : StartChecks.listDirectories(bundle, bundle.listDataDirectories())) {
+      Path existing = StartChecks.getExistingDirectory(directory);
       Optional<String> failure =
           checkedDevices.add(Files.getAttribute(existing, "unix:dev"))
               ? new SyncDurability(Path.of("/")).findFailure(existing)
               : Optional.empty();
       if (failure.isPresent()) {
-        throw new ConfigurationException(
-            ("refusing to start: a sync in directory=%s may not survive a power failure, since %s."
-                    + " If it does, set assume_durable_syncs = true in the inventory's [isolation]")
+        return Optional.of(
+            "a sync in directory=%s may not survive a power failure, since %s. Move the directory"
                 .formatted(directory, failure.get()));
       }
     }
+    return Optional.empty();
   }
 
   /** Returns why a sync in {@code directory} cannot be shown to be durable. */

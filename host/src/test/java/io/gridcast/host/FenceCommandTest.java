@@ -182,7 +182,7 @@ class FenceCommandTest {
   private FenceCommand createCommand(String script) throws IOException {
     Inventory local = Inventory.createLocal(1, 7400);
     ReimageSpec reimage = new ReimageSpec(List.of("sh", "-c", script, directory.toString()), 0);
-    IsolationSpec isolation = new IsolationSpec("unused", 1000, 1024, true, reimage);
+    IsolationSpec isolation = new IsolationSpec("unused", 1000, 1024, List.of(), reimage);
     Inventory inventory = new Inventory(1, 0, 0, 1, 1, local.recovery(), isolation, local.hosts());
     HostBundle bundle =
         new HostBundle(

@@ -4,7 +4,7 @@ import io.gridcast.cli.DeploymentOption;
 import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
 import io.gridcast.host.LaunchOptions;
-import io.gridcast.host.SyncDurability;
+import io.gridcast.host.StartChecks;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.upgrade.Upgrade;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
     name = "start",
     description = {
       "Run one host, or its separate wormhole, from its bundle, in the foreground.",
-      "Needs root, util-linux and, for a wormhole on the host, the control channel's network namespace, and refuses to run"
+      "Needs root, util-linux, the firewall rules and, for a wormhole on the host, the control channel's network namespace, and refuses to run"
           + " without them. Prints \"ready\" once the host's replicas are members."
     })
 public final class StartCommand extends OperatorCommand {
@@ -30,10 +30,16 @@ public final class StartCommand extends OperatorCommand {
     HostBundle bundle = HostBundle.open(deployment.getDirectory());
     Upgrade.checkUpgraded(bundle);
     RecoveryPlan.compute(bundle.inventory(), bundle.host().cell()).checkFeasible();
-    try (Isolation isolation = Isolation.createRequired(bundle);
-        Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {
+    try (Isolation isolation = Isolation.createRequired(bundle)) {
+      StartChecks.checkHost(bundle, isolation);
+      return runHost(bundle, isolation);
+    }
+  }
+
+  private int runHost(HostBundle bundle, Isolation isolation)
+      throws IOException, InterruptedException {
+    try (Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {
       Foreground.closeOnExit(host);
-      SyncDurability.checkHost(bundle);
       Foreground.exitOnJdkRemoval(this::printNote);
       if (bundle.runsWormhole() && !Host.hasCellLog(bundle)) {
         printNote(

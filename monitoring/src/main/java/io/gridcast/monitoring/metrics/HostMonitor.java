@@ -100,7 +100,11 @@ public final class HostMonitor implements AutoCloseable {
     AdminCodec.writeMessage(new DataOutputStream(output), answer);
     AdminCodec.writeMessage(
         new DataOutputStream(output),
-        new HostDetails(bundle.host().cell(), bundle.getSlot(), placementsSnapshot));
+        new HostDetails(
+            bundle.host().cell(),
+            bundle.getSlot(),
+            placementsSnapshot,
+            bundle.inventory().isolation().waivers()));
     return output.toByteArray();
   }
 }

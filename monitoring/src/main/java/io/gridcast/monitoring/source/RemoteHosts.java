@@ -177,7 +177,8 @@ public final class RemoteHosts implements StatusSource {
             "",
             status.cell().alarms(),
             answer.shards(),
-            answer.counters()),
+            answer.counters(),
+            details == null ? List.of() : details.waivers()),
         answer.history(),
         details == null ? new PlacementHistory(answer.shards(), List.of()) : details.placements(),
         System.nanoTime());

@@ -2,6 +2,7 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,10 +80,9 @@ public record DeploymentStatus(
     return hosts.stream().anyMatch(host -> host.hasGroupData(shard, group));
   }
 
-  /** Returns whether the inventory of a host waives the check of its disks' syncs. */
-  public boolean assumesDurableSyncs() {
-    return hosts.stream()
-        .anyMatch(host -> host.bundle().inventory().isolation().assumesDurableSyncs());
+  /** Returns whether the inventory of any host has {@code waiver}. */
+  public boolean hasWaiver(Waiver waiver) {
+    return hosts.stream().anyMatch(host -> host.waivers().contains(waiver));
   }
 
   /** Returns the hosts of the reporting cells that run their own wormhole, and so have its keys. */

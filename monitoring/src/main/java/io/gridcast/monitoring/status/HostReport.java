@@ -2,6 +2,7 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.WormholeStatus;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param error why there was no answer, or empty
  * @param alarms those of {@code status}, or without it those that need no wormhole
  * @param shards those of the host's placement
+ * @param waivers those of the host's own inventory, if it has answered
  */
 public record HostReport(
     HostBundle bundle,
@@ -26,7 +28,8 @@ public record HostReport(
     String error,
     List<Alarm> alarms,
     List<Placement.Shard> shards,
-    HostCounters counters) {
+    HostCounters counters,
+    List<Waiver> waivers) {
   private static final Pattern GROUP_FIELD = Pattern.compile("\\bgroup=(\\d{1,9})\\b");
 
   public HostReport(
@@ -41,6 +44,25 @@ public record HostReport(
       String error,
       List<Alarm> alarms) {
     this(bundle, pid, status, error, alarms, bundle.getShards(), HostCounters.EMPTY);
+  }
+
+  public HostReport(
+      HostBundle bundle,
+      @Nullable Long pid,
+      @Nullable WormholeStatus status,
+      String error,
+      List<Alarm> alarms,
+      List<Placement.Shard> shards,
+      HostCounters counters) {
+    this(
+        bundle,
+        pid,
+        status,
+        error,
+        alarms,
+        shards,
+        counters,
+        bundle.inventory().isolation().waivers());
   }
 
   public int getCell() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LocalStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -30,7 +31,9 @@ public final class StatusJson {
     root.put("rebuild_deadline_s", cell == null ? null : cell.rebuildDeadlineMillis() / 1e3);
     boolean bounded = cell != null && cell.exposureBoundMillis() != 0;
     root.put("exposure_bound_s", cell != null && bounded ? cell.exposureBoundMillis() / 1e3 : null);
-    root.put("assume_durable_syncs", status.assumesDurableSyncs());
+    for (Waiver waiver : Waiver.values()) {
+      root.put(waiver.getKey(), status.hasWaiver(waiver));
+    }
     long rootBoundMillis = status.getRootExposureBoundMillis();
     root.put("root_exposure_bound_s", rootBoundMillis == 0 ? null : rootBoundMillis / 1e3);
     root.put("trusts_root", !status.listTrustedHosts().isEmpty());

@@ -1,5 +1,6 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.ShardStatus;
@@ -39,9 +40,11 @@ public final class StatusTable {
         .forEach(
             (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
     lines.add(formatRootExposure(status));
-    if (status.assumesDurableSyncs()) {
-      lines.add(
-          "The inventory has assume_durable_syncs, so no host checks that its disks are flushed.");
+    for (Waiver waiver : Waiver.values()) {
+      if (status.hasWaiver(waiver)) {
+        lines.add(
+            "An inventory has %s, so %s.".formatted(waiver.getKey(), waiver.getConsequence()));
+      }
     }
     List<DeploymentStatus.CellAlarm> alarms = status.getAlarms();
     for (DeploymentStatus.CellAlarm alarm : alarms.stream().limit(MAX_ALARM_LINES).toList()) {

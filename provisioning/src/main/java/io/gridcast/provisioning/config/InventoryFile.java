@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -81,9 +82,7 @@ public final class InventoryFile {
                 inventory.isolation().controlNamespace(),
                 inventory.isolation().firstUserId(),
                 inventory.isolation().replicaMemoryMib()));
-    if (inventory.isolation().assumesDurableSyncs()) {
-      text.append("assume_durable_syncs = true\n");
-    }
+    inventory.isolation().waivers().forEach(waiver -> text.append(waiver.getKey() + " = true\n"));
     ReimageSpec reimage = inventory.isolation().reimage();
     if (!reimage.equals(ReimageSpec.DEFAULT)) {
       text.append("fence_command = " + formatStrings(reimage.fenceCommand()) + "\n");
@@ -233,7 +232,9 @@ public final class InventoryFile {
         parseName(section, "control_namespace", defaults.controlNamespace()),
         section.getInt("first_user_id", 1000, 2_000_000_000, defaults.firstUserId()),
         section.getInt("replica_memory_mib", 1024, 1 << 20, defaults.replicaMemoryMib()),
-        section.getBoolean("assume_durable_syncs", false),
+        Arrays.stream(Waiver.values())
+            .filter(waiver -> section.getBoolean(waiver.getKey(), false))
+            .toList(),
         parseReimage(section));
   }
 
