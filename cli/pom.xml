@@ -11,6 +11,10 @@
   <name>Gridcast command line</name>
   <description>The gridcast command and the dashboard.</description>
 
+  <properties>
+    <assembly.skipAssembly>false</assembly.skipAssembly>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
@@ -122,6 +126,25 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <id>maven-repository</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <skip>${assembly.skipAssembly}</skip>
+              <target>
+                <ant antfile="cli/src/assembly/maven-repository.xml" dir="${project.basedir}/.."/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <executions>
@@ -177,6 +200,8 @@
           </environmentVariables>
           <systemPropertyVariables>
             <gridcast.archive>${project.build.directory}/gridcast-${project.version}.tar.gz</gridcast.archive>
+            <gridcast.maven>${maven.home}/bin/mvn</gridcast.maven>
+            <gridcast.localRepository>${settings.localRepository}</gridcast.localRepository>
             <gridcast.hostArchive>${project.build.directory}/gridcast-host-${project.version}.tar.gz</gridcast.hostArchive>
           </systemPropertyVariables>
         </configuration>

@@ -10,12 +10,21 @@
   <description>A small Gridcast application and its client.</description>
 
   <properties>
+    <!-- The directory maven of the release archive, or cli/target/maven of a checkout. -->
+    <gridcast.repository>${project.basedir}/../maven</gridcast.repository>
     <gridcast.version>0.4.0</gridcast.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A reproducible jar gives the replica image the same digest on every build. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
   </properties>
+
+  <repositories>
+    <repository>
+      <id>gridcast</id>
+      <url>file://${gridcast.repository}</url>
+    </repository>
+  </repositories>
 
   <dependencies>
     <dependency>

@@ -125,6 +125,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Members push their progress](pushed-progress.md)
 - [A number never names another event](event-identity.md)
 - [One view of the fleet, and HTTP](fleet-view.md)
+- [Interfaces for programs: waiting, lists, Python and Maven](programs.md)
 
 ### Applications
 
@@ -644,6 +645,10 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../d
 - [An acknowledgement checks the time of the last occurrence only](bugs/acknowledgement-checks-only-last-time.md)
 - [After a restore, acknowledging an old occurrence hid a new alarm](bugs/acknowledgement-hides-alarm-after-restore.md)
 - [`client add --groups` refused a rotating console](bugs/add-groups-refuses-rotating-console.md)
+- [A replaced stream could end a standard client for good](bugs/replaced-stream-ends-for-good.md)
+- [With a low descriptor limit, silent connections blocked `serve`](bugs/low-descriptor-limit-blocks-serve.md)
+- [Three commands named the wrong cause](bugs/misleading-cli-errors.md)
+- [A long refusal made `command --wait` exit with 2](bugs/long-refusal-breaks-wait.md)
 - [Connections without the token could hold all 1,024 of `serve`](bugs/anonymous-connections-fill-serve.md)
 - [`audit` lost a group's earlier events after a move](bugs/audit-loses-events-after-move.md)
 - [A backup during a rollout cannot be restored](bugs/backup-during-rollout-unrestorable.md)

@@ -25,11 +25,19 @@
         <include>journal/**</include>
         <include>model/**</include>
         <include>packaging/**</include>
+        <include>python/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>python/build/**</exclude>
+        <exclude>python/*.egg-info/**</exclude>
       </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>target/maven</directory>
+      <outputDirectory>maven</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>../api/target</directory>

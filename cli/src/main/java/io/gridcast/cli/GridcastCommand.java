@@ -8,6 +8,7 @@ import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.GatewaysCommand;
 import io.gridcast.cli.grid.OutstationCommand;
+import io.gridcast.cli.grid.PendingCommand;
 import io.gridcast.cli.grid.PointCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
@@ -149,6 +150,7 @@ public final class GridcastCommand {
     subcommands.add(ReadCommand.class);
     subcommands.add(ControlCommand.class);
     subcommands.add(CancelCommand.class);
+    subcommands.add(PendingCommand.class);
     subcommands.add(PointCommand.class);
     subcommands.add(TagCommand.class);
     subcommands.add(AlarmCommand.class);

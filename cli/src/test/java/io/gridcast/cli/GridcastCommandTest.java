@@ -1,12 +1,15 @@
 package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.provisioning.growth.GroupMover;
 import io.gridcast.worker.ExecutionMode;
 import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
@@ -108,6 +111,43 @@ class GridcastCommandTest {
     assertThat(fleet.resolve("hosts/host-7")).doesNotExist();
     writeInventory(14, 11);
     assertThat(runCommand(command + fleet).exitCode()).isZero();
+  }
+
+  @Test
+  void offlineAdditionToAnotherGroupAsksNoCell() throws IOException {
+    createStoppedFleet();
+
+    Installation.Outcome outcome =
+        runCommand("client add --substation 1 --groups 0 --offline --dir " + getFleet());
+
+    assertThat(outcome.errors()).contains("substation-1 belongs to group=1", "omit --offline");
+    assertThat(outcome.exitCode()).isEqualTo(GridcastCommand.EXIT_ERROR);
+  }
+
+  @Test
+  void moveToAnotherCellIsRefusedWithoutAskingIt() throws IOException {
+    int shard = createStoppedFleet().getInventory().placements().get(1).findShardOfGroup(1).id();
+
+    assertThatThrownBy(
+            () ->
+                GroupMover.moveGroup(
+                    Deployment.open(getFleet()), 0, shard, false, note -> fail("waited: " + note)))
+        .hasMessageContaining("a move stays within its cell");
+  }
+
+  /** It has two cells with one group each. */
+  private Deployment createStoppedFleet() throws IOException {
+    writeInventory(14, 11);
+    Path inventory = directory.resolve("inventory.toml");
+    String text = Files.readString(inventory).replace("groups = 1", "groups = 2\nsubstations = 2");
+    Files.writeString(inventory, text);
+    Installation.Outcome outcome = runCommand("init " + inventory + " --dir " + getFleet());
+    assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
+    return Deployment.open(getFleet());
+  }
+
+  private Path getFleet() {
+    return directory.resolve("fleet");
   }
 
   private void writeInventory(int hostCount, int addedPortStep) throws IOException {

@@ -14,10 +14,14 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code command --wait} and {@code --select-before-operate} against a scripted group. */
+/**
+ * {@code command --wait}, {@code --select-before-operate} and {@code read} against a scripted
+ * group.
+ */
 class CommandWaitTest extends LoopbackFixture {
   private static final String OVER_BUDGET =
       "not applied: the sender's earlier calls have used up its work budget; send it again later";
@@ -26,6 +30,7 @@ class CommandWaitTest extends LoopbackFixture {
   private GridEvent.CommandIssued issued;
   private int pollCount;
   private volatile CommandResult selectResult;
+  private volatile String refusal = "";
 
   @Test
   void repeatsPollThatIsRejectedForWorkBudget() throws Exception {
@@ -55,6 +60,26 @@ class CommandWaitTest extends LoopbackFixture {
     }
   }
 
+  @Test
+  void reportsTimeoutOfCommandWithTheLongestRefusal() throws Exception {
+    refusal = "r".repeat(CommandResult.MAX_DETAIL_BYTES);
+    try (CommandRun command = startCommand("--wait", "", 0)) {
+      command.expectExitCode(1).waitForNotice(refusal).waitForNotice("status=unknown");
+    }
+  }
+
+  @Test
+  void readNamesAnotherApplicationAsTheCause() throws Exception {
+    runInGroup(() -> group.application = operation -> new Outcome(true, "Mine".getBytes(UTF_8)));
+    bundle.write(directory.resolve("bundle"));
+    for (String arguments : List.of("read 1", "read", "tag list", "tag set 1 --reason a")) {
+      try (CommandRun command =
+          new CommandRun(arguments + " --substation 3 --bundle " + directory.resolve("bundle"))) {
+        command.expectExitCode(2).waitForNotice("does not run the grid application");
+      }
+    }
+  }
+
   private CommandRun startCommand(String waitOption, String reason, int rejectionCount)
       throws IOException {
     runInGroup(
@@ -71,7 +96,8 @@ class CommandWaitTest extends LoopbackFixture {
   private Outcome applyOperation(Operation operation, String reason, int rejectionCount) {
     if (operation.kind() == Operation.Kind.UPDATE) {
       Command command = (Command) GridUpdate.decode(operation.payload());
-      issued = new GridEvent.CommandIssued(1, 0, command.deadlineMicros(), command);
+      long expiryMicros = refusal.isEmpty() ? command.deadlineMicros() : group.getCellMicros();
+      issued = new GridEvent.CommandIssued(1, 0, expiryMicros, command);
       return new Outcome(true, new Command.Receipt(1, issued.expiryMicros()).encode());
     }
     if (issued == null) {
@@ -79,6 +105,10 @@ class CommandWaitTest extends LoopbackFixture {
     }
     if (pollCount++ < rejectionCount) {
       return new Outcome(false, reason.getBytes(UTF_8));
+    }
+    if (!refusal.isEmpty()) {
+      CommandState stopped = new CommandState(issued, false, null, refusal);
+      return new Outcome(true, GridResults.encodeOptional(stopped.encode()));
     }
     CommandResult result =
         issued.command().action() == Command.Action.SELECT

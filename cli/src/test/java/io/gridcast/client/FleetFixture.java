@@ -152,7 +152,11 @@ abstract class FleetFixture extends LoopbackFixture {
                   new FleetClient(runtime, serviceBundle, SendOptions.DEFAULT, serviceGroups));
       service = addResource(new HttpService(fleet, address, BearerToken.readOrCreate(tokenFile)));
     }
-    URI uri = URI.create("http://127.0.0.1:" + service.getPort() + "/v1/" + path);
+    return createRequest(URI.create("http://127.0.0.1:" + service.getPort() + "/v1/" + path));
+  }
+
+  HttpURLConnection createRequest(URI uri) throws IOException {
+    Path tokenFile = directory.resolve("token");
     HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     request.setReadTimeout(TIMEOUT_SECONDS * 1000);
     request.setRequestProperty("Authorization", "Bearer " + Files.readString(tokenFile).strip());

@@ -33,6 +33,7 @@ final class EventStreams {
   /** Common HTTP libraries refuse a line or a message of more than 64 KiB. */
   private static final int MAX_DATA_CHARS = 32 * 1024;
 
+  private static final String CONTENT_TYPE = "text/event-stream";
   private static final byte[] HEARTBEAT = ":\n\n".getBytes(StandardCharsets.US_ASCII);
 
   private final FleetClient fleet;
@@ -61,16 +62,21 @@ final class EventStreams {
     String lastId = exchange.findHeader("Last-Event-ID");
     FleetCursor start =
         lastId == null || lastId.isEmpty() ? FleetCursor.START : FleetCursor.parse(lastId);
+    boolean isResuming = lastId != null && !lastId.isEmpty();
     Runnable closer = exchange::abortConnection;
     // A client that has just left holds its permit until its second heartbeat.
     if (!permits.tryAcquire(closer, 3 * HEARTBEAT_MILLIS)) {
-      throw new Refusal(
-          HttpStatus.TOO_MANY_REQUESTS_429, MAX_STREAMS + " streams are already open");
+      String cause = MAX_STREAMS + " streams are already open";
+      if (!isResuming) {
+        throw new Refusal(HttpStatus.TOO_MANY_REQUESTS_429, cause);
+      }
+      requestReconnection(exchange, start, cause);
+      return;
     }
     try (FleetLines lines = openLines(selection, start)) {
       lines.awaitStart(HEARTBEAT_MILLIS); // So that a revoked bundle gets an error status.
       exchange.setHeader("X-Accel-Buffering", "no"); // Otherwise nginx waits for a full buffer.
-      try (OutputStream body = exchange.openBody(HttpStatus.OK_200, "text/event-stream")) {
+      try (OutputStream body = exchange.openBody(HttpStatus.OK_200, CONTENT_TYPE)) {
         // A client that resumed without an id would miss the events in between unawares.
         writeMessage(body, start, "");
         while (!lines.isExhausted()) {
@@ -84,6 +90,16 @@ final class EventStreams {
       }
     } finally {
       permits.releasePermit(closer);
+    }
+  }
+
+  /** An error status would end a standard client for good, and an empty stream does not. */
+  private static void requestReconnection(Exchange exchange, FleetCursor cursor, String cause)
+      throws IOException {
+    try (OutputStream body = exchange.openBody(HttpStatus.OK_200, CONTENT_TYPE)) {
+      String fields = ": " + cause + "\nretry: " + Refusal.RETRY_SECONDS * 1000 + "\n";
+      body.write(fields.getBytes(StandardCharsets.US_ASCII));
+      writeMessage(body, cursor, "");
     }
   }
 

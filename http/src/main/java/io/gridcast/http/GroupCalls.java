@@ -5,6 +5,7 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
 import io.gridcast.grid.client.FleetClient;
 import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.json.JsonText;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,10 @@ final class GroupCalls {
     }
   }
 
+  <R> R applyUpdate(OperatorUpdate<R> update) {
+    return callSubstation(update.substation(), grid -> grid.submitUpdate(update)).value();
+  }
+
   <T> T callGroup(GridClient grid, Function<GridClient, CompletableFuture<T>> call) {
     int group = grid.getGroupClient().getGroup();
     Semaphore permits =
@@ -102,6 +107,10 @@ final class GroupCalls {
   }
 
   GroupClient getGroupClient(int substation) {
-    return fleet.getSubstationClient(substation).getGroupClient();
+    return getGridClient(substation).getGroupClient();
+  }
+
+  GridClient getGridClient(int substation) {
+    return fleet.getSubstationClient(substation);
   }
 }

@@ -1,9 +1,12 @@
 package io.gridcast.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.gridcast.grid.client.FleetClient;
+import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +31,11 @@ public final class HttpService implements AutoCloseable {
    * Each connection can have a thread, so no command ages in a queue before its lifetime starts.
    */
   private static final int MAX_THREADS = MAX_CONNECTIONS + 64;
+
+  private static final int MIN_CONNECTIONS = 32;
+
+  /** For selectors, name lookups, and the connections that ask for placements. */
+  private static final int SPARE_DESCRIPTORS = 128;
 
   private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
@@ -56,8 +64,9 @@ public final class HttpService implements AutoCloseable {
     connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
     connector.setAcceptQueueSize(MAX_CONNECTIONS);
     server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
-    AnonymousConnections anonymous = new AnonymousConnections(MAX_CONNECTIONS);
+    int maxConnectionCount = computeMaxConnectionCount(fleet.listGroups().size());
+    server.addBean(new NetworkConnectionLimit(maxConnectionCount, server));
+    AnonymousConnections anonymous = new AnonymousConnections(maxConnectionCount);
     connector.addEventListener(anonymous);
     server.setHandler(new Router(token, anonymous, listRoutes(fleet)));
     server.setErrorHandler(Router::handleError);
@@ -94,11 +103,30 @@ public final class HttpService implements AutoCloseable {
   static List<Route> listRoutes(FleetClient fleet) {
     GroupCalls calls = new GroupCalls(fleet);
     List<Route> routes = new ArrayList<>(new MessageRoutes(fleet, calls).listRoutes());
+    routes.addAll(new CommandRoutes(calls).listRoutes());
     routes.addAll(new ControlRoutes(calls).listRoutes());
+    routes.add(new AcknowledgementRoute(fleet, calls).getRoute());
     routes.addAll(new ListRoutes(fleet, calls).listRoutes());
     routes.add(new EventStreams(fleet).getRoute());
     routes.add(new Route("GET", "/v1/openapi.json", HttpService::sendDescription));
     return routes;
+  }
+
+  /**
+   * The limit must be reached before the descriptors run out, since only then are anonymous
+   * connections closed. The links to the replicas keep theirs.
+   */
+  private static int computeMaxConnectionCount(int groupCount) {
+    if (!(ManagementFactory.getOperatingSystemMXBean()
+        instanceof UnixOperatingSystemMXBean system)) {
+      return MAX_CONNECTIONS;
+    }
+    long freeCount =
+        system.getMaxFileDescriptorCount()
+            - system.getOpenFileDescriptorCount()
+            - (long) groupCount * Thresholds.SLOT_COUNT
+            - SPARE_DESCRIPTORS;
+    return (int) Math.max(MIN_CONNECTIONS, Math.min(MAX_CONNECTIONS, freeCount));
   }
 
   private static void sendDescription(Exchange exchange) throws IOException {

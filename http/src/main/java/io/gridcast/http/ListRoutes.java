@@ -56,6 +56,21 @@ final class ListRoutes {
               prefix + "/tags",
               exchange -> sendLists(exchange, GridQuery.ListTags::new, ControlRoomJson::putTag)));
       routes.add(new Route("GET", prefix + "/alarms", this::listAlarms, "unacknowledged"));
+      routes.add(
+          new Route(
+              "GET",
+              prefix + "/commands",
+              exchange ->
+                  sendLists(
+                      exchange,
+                      GridQuery.ListPendingCommands::new,
+                      ControlRoomJson::putPendingCommand)));
+      routes.add(
+          new Route(
+              "GET",
+              prefix + "/selections",
+              exchange ->
+                  sendLists(exchange, GridQuery.ListSelections::new, GridJson::putGridEvent)));
     }
     routes.add(new Route("GET", "/v1/substations/{substation}/history", this::listHistory));
     routes.add(new Route("GET", "/v1/substations/{substation}/point-list", this::listDefinitions));

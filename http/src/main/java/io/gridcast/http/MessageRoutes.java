@@ -77,28 +77,10 @@ final class MessageRoutes {
           calls.callSubstation(substation, PublicationParser.parseObject(body)::submitTo).get());
       return;
     }
-    List<Publication> publications = parsePublications(body);
+    List<Publication> publications =
+        RequestFields.parseElements(
+            body, "publicationCount", MAX_PUBLICATIONS, PublicationParser::parseObject);
     exchange.sendJson(calls.callSubstation(substation, grid -> submitAll(grid, publications)));
-  }
-
-  private static List<Publication> parsePublications(JsonNode array) {
-    if (array.size() > MAX_PUBLICATIONS) {
-      throw new Refusal(
-          HttpStatus.PAYLOAD_TOO_LARGE_413,
-          "publicationCount=" + array.size() + " exceeds " + MAX_PUBLICATIONS);
-    }
-    List<Publication> publications = new ArrayList<>();
-    try {
-      array.forEach(element -> publications.add(PublicationParser.parseObject(element)));
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "nothing was sent: the element at index="
-              + publications.size()
-              + " is invalid: "
-              + e.getMessage(),
-          e);
-    }
-    return publications;
   }
 
   private static CompletableFuture<ArrayNode> submitAll(

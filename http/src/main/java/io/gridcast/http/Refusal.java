@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's failure, as its client sees it. */
 final class Refusal extends RuntimeException {
+  /** How long a client should wait after an overload. */
+  static final int RETRY_SECONDS = 1;
+
   private static final long serialVersionUID = 1;
 
   private final int status;

@@ -97,6 +97,9 @@ final class Router extends Handler.Abstract {
   private static void sendRefusal(Refusal refusal, Response response, Callback callback) {
     response.setStatus(refusal.getStatus());
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Exchange.JSON_TYPE);
+    if (refusal.getStatus() == HttpStatus.TOO_MANY_REQUESTS_429) {
+      response.getHeaders().put(HttpHeader.RETRY_AFTER, Refusal.RETRY_SECONDS);
+    }
     if (!response.getRequest().consumeAvailable()) { // The rest of the body will not be read.
       response.getHeaders().put(HttpHeader.CONNECTION, "close");
     }

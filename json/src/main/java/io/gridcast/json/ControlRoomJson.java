@@ -6,6 +6,7 @@ import io.gridcast.grid.message.AlarmAcknowledgement;
 import io.gridcast.grid.message.AlarmEntry;
 import io.gridcast.grid.message.AlarmShelving;
 import io.gridcast.grid.message.CommandCancellation;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.OperatorUpdate;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
@@ -42,6 +43,10 @@ public final class ControlRoomJson {
       putActor(json.putObject("shelved_by"), entry.shelving().shelvedBy());
     }
     return json;
+  }
+
+  public static ObjectNode putPendingCommand(ObjectNode json, CommandState command) {
+    return GridJson.putGridEvent(json, command.issued()).put("claimed", command.claimed());
   }
 
   public static ObjectNode putUpdate(ObjectNode json, OperatorUpdate<?> update) {

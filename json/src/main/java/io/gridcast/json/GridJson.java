@@ -172,6 +172,15 @@ public final class GridJson {
     return json.putRawValue(key, new RawValue(Values.formatNumber(value)));
   }
 
+  /** Returns the value as {@code gridcast command} takes it. */
+  public static String formatCommandValue(Command command) {
+    if (command.type() == Command.Type.STEP) {
+      return command.value() > 0 ? "raise" : "lower";
+    }
+    SwitchState state = command.state();
+    return state == null ? Values.formatNumber(command.value()) : Values.formatEnum(state);
+  }
+
   private static ObjectNode putPointUpdate(ObjectNode json, PointUpdate update) {
     putMeasurement(
         json.put("type", "update"),
@@ -196,12 +205,10 @@ public final class GridJson {
     json.put("action", Values.formatEnum(command.action()))
         .put("command_type", Values.formatEnum(command.type()));
     PointListJson.putBinding(json, command.binding());
-    if (command.type() == Command.Type.STEP) {
-      json.put("value", command.value() > 0 ? "raise" : "lower");
-    } else if (command.state() == null) {
+    if (command.type() != Command.Type.STEP && command.state() == null) {
       putNumber(json, "value", command.value());
     } else {
-      json.put("value", Values.formatEnum(command.state()));
+      json.put("value", formatCommandValue(command));
     }
     ControlRoomJson.putOperator(json, command.operator());
     return putAttachment(json, command.attachment());

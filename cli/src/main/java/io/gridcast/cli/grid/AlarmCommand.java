@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       AlarmCommand.ListAlarms.class,
       AlarmCommand.Acknowledge.class,
+      AcknowledgeListCommand.class,
       AlarmCommand.Shelve.class,
       AlarmCommand.Unshelve.class
     })
@@ -140,7 +141,7 @@ public final class AlarmCommand {
     return Values.formatColumns(describeEntry(connection.applyUpdate(update)));
   }
 
-  private static List<Object> describeEntry(AlarmEntry entry) {
+  static List<Object> describeEntry(AlarmEntry entry) {
     AlarmEntry.Occurrence last = entry.lastOccurrence();
     List<String> status = new ArrayList<>();
     status.add(entry.isActive() ? "active" : "inactive");

@@ -1,18 +1,15 @@
 package io.gridcast.cli.grid;
 
-import io.gridcast.base.BootClock;
 import io.gridcast.client.RejectedException;
-import io.gridcast.grid.client.Committed;
+import io.gridcast.grid.client.CommandWaiter;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
-import io.gridcast.grid.message.CommandState;
-import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.json.CommandValue;
 import io.gridcast.json.Values;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +27,6 @@ import picocli.CommandLine.Parameters;
       "With --wait, exit 0 only if the substation reports success."
     })
 public final class ControlCommand extends GridSubcommand {
-  private static final long POLL_INTERVAL_MILLIS = 50;
-
   @Parameters(index = "0", paramLabel = "POINT", description = "A number or a name.")
   private String point = "";
 
@@ -138,7 +133,7 @@ public final class ControlCommand extends GridSubcommand {
     if (!waitForResult && !selectBeforeOperate) {
       return true;
     }
-    CommandResult result = pollResult(connection, command, receipt, label);
+    CommandResult result = waitForResult(connection, command, receipt, label);
     if (result.status() == CommandResult.Status.SUCCEEDED) {
       getOutput().println(label + " succeeded");
       return true;
@@ -153,74 +148,26 @@ public final class ControlCommand extends GridSubcommand {
         && result.permitsOperate();
   }
 
-  /** Returns null if the query has timed out, expired or exceeded the work budget. */
-  private static @Nullable Committed<Optional<CommandState>> pollCommand(
-      Connection connection, GridQuery.ReadCommand query) throws IOException {
-    try {
-      return connection.awaitResult(connection.getGridClient().submitQuery(query));
-    } catch (IOException e) {
-      if (e.getCause() instanceof CompletionException completion
-          && Connection.isTransient(completion.getCause())) {
-        return null;
-      }
-      throw e;
-    }
-  }
-
-  /** Polls instead of consuming the outbox, which another process of this console may own. */
-  private CommandResult pollResult(
+  private CommandResult waitForResult(
       Connection connection, Command command, Command.Receipt receipt, String label)
       throws IOException, InterruptedException {
-    int substation = command.substation();
-    GridQuery.ReadCommand query = new GridQuery.ReadCommand(substation, receipt.commandNumber());
-    long timeoutMicros = connection.getSendOptions().timeout().toMillis() * 1000;
-    long deadlineNanos =
-        BootClock.getNanos() + (command.lifetimeMillis() * 1000L + timeoutMicros) * 1000;
-    boolean isRefusalPrinted = false;
-    while (true) {
-      Committed<Optional<CommandState>> read = pollCommand(connection, query);
-      if (read == null) {
-        // The command is committed, so a failed poll says nothing about it.
-        if (BootClock.getNanos() < deadlineNanos) {
-          Thread.sleep(POLL_INTERVAL_MILLIS);
-          continue;
-        }
-        return new CommandResult(
-            receipt.commandNumber(),
-            CommandResult.Status.UNKNOWN,
-            "timed out: it has expired and may have been carried out, but the group does not answer");
-      }
-      if (read.value().filter(receipt::matchesCommand).isEmpty()) {
-        throw new IOException(
-            "outcome unknown: the group no longer has command "
-                + receipt.commandNumber()
-                + "; a restore, a replay, a format or a forced cold start withdrew it, or newer commands displaced it");
-      }
-      Optional<CommandResult> result = read.value().map(CommandState::result);
-      if (result.isPresent()) {
-        return result.get();
-      }
-      String refusal = read.value().map(CommandState::refusal).orElse("");
-      String stopNotice = "stopped, unless the substation acts without a claim: " + refusal;
-      // A refusal is no result: a substation that does not claim can still report success.
-      if (!refusal.isEmpty() && !isRefusalPrinted) {
-        printNotice(label + " is " + Values.formatText(stopNotice));
-        isRefusalPrinted = true;
-      }
-      // A claimed command may still be in progress at its expiry.
-      boolean claimed = read.value().map(CommandState::claimed).orElse(false);
-      if (read.position().timestampMicros()
-          >= receipt.expiryMicros() + (claimed ? timeoutMicros : 0)) {
-        return new CommandResult(
-            receipt.commandNumber(),
-            CommandResult.Status.UNKNOWN,
-            "timed out: it has expired, and substation-"
-                + substation
-                + (claimed ? " claimed it but" : "")
-                + " reported no result"
-                + (refusal.isEmpty() ? "" : "; it was " + stopNotice));
-      }
-      Thread.sleep(POLL_INTERVAL_MILLIS);
+    try {
+      return new CommandWaiter(connection.getGridClient())
+          .waitForResult(
+              command,
+              receipt,
+              refusal ->
+                  printNotice(
+                      label
+                          + " is "
+                          + CommandWaiter.STOP_NOTICE
+                          + ": "
+                          + Values.formatText(refusal)))
+          .orElseThrow(
+              () -> new IOException("outcome unknown: " + CommandWaiter.describeLoss(receipt)));
+    } catch (CompletionException e) {
+      throw new IOException(
+          connection.describeFailure(Objects.requireNonNullElse(e.getCause(), e)), e);
     }
   }
 }

@@ -108,6 +108,9 @@ public final class ClientCommand {
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {
         Provisioner provisioner = openProvisioner(directory.openDeployment());
+        if (isOffline) {
+          checkKeepsGroup(provisioner.getDeployment(), clientOption.getClient());
+        }
         Deployment assigned =
             GroupAdder.assignSubstation(
                 provisioner.getDeployment(),
@@ -118,6 +121,18 @@ public final class ClientCommand {
             assigned.equals(provisioner.getDeployment()) ? provisioner : openProvisioner(assigned));
       }
       return 0;
+    }
+
+    private void checkKeepsGroup(Deployment deployment, ClientId client) {
+      if (client.role() != Role.SUBSTATION) {
+        return;
+      }
+      List<Integer> groups = deployment.getInventory().getClientGroups(client);
+      if (!groups.containsAll(requestedGroups)) {
+        throw new ConfigurationException(
+            "%s belongs to group=%s, and only the running cells can give it another; omit --offline or --groups"
+                .formatted(client, groups.get(0)));
+      }
     }
 
     private void addSubstations(Path file) throws IOException, InterruptedException {

@@ -19,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The part of {@link FleetIT} that uses {@code gridcast serve}. */
 final class ServeChecks {
@@ -31,16 +32,19 @@ final class ServeChecks {
 
   private final Path directory;
   private final CountingLoad load;
+  private final PythonEnvironment python;
 
   ServeChecks(Path directory, CountingLoad load) {
     this.directory = directory;
     this.load = load;
+    python = new PythonEnvironment(directory);
   }
 
   /**
    * First {@code serve} is killed under the historian, and then the historian under {@code serve}.
    */
   void checkHistorianAndCommandAcrossKills() throws Exception {
+    python.installClient();
     load.startWriting();
     List<Process> historians = new ArrayList<>();
     try {
@@ -71,6 +75,8 @@ final class ServeChecks {
       checkCommandsAndTags(console, substation);
       checkPointsAndAlarms(console, substation);
       checkRefusals(console);
+      checkPythonClient(console, substation);
+      checkPendingListsAndAcknowledgements(console);
       checkStreamLimit(console);
     }
   }
@@ -185,6 +191,42 @@ final class ServeChecks {
     assertThat(serve.sendRequest(200, "GET /openapi.json", "").has("paths")).isTrue();
   }
 
+  private void checkPythonClient(ServeProcess console, ServeProcess substation) throws Exception {
+    ProcessBuilder tests = python.createCommand("-m", "unittest", "discover", "../python/tests");
+    tests.environment().put("GRIDCAST_TOKEN_FILE", console.tokenFile.toString());
+    tests.environment().put("GRIDCAST_CONSOLE_URL", console.url);
+    tests.environment().put("GRIDCAST_SUBSTATION_URL", substation.url);
+    assertThat(PythonEnvironment.runProcess(tests)).containsPattern("Ran [1-9]");
+  }
+
+  private void checkPendingListsAndAcknowledgements(ServeProcess serve) throws Exception {
+    String options = " --timeout 60 --dir " + directory.resolve("cell");
+    serve.sendRequest(200, COMMANDS, COMMAND.replace("2001,", "2002, 'action': 'select',"));
+    for (String list : List.of("commands", "selections")) {
+      assertThat(new CommandRun("pending " + list + options).expectExitCode(0).getLines())
+          .last()
+          .asString()
+          .matches(
+              "substation-1\t2002\tcommand \\d+\tselect\ton\tconsole-0\t\\S+"
+                  + (list.equals("commands") ? "\twaiting" : ""));
+    }
+
+    String listAlarms = "alarm list --unacknowledged --json" + options;
+    List<String> alarms = new CommandRun(listAlarms).expectExitCode(0).getLines();
+    Supplier<CommandRun> acknowledger = () -> new CommandRun("alarm acknowledge-list" + options);
+    String input = String.join("\r\n", alarms) + "\r\n\r\n";
+    CommandRun.runWithInput(input + "{}", acknowledger)
+        .expectExitCode(2)
+        .waitForNotice("nothing was sent");
+    assertThat(new CommandRun(listAlarms).expectExitCode(0).getLines()).isEqualTo(alarms);
+    String absent = "{\"substation\": 1, \"point\": \"absent\", \"occurrence\": 1}";
+    CommandRun run = CommandRun.runWithInput(input + absent, acknowledger).expectExitCode(2);
+    assertThat(run.waitForNotice("point=absent").getLines())
+        .hasSize(alarms.size())
+        .hasSizeGreaterThan(1);
+    assertThat(new CommandRun(listAlarms).expectExitCode(0).getLines()).isEmpty();
+  }
+
   private static void checkStreamLimit(ServeProcess serve) throws Exception {
     List<InputStream> bodies = new ArrayList<>();
     for (int count = 1; count <= 17; count++) {
@@ -205,8 +247,8 @@ final class ServeChecks {
     int storedCount = readStoredEvents().size();
     Path log = directory.resolve("historian.log");
     Process historian =
-        new ProcessBuilder(
-                "python3",
+        python
+            .createCommand(
                 "../examples/historian.py",
                 serve.url,
                 serve.tokenFile.toString(),

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A process of {@code gridcast serve}, and a client for it. Closing it kills the process. */
-final class ServeProcess implements AutoCloseable {
+public final class ServeProcess implements AutoCloseable {
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -78,7 +78,7 @@ final class ServeProcess implements AutoCloseable {
     return CLIENT.send(createRequest(path).build(), HttpResponse.BodyHandlers.ofInputStream());
   }
 
-  static ProcessBuilder createCommand(String... arguments) {
+  public static ProcessBuilder createCommand(String... arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -12,8 +12,10 @@ import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks the documentation in the release archive. A build with -Dquick has no Javadoc. */
+/** Checks the contents of the release archives. A build with -Dquick has no Javadoc. */
 class ArchiveIT {
   @TempDir static Path directory;
 
@@ -31,11 +33,40 @@ class ArchiveIT {
   @Test
   void hasTheExamplesWithoutBuildOutput() {
     assertThat(directory.resolve("examples/historian.py")).isNotEmptyFile();
+    assertThat(directory.resolve("python/gridcast/py.typed")).exists();
     for (String project : List.of("examples", "examples/feeder")) {
       assertThat(directory.resolve(project + "/pom.xml")).isNotEmptyFile();
       assertThat(directory.resolve(project + "/src/main/java")).isNotEmptyDirectory();
       assertThat(directory.resolve(project + "/target")).doesNotExist();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"examples,permits.jar", "examples/feeder,feeder.jar"})
+  void exampleBuildsWithTheMavenRepositoryAlone(String project, String jar, @TempDir Path archive)
+      throws Exception {
+    extractArchive("gridcast.archive", archive);
+    Path localRepository = archive.resolve("local-repository");
+    Path sharedRepository = Path.of(System.getProperty("gridcast.localRepository"));
+    linkEntries(sharedRepository, localRepository, "io");
+    linkEntries(sharedRepository.resolve("io"), localRepository.resolve("io"), "gridcast");
+
+    Process maven =
+        new ProcessBuilder(
+                System.getProperty("gridcast.maven"),
+                "--batch-mode",
+                "--strict-checksums",
+                "-Dmaven.repo.local=" + localRepository,
+                "-DskipTests",
+                "package")
+            .directory(archive.resolve(project).toFile())
+            .redirectErrorStream(true)
+            .start();
+    List<String> output = maven.inputReader().lines().toList();
+
+    assertThat(maven.waitFor()).as(String.join("\n", output)).isZero();
+    assertThat(output).noneMatch(line -> line.contains("WARNING] The POM for"));
+    assertThat(archive.resolve(project + "/target/" + jar)).isNotEmptyFile();
   }
 
   @Test
@@ -69,6 +100,17 @@ class ArchiveIT {
             "io/gridcast/client/GroupClient.html",
             "io/gridcast/grid/client/GridClient.html",
             "io/gridcast/testkit/TestGroup.html");
+  }
+
+  /** Shares the downloaded libraries and plugins, and hides an installed Gridcast. */
+  private static void linkEntries(Path source, Path target, String excludedName)
+      throws IOException {
+    Files.createDirectories(target);
+    try (Stream<Path> entries = Files.list(source)) {
+      for (Path entry : entries.filter(path -> !path.endsWith(excludedName)).toList()) {
+        Files.createSymbolicLink(target.resolve(entry.getFileName()), entry);
+      }
+    }
   }
 
   private static void extractArchive(String property, Path target)

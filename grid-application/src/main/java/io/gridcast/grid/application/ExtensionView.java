@@ -14,14 +14,12 @@ import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** An extension's reads in one call. */
 class ExtensionView implements GridView {
-  private static final int COMMANDS_PER_SCAN = 32;
   private static final long MAX_LIFETIME_MICROS = Command.MAX_LIFETIME_MILLIS * 1000L;
 
   private final Message message;
@@ -61,18 +59,8 @@ class ExtensionView implements GridView {
 
   @Override
   public List<CommandState> listRecentCommands(int substation) {
-    List<CommandState> commands = new ArrayList<>();
-    // The commands before one that expired this long ago are not recent.
-    for (CommandState command :
-        scanCommands(substation, getTimeMicros() - 2 * MAX_LIFETIME_MICROS)) {
-      boolean isClaimed = command.mayBeClaimed(message.epochMicros());
-      long marginMicros = isClaimed && command.result() == null ? MAX_LIFETIME_MICROS : 0;
-      if (getTimeMicros() < command.issued().expiryMicros() + marginMicros) {
-        commands.add(
-            new CommandState(command.issued(), isClaimed, command.result(), command.refusal()));
-      }
-    }
-    return commands;
+    return CommandLists.selectRecent(
+        scanCommands(substation, CommandLists.computeRecentCutoff(message)), message);
   }
 
   @Override
@@ -88,36 +76,16 @@ class ExtensionView implements GridView {
     return Optional.ofNullable(state.get(createValueKey(key)));
   }
 
-  /**
-   * Returns, oldest first, at least the commands after the last that expired by {@code
-   * cutoffMicros}.
-   */
   private List<CommandState> scanCommands(int substation, long cutoffMicros) {
-    List<CommandState> commands = new ArrayList<>();
-    long endNumber = SubstationAccount.readCommandCount(state, substation) + 1;
-    for (boolean hasEarlier = true; hasEarlier; endNumber -= COMMANDS_PER_SCAN) {
-      List<CommandState> page =
-          state
-              .scan(
-                  Table.COMMANDS.createKey(substation, Math.max(0, endNumber - COMMANDS_PER_SCAN)),
-                  Table.COMMANDS.createKey(substation, endNumber),
-                  COMMANDS_PER_SCAN)
-              .stream()
-              .map(row -> GridFormat.decode(row.getValue(), CommandState::readFrom))
-              .map(
-                  stored ->
-                      new CommandState(
-                          commandView.apply(stored.issued()),
-                          stored.claimed(),
-                          stored.result(),
-                          stored.refusal()))
-              .toList();
-      hasEarlier =
-          page.size() == COMMANDS_PER_SCAN
-              && page.stream().allMatch(command -> command.issued().expiryMicros() > cutoffMicros);
-      commands.addAll(0, page);
-    }
-    return commands;
+    return CommandLists.scanCommands(substation, cutoffMicros, state).stream()
+        .map(
+            stored ->
+                new CommandState(
+                    commandView.apply(stored.issued()),
+                    stored.claimed(),
+                    stored.result(),
+                    stored.refusal()))
+        .toList();
   }
 
   static byte[] createValueKey(String key) {

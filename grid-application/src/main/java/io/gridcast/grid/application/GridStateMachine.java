@@ -189,6 +189,12 @@ public final class GridStateMachine implements StateMachine {
     if (query instanceof GridQuery.ListCommandRevocations list) {
       return GridResults.encodeList(CommandIssuers.listRevocations(list, state));
     }
+    if (query instanceof GridQuery.ListPendingCommands list) {
+      return CommandLists.listPendingCommands(list.range(), message, state).encode();
+    }
+    if (query instanceof GridQuery.ListSelections list) {
+      return CommandLists.listSelections(list.range(), message, state).encode();
+    }
     if (query instanceof GridQuery.ListTags list) {
       return Tags.listTags(list.range(), state).encode();
     }

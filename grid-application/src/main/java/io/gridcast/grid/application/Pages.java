@@ -15,13 +15,13 @@ import java.util.function.Function;
 /** Reads pages of a table whose keys are a substation and a point. */
 final class Pages {
   /** Bounds a call's work, also if its rows give no entries. */
-  private static final int MAX_ROWS = 1024;
+  static final int MAX_ROWS = 1024;
 
   /** Bounds what is read beyond a full page. */
   private static final int ROWS_PER_SCAN = 128;
 
   /** Leaves room for the page's header and remainder. One row's entries are far smaller. */
-  private static final int MAX_ENTRY_BYTES = StateMachine.MAX_QUERY_RESULT_BYTES - 256;
+  static final int MAX_ENTRY_BYTES = StateMachine.MAX_QUERY_RESULT_BYTES - 256;
 
   private Pages() {}
 

@@ -115,7 +115,7 @@ final class Selections {
     }
   }
 
-  private static List<GridEvent.CommandIssued> readSelections(Decoder decoder) {
+  static List<GridEvent.CommandIssued> readSelections(Decoder decoder) {
     return GridFormat.checkVersion(decoder)
         .getList(
             Quotas.MAX_SELECTIONS_PER_SUBSTATION,

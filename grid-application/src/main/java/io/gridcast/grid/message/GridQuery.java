@@ -258,6 +258,53 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /**
+   * Lists the commands without a result that wait for their claim, or are claimed, by substation
+   * and number. A claimed one is listed until 10 minutes after its expiry, and {@code claimed} is
+   * {@link CommandState#mayBeClaimed}. A remainder's {@code afterPoint} is an opaque position.
+   */
+  record ListPendingCommands(PointRange range) implements RangeQuery<CommandState> {
+    @Override
+    public ListPendingCommands withRange(PointRange newRange) {
+      return new ListPendingCommands(newRange);
+    }
+
+    @Override
+    public Page<CommandState> decodeResult(byte[] bytes) {
+      return Page.decode(bytes, CommandState::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_PENDING_COMMANDS.writeHeader(encoder).put(range);
+    }
+  }
+
+  /** Lists the commands that hold a selection, in the order of {@link ListPendingCommands}. */
+  record ListSelections(PointRange range) implements RangeQuery<GridEvent.CommandIssued> {
+    @Override
+    public ListSelections withRange(PointRange newRange) {
+      return new ListSelections(newRange);
+    }
+
+    @Override
+    public Page<GridEvent.CommandIssued> decodeResult(byte[] bytes) {
+      return Page.decode(
+          bytes,
+          decoder -> {
+            if (GridEvent.readFrom(decoder) instanceof GridEvent.CommandIssued issued) {
+              return issued;
+            }
+            throw new MalformedDataException("a selection is not a command");
+          });
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_SELECTIONS.writeHeader(encoder).put(range);
+    }
+  }
+
   /** Reads a point's alarm entry, also one that has left the list. */
   record ReadAlarm(int substation, PointId point) implements GridQuery<Optional<AlarmEntry>> {
     @Override
@@ -332,6 +379,9 @@ public sealed interface GridQuery<R> extends Encodable {
       case LIST_TAGS -> new ListTags(PointRange.readBody(substation, decoder));
       case LIST_ALARMS ->
           new ListAlarms(PointRange.readBody(substation, decoder), decoder.getBoolean());
+      case LIST_PENDING_COMMANDS ->
+          new ListPendingCommands(PointRange.readBody(substation, decoder));
+      case LIST_SELECTIONS -> new ListSelections(PointRange.readBody(substation, decoder));
       case READ_ALARM -> new ReadAlarm(substation, PointId.readFrom(decoder));
       case READ_POINT_LIST -> new ReadPointList(substation, decoder.getInt());
       case READ_POINT_DEFINITION -> new ReadPointDefinition(substation, PointId.readFrom(decoder));

@@ -20,6 +20,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
@@ -104,6 +105,8 @@ class CodecTest {
           new GridQuery.ListPoints(3, null),
           new GridQuery.ReadCommand(3, 1),
           new GridQuery.ListCommandRevocations(3, 1),
+          new GridQuery.ListPendingCommands(new PointRange(3, NAME, 4)),
+          new GridQuery.ListSelections(PointRange.ALL),
           new GridQuery.ReadHistory(3, 1),
           new GridQuery.ReadGatewayLease(3),
           new GridQuery.ReadFeedback(3, NUMBER, 5, 0),

@@ -2,6 +2,7 @@ package io.gridcast.grid.client;
 
 import io.gridcast.base.BootClock;
 import io.gridcast.base.Encodable;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.RejectedException;
@@ -132,7 +133,8 @@ public final class GridClient {
     return group
         .query(query.encode(), options)
         .thenApply(
-            result -> new Committed<>(query.decodeResult(result.value()), result.position()));
+            result ->
+                new Committed<>(decodeAnswer(query::decodeResult, result), result.position()));
   }
 
   /** Publishes a value of one of this substation's points. */
@@ -372,7 +374,7 @@ public final class GridClient {
 
   @SuppressWarnings("unchecked") // R is the type of the receipt where a cast is made.
   private <R> Committed<R> decodeReceipt(GridUpdate<R> update, Result result) {
-    R receipt = update.decodeResult(result.value());
+    R receipt = decodeAnswer(update::decodeResult, result);
     if (receipt instanceof CommandClaim.Receipt claim) {
       receipt = (R) revalidateClaim(claim);
     } else if (receipt instanceof Command.Receipt issued && update instanceof Command command) {
@@ -386,6 +388,18 @@ public final class GridClient {
                   first.command().withChecksumOf(console, keyed.command()), false);
     }
     return new Committed<>(receipt, result.position());
+  }
+
+  /** A correct member has sent the answer, so only another application can have malformed it. */
+  private static <R> R decodeAnswer(Function<byte[], R> decoder, Result result) {
+    try {
+      return decoder.apply(result.value());
+    } catch (MalformedDataException e) {
+      throw new MalformedDataException(
+          "the group does not run the grid application of this release, since its answer has another format ("
+              + e.getMessage()
+              + "); another application needs its own client, or `gridcast call`");
+    }
   }
 
   private static <R> Committed<R> decodeFailure(GridUpdate<R> update, Throwable failure) {

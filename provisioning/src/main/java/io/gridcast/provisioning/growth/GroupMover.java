@@ -33,14 +33,13 @@ public final class GroupMover {
             .orElseThrow(
                 () -> new ConfigurationException("shard=" + shard + " is not in the placement"))
             .getKey();
+    if (group < stored.getInventory().groupCount()) { // An outdated directory can lack the group.
+      checkSameCell(stored.getInventory(), group, shard, cell);
+    }
     Placement running = new CellPlacements(stored, cell).waitForPlacement(log);
     Deployment deployment = Deployment.open(stored.getDirectory());
     Inventory inventory = deployment.getInventory();
-    if (inventory.getCell(group) != cell) {
-      throw new ConfigurationException(
-          "group=%s is in cell=%s and shard=%s in cell=%s, but a move stays within its cell"
-              .formatted(group, inventory.getCell(group), shard, cell));
-    }
+    checkSameCell(inventory, group, shard, cell);
     CellPlacements placements = new CellPlacements(deployment, cell);
     GroupAssignment begun = running.findAssignment(group);
     // A group that may be paused costs more than one host without its key.
@@ -66,6 +65,14 @@ public final class GroupMover {
           cell,
           placements.getPlacement().withAssignment(move.advanceTo(GroupAssignment.Phase.COMPLETE)));
       runAssignment(deployment, placements, move, permitsEmptyStart, log);
+    }
+  }
+
+  private static void checkSameCell(Inventory inventory, int group, int shard, int cell) {
+    if (inventory.getCell(group) != cell) {
+      throw new ConfigurationException(
+          "group=%s is in cell=%s and shard=%s in cell=%s, but a move stays within its cell"
+              .formatted(group, inventory.getCell(group), shard, cell));
     }
   }
 
