@@ -10,8 +10,8 @@ import java.util.BitSet;
  * The configuration of a gateway for one outstation.
  *
  * @param outstation resolved again for each connection attempt
- * @param encoder the outstation's common address, time zone and command types
- * @param alarmAddresses the information object addresses whose changes raise an alarm
+ * @param encoder the outstation's common addresses, time zone and command types
+ * @param alarmAddresses the numbers of the points whose changes raise an alarm
  * @param interrogationInterval between station interrogations; zero disables the periodic ones
  * @param counterInterval between counter interrogations; zero for none
  * @param clockInterval between clock synchronizations; zero for none

@@ -279,7 +279,8 @@ final class OutstationConnection {
       if (asdu == null) {
         return false;
       }
-      if (asdu.isTest() || asdu.commonAddress() != context.settings().encoder().commonAddress()) {
+      if (asdu.isTest()
+          || !context.settings().encoder().commonAddresses().hasAddress(asdu.commonAddress())) {
         telemetry.ignoreAsdu(asdu);
       } else if (asdu.isProcessCommand()) {
         commands.handleResponse(asdu);

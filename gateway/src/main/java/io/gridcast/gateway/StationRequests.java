@@ -1,14 +1,19 @@
 package io.gridcast.gateway;
 
 import io.gridcast.gateway.iec104.Asdu;
+import io.gridcast.gateway.iec104.CommandEncoder;
 import io.gridcast.gateway.iec104.LinkLayer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** Sends one connection's counter interrogations and clock synchronizations. */
 final class StationRequests {
   private final GatewayContext context;
   private final Heartbeats heartbeats;
+  private final Queue<Integer> unsynchronizedAddresses = new ArrayDeque<>();
+  private final Queue<Integer> unreadCounterAddresses = new ArrayDeque<>();
   private long counterDueNanos;
   private long clockDueNanos;
 
@@ -27,17 +32,26 @@ final class StationRequests {
   void sendDueRequests(LinkLayer link) throws IOException {
     GatewaySettings settings = context.settings();
     long nowNanos = context.getNanos();
-    if (isDue(settings.clockInterval(), clockDueNanos) && link.canSendAsdu()) {
+    CommandEncoder encoder = settings.encoder();
+    if (unsynchronizedAddresses.isEmpty() && isDue(settings.clockInterval(), clockDueNanos)) {
       clockDueNanos = nowNanos + settings.clockInterval().toNanos();
-      link.sendAsdu(
-          settings.encoder().encodeClockSynchronization(context.clock().getWallTime()), nowNanos);
+      unsynchronizedAddresses.addAll(encoder.commonAddresses().listAddresses());
     }
     // Before the connection has settled, the answer could be a replay, and would not be topical.
-    if (isDue(settings.counterInterval(), counterDueNanos)
-        && heartbeats.isSettled()
-        && link.canSendAsdu()) {
+    if (unreadCounterAddresses.isEmpty()
+        && isDue(settings.counterInterval(), counterDueNanos)
+        && heartbeats.isSettled()) {
       counterDueNanos = nowNanos + settings.counterInterval().toNanos();
-      link.sendAsdu(Asdu.createCounterInterrogation(settings.encoder().commonAddress()), nowNanos);
+      unreadCounterAddresses.addAll(encoder.commonAddresses().listAddresses());
+    }
+    while (!unsynchronizedAddresses.isEmpty() && link.canSendAsdu()) {
+      link.sendAsdu(
+          encoder.encodeClockSynchronization(
+              unsynchronizedAddresses.remove(), context.clock().getWallTime()),
+          nowNanos);
+    }
+    while (!unreadCounterAddresses.isEmpty() && link.canSendAsdu()) {
+      link.sendAsdu(Asdu.createCounterInterrogation(unreadCounterAddresses.remove()), nowNanos);
     }
   }
 
@@ -52,7 +66,14 @@ final class StationRequests {
       String request = isCounter ? "counter interrogation" : "clock synchronization";
       context
           .log()
-          .writeLimitedLine(request, "the outstation refused the " + request + ": " + refusal);
+          .writeLimitedLine(
+              request,
+              "the outstation refused the "
+                  + request
+                  + " of commonAddress="
+                  + asdu.commonAddress()
+                  + ": "
+                  + refusal);
     }
     return true;
   }

@@ -1,12 +1,13 @@
 package io.gridcast.gateway;
 
 import io.gridcast.gateway.iec104.Asdu;
-import io.gridcast.gateway.iec104.InterrogationSchedule;
+import io.gridcast.gateway.iec104.CommonAddresses;
 import io.gridcast.gateway.iec104.LinkLayer;
 import io.gridcast.gateway.iec104.MalformedAsduException;
 import io.gridcast.gateway.iec104.MonitorType;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,9 +21,6 @@ final class TelemetryReceiver {
   /** Beyond this count, only each power of two is logged. */
   private static final int MAX_LOGGED_MALFORMED = 16;
 
-  /** An interrogation overtakes buffered events, so the first waits this long for a heartbeat. */
-  private static final long FIRST_INTERROGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   /** Limits the backoff after a lost report, since all points are not topical meanwhile. */
   private static final long MAX_LOST_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -31,7 +29,7 @@ final class TelemetryReceiver {
   private final ConnectionLog records;
   private final Heartbeats heartbeats;
   private final AssumptionMonitor assumptions;
-  private final InterrogationSchedule interrogations;
+  private final Interrogations interrogations;
   private final StationRequests requests;
   private final BitSet ignoredTypeIds = new BitSet();
   private long malformedCount;
@@ -43,23 +41,23 @@ final class TelemetryReceiver {
     settings = context.settings();
     assumptions = new AssumptionMonitor(context, heartbeats);
     requests = new StationRequests(context, heartbeats);
-    interrogations =
-        new InterrogationSchedule(
-            settings.interrogationInterval(),
-            context.getNanos() + FIRST_INTERROGATION_TIMEOUT_NANOS);
+    interrogations = new Interrogations(context);
   }
 
-  /** Handles an ASDU of the outstation's common address that is no response to a command. */
+  /** Handles an ASDU of a configured common address that is no response to a command. */
   void handleAsdu(Asdu asdu) throws MalformedAsduException {
     MonitorType type = MonitorType.findType(asdu.typeId());
     if (type != null) {
       appendValues(type, asdu);
     } else if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
-      interrogations.scheduleInterrogation(context.getNanos());
+      interrogations.scheduleInterrogations(context.getNanos());
       requests.scheduleRequests();
       records.appendRecord(new ConnectionRecord.DataLoss(true));
     } else if (asdu.typeId() == Asdu.TYPE_INTERROGATION) {
-      handleInterrogationResponse(asdu);
+      if (interrogations.handleResponse(asdu)) {
+        records.appendRecord(new ConnectionRecord.InterrogationEnd());
+        context.log().writeLine("interrogation complete");
+      }
     } else if (!requests.handleResponse(asdu)) {
       ignoreAsdu(asdu);
     }
@@ -88,7 +86,7 @@ final class TelemetryReceiver {
     boolean mayHideChange = asdu == null || asdu.isChangeReport();
     interrogations.recordDataLoss();
     if (mayHideChange) {
-      interrogations.scheduleInterrogation(context.getNanos() + MAX_LOST_REPORT_DELAY_NANOS);
+      interrogations.scheduleInterrogations(context.getNanos() + MAX_LOST_REPORT_DELAY_NANOS);
     }
     records.appendRecord(new ConnectionRecord.DataLoss(mayHideChange));
     if (++malformedCount <= MAX_LOGGED_MALFORMED || Long.bitCount(malformedCount) == 1) {
@@ -100,7 +98,7 @@ final class TelemetryReceiver {
 
   void handleHeartbeat() {
     if (heartbeats.isInterrogationDue()) {
-      interrogations.scheduleInterrogation(context.getNanos());
+      interrogations.scheduleInterrogations(context.getNanos());
     }
     if (assumptions.checkContradictions()) {
       interrogations.recordDataLoss();
@@ -110,9 +108,7 @@ final class TelemetryReceiver {
   /** Sends the requests that are due. */
   void sendRequests(LinkLayer link) throws IOException {
     requests.sendDueRequests(link);
-    if (link.canSendAsdu() && interrogations.pollInterrogation(context.getNanos())) {
-      link.sendAsdu(
-          Asdu.createInterrogation(settings.encoder().commonAddress()), context.getNanos());
+    if (interrogations.sendDueInterrogation(link)) {
       assumptions.recordInterrogationRequest();
     }
   }
@@ -121,34 +117,31 @@ final class TelemetryReceiver {
     Evidence evidence = asdu.isChangeReport() ? Evidence.REPORT : Evidence.SCAN;
     if (asdu.isInterrogated()) {
       evidence = Evidence.INTERROGATION;
-      interrogations.recordResponse();
+      interrogations.recordInterrogatedValues(asdu.commonAddress());
     }
     List<PointUpdate> objects = new ArrayList<>();
-    for (PointUpdate update :
+    CommonAddresses addresses = settings.encoder().commonAddresses();
+    for (PointUpdate object :
         type.decodeObjects(asdu, settings.encoder().zone(), context.clock().getWallTime())) {
-      objects.add(update.withAlarm(settings.alarmAddresses().get(update.point().number())));
+      Integer number = addresses.findPointNumber(asdu.commonAddress(), object.point().number());
+      if (number == null) {
+        context
+            .log()
+            .writeNotice(
+                "ignoring objectAddress="
+                    + object.point()
+                    + " of commonAddress="
+                    + asdu.commonAddress()
+                    + ": it is beyond the range of its offset in --common-address "
+                    + addresses);
+        continue;
+      }
+      PointUpdate update = object.withPoint(PointId.ofNumber(number));
+      objects.add(update.withAlarm(settings.alarmAddresses().get(number)));
       assumptions.checkValue(evidence, update);
     }
     if (!objects.isEmpty()) {
       records.appendRecord(new ConnectionRecord.Values(evidence, type.hasTimeTag(asdu), objects));
-    }
-  }
-
-  private void handleInterrogationResponse(Asdu response) {
-    boolean isTermination = response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION;
-    if (isTermination) {
-      interrogations.recordTermination();
-    }
-    String refusal = response.describeRefusal();
-    if (refusal != null) {
-      interrogations.recordRefusal(context.getNanos());
-      context.log().writeLine("the outstation refused the interrogation: " + refusal);
-    } else if (isTermination) {
-      interrogations.recordResponse();
-      records.appendRecord(new ConnectionRecord.InterrogationEnd());
-      context.log().writeLine("interrogation complete");
-    } else if (response.getCause() == Asdu.CAUSE_ACTIVATION_CONFIRMATION) {
-      interrogations.recordConfirmation();
     }
   }
 }

@@ -12,12 +12,14 @@ import io.gridcast.client.MessagePosition;
 import io.gridcast.client.Rejections;
 import io.gridcast.gateway.iec104.CommandEncoder;
 import io.gridcast.gateway.iec104.CommandEncoder.SetPointFormat;
+import io.gridcast.gateway.iec104.CommonAddresses;
 import io.gridcast.gateway.iec104.LinkParameters;
 import io.gridcast.gateway.process.DirectorySpool;
 import io.gridcast.gateway.process.Gateway;
 import io.gridcast.grid.application.InMemoryGroup;
 import io.gridcast.grid.client.Committed;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
@@ -82,6 +84,8 @@ class InteroperabilityTest implements GroupPort {
   private final InMemoryGroup group = new InMemoryGroup();
   private J60870Outstation outstation;
   private Gateway gateway;
+  private CommonAddresses commonAddresses =
+      CommonAddresses.ofAddress(J60870Outstation.COMMON_ADDRESS);
 
   @AfterEach
   void stopProcesses() {
@@ -171,6 +175,54 @@ class InteroperabilityTest implements GroupPort {
     expectPoint(1, 5, 0, Flag.NOT_TOPICAL);
   }
 
+  @Test
+  void servesSeveralCommonAddressesOnOneConnection() throws Exception {
+    commonAddresses = CommonAddresses.parse("513, 7+1000, 8+2000");
+    ASdu first = startGateway(SetPointFormat.FLOAT, false);
+    assertThat(first.getCommonAddress()).isEqualTo(513);
+    // Neither a missing termination nor a refusal stops the next common address.
+    ASdu refused = outstation.takeInterrogation();
+    assertThat(refused.getCommonAddress()).isEqualTo(7);
+    outstation.sendResponse(refused, CauseOfTransmission.UNKNOWN_COMMON_ADDRESS_OF_ASDU, true);
+    assertThat(outstation.takeInterrogation().getCommonAddress()).isEqualTo(8);
+
+    sendValue(ASduType.M_ME_NB_1, 1005, new IeScaledValue(-1), GOOD); // Beyond its range.
+    for (int commonAddress : List.of(9, 513, 8)) {
+      outstation.sendPoint(
+          commonAddress,
+          ASduType.M_ME_NB_1,
+          CauseOfTransmission.INTERROGATED_BY_STATION,
+          5,
+          new IeScaledValue(commonAddress),
+          GOOD);
+    }
+    expectPoint(2005, 8, 0);
+    assertThat(group.answerQuery(CONSOLE, new GridQuery.ListPoints(SUBSTATION.index(), null)))
+        .map(state -> state.point() + "=" + state.value())
+        .containsExactly("5=513.0", "2005=8.0");
+
+    long commandNumber =
+        submitCommand(
+            new Command(
+                SUBSTATION.index(),
+                PointId.ofNumber(2020),
+                SELECT,
+                Command.Type.SINGLE,
+                SwitchState.ON));
+    ASdu request = outstation.takeCommand();
+    assertThat(request.getCommonAddress()).isEqualTo(8);
+    assertThat(request.getInformationObjects()[0].getInformationObjectAddress()).isEqualTo(20);
+    // The same address of another common address is other equipment.
+    outstation.sendPoint(
+        7,
+        request.getTypeIdentification(),
+        CauseOfTransmission.ACTIVATION_CON,
+        20,
+        getElements(request));
+    outstation.sendResponse(request, CauseOfTransmission.ACTIVATION_CON, true);
+    assertThat(awaitStatus(commandNumber)).isEqualTo(FAILED);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "SINGLE, FLOAT, 1, C_SC_NA_1, C_SC_TA_1",
@@ -238,8 +290,7 @@ class InteroperabilityTest implements GroupPort {
             InetSocketAddress.createUnresolved(
                 InetAddress.getLoopbackAddress().getHostAddress(), outstation.getPort()),
             LinkParameters.DEFAULT,
-            new CommandEncoder(
-                J60870Outstation.COMMON_ADDRESS, format, isTimeTagged, ZoneOffset.UTC),
+            new CommandEncoder(commonAddresses, format, isTimeTagged, ZoneOffset.UTC),
             alarmAddresses,
             Duration.ZERO,
             new CommandSettings(
@@ -259,11 +310,7 @@ class InteroperabilityTest implements GroupPort {
   private void expectSelectAndRefusedOperate(Command select, ASduType expectedType)
       throws Exception {
     for (Command.Action action : List.of(SELECT, OPERATE)) {
-      long commandNumber =
-          group
-              .applyUpdate(CONSOLE, select.withAction(action).withLifetime(120_000))
-              .commandNumber();
-      gateway.enqueueEvent(commandNumber, group.getCommand(SUBSTATION, commandNumber));
+      long commandNumber = submitCommand(select.withAction(action));
       ASdu request = outstation.takeCommand();
       assertThat(request.getTypeIdentification()).isEqualTo(expectedType);
       assertThat(request.getInformationObjects()[0].getInformationObjectAddress())
@@ -272,11 +319,20 @@ class InteroperabilityTest implements GroupPort {
           .isEqualTo(new DecodedCommand(select.value(), action == SELECT));
 
       outstation.sendResponse(request, CauseOfTransmission.ACTIVATION_CON, action == OPERATE);
-      GridQuery.ReadCommand query = new GridQuery.ReadCommand(SUBSTATION.index(), commandNumber);
-      waitUntil(() -> group.answerQuery(CONSOLE, query).orElseThrow().result() != null);
-      assertThat(group.answerQuery(CONSOLE, query).orElseThrow().result().status())
-          .isEqualTo(action == SELECT ? SUCCEEDED : FAILED);
+      assertThat(awaitStatus(commandNumber)).isEqualTo(action == SELECT ? SUCCEEDED : FAILED);
     }
+  }
+
+  private long submitCommand(Command command) {
+    long commandNumber = group.applyUpdate(CONSOLE, command.withLifetime(120_000)).commandNumber();
+    gateway.enqueueEvent(commandNumber, group.getCommand(SUBSTATION, commandNumber));
+    return commandNumber;
+  }
+
+  private CommandResult.Status awaitStatus(long commandNumber) throws InterruptedException {
+    GridQuery.ReadCommand query = new GridQuery.ReadCommand(SUBSTATION.index(), commandNumber);
+    waitUntil(() -> group.answerQuery(CONSOLE, query).orElseThrow().result() != null);
+    return group.answerQuery(CONSOLE, query).orElseThrow().result().status();
   }
 
   private record DecodedCommand(double value, boolean isSelect) {}

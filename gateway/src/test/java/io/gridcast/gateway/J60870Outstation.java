@@ -71,12 +71,22 @@ public final class J60870Outstation implements AutoCloseable {
                 false,
                 negative,
                 0,
-                COMMON_ADDRESS,
+                request.getCommonAddress(),
                 request.getInformationObjects()));
   }
 
   public void sendPoint(
       ASduType type, CauseOfTransmission cause, int address, InformationElement... elements)
+      throws IOException {
+    sendPoint(COMMON_ADDRESS, type, cause, address, elements);
+  }
+
+  public void sendPoint(
+      int commonAddress,
+      ASduType type,
+      CauseOfTransmission cause,
+      int address,
+      InformationElement... elements)
       throws IOException {
     getConnection()
         .send(
@@ -87,7 +97,7 @@ public final class J60870Outstation implements AutoCloseable {
                 false,
                 false,
                 0,
-                COMMON_ADDRESS,
+                commonAddress,
                 new InformationObject(address, elements)));
   }
 

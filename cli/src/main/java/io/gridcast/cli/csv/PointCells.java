@@ -22,10 +22,12 @@ final class PointCells {
           "(?is)[-=+@'#].*|\\P{L}*[0-9]\\P{L}*|[0-9.,]+e[+-]?[0-9]+|true|false"
               + "|[0-9 ./-]*(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[ ./-]*[0-9]*(?<=[0-9a-z])");
 
-  /** A spreadsheet that splits at semicolons would begin a cell there. */
-  private static final Pattern INNER_FORMULA = Pattern.compile(";('*[-=+@])");
+  /**
+   * A spreadsheet that splits at semicolons would begin a cell there, and may trim or unquote it.
+   */
+  private static final Pattern INNER_FORMULA = Pattern.compile(";(?=['\" ]*[-=+@])");
 
-  private static final Pattern ESCAPED_FORMULA = Pattern.compile(";'('*[-=+@])");
+  private static final Pattern ESCAPED_FORMULA = Pattern.compile(";'(?=['\" ]*[-=+@])");
   private static final Pattern TYPE_ID = Pattern.compile("0*([0-9]+)([.,]0+)?");
   private static final Pattern LINE_BREAK = Pattern.compile("\\s*[\\r\\n\\t]\\s*");
   private static final Map<String, IecType> TYPES = new HashMap<>();
@@ -58,7 +60,7 @@ final class PointCells {
 
   /** Prefixes an apostrophe where a spreadsheet would not keep {@code text} as it is. */
   static String formatText(String text) {
-    String escaped = INNER_FORMULA.matcher(text).replaceAll(";'$1");
+    String escaped = INNER_FORMULA.matcher(text).replaceAll(";'");
     return CONVERTED_TEXT.matcher(text).matches() ? "'" + escaped : escaped;
   }
 
@@ -67,7 +69,7 @@ final class PointCells {
     boolean hasBreak =
         cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0 || cell.indexOf('\t') >= 0;
     String text = hasBreak ? LINE_BREAK.matcher(cell).replaceAll(" ") : cell;
-    text = text.indexOf(';') < 0 ? text : ESCAPED_FORMULA.matcher(text).replaceAll(";$1");
+    text = text.indexOf(';') < 0 ? text : ESCAPED_FORMULA.matcher(text).replaceAll(";");
     return text.startsWith("'") && CONVERTED_TEXT.matcher(text.substring(1)).matches()
         ? text.substring(1)
         : text;

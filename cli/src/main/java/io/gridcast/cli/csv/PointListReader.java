@@ -1,5 +1,6 @@
 package io.gridcast.cli.csv;
 
+import io.gridcast.gateway.iec104.CommonAddresses;
 import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointLimits;
@@ -51,9 +52,11 @@ public final class PointListReader {
 
   @Option(
       names = "--common-address",
-      paramLabel = "N",
-      description = "Read only the rows with this Common address.")
-  private @Nullable String commonAddress;
+      paramLabel = "N[+OFFSET],...",
+      converter = CommonAddressConverter.class,
+      description =
+          "Read only the rows with these in Common address, and add each offset to their IOAs. Give the gateway the same value, such as 12,13+100000.")
+  private @Nullable CommonAddresses commonAddresses;
 
   /** {@code notices} is told what the file has besides the list. */
   public PointList readList(Path file, int substation, Consumer<String> notices)
@@ -115,19 +118,13 @@ public final class PointListReader {
     if (table.hasColumn(PointColumn.SUBSTATION)) {
       boolean isNumbered =
           rows.stream().anyMatch(row -> row.getText(PointColumn.SUBSTATION).matches("[0-9]+"));
-      filterRows(
-          rows,
-          PointColumn.SUBSTATION,
-          isNumbered ? "" + substation : null,
-          "give each its number");
+      if (isNumbered) {
+        rows.removeIf(row -> parseIndex(row, PointColumn.SUBSTATION) != substation);
+      } else {
+        requireEqualCells(rows, PointColumn.SUBSTATION, "give each its number");
+      }
     }
-    if (table.hasColumn(PointColumn.COMMON_ADDRESS)) {
-      filterRows(
-          rows,
-          PointColumn.COMMON_ADDRESS,
-          commonAddress,
-          "a substation has one, so select it with --common-address");
-    }
+    selectCommonAddresses(file, table, rows, notices);
     if (rows.isEmpty() || rows.size() > PointList.MAX_POINT_COUNT) {
       throw new IllegalArgumentException(
           file
@@ -141,19 +138,42 @@ public final class PointListReader {
     return rows;
   }
 
-  /** Keeps the rows that have the number {@code expected}. If that is null, all must be equal. */
-  private static void filterRows(
+  private void selectCommonAddresses(
+      Path file,
+      CsvTable<PointColumn> table,
       List<CsvTable<PointColumn>.Row> rows,
-      PointColumn column,
-      @Nullable String expected,
-      String remedy) {
-    if (expected != null) {
-      String name = column.listHeadings().get(0);
-      int index = SelectionParser.parseIndex(name, expected);
-      rows.removeIf(
-          row -> row.parseCell(column, text -> SelectionParser.parseIndex(name, text)) != index);
-      return;
+      Consumer<String> notices) {
+    PointColumn column = PointColumn.COMMON_ADDRESS;
+    CommonAddresses selected = commonAddresses;
+    if (selected == null) {
+      requireEqualCells(
+          rows,
+          column,
+          "select one with --common-address, or give the others an offset for their IOAs, as in --common-address 12,13+100000");
+    } else if (table.hasColumn(column)) {
+      int rowCount = rows.size();
+      rows.removeIf(row -> !selected.hasAddress(parseIndex(row, column)));
+      if (rows.size() < rowCount) {
+        notices.accept(
+            "skipping "
+                + (rowCount - rows.size())
+                + " rows with a common address other than "
+                + selected.listAddresses());
+      }
+    } else if (selected.hasOffset()) {
+      throw new IllegalArgumentException(
+          file
+              + ": it has no column Common address, which an offset needs; omit --common-address if its IOAs include the offsets, as those of an export do");
     }
+  }
+
+  private static int parseIndex(CsvTable<PointColumn>.Row row, PointColumn column) {
+    return row.parseCell(
+        column, text -> SelectionParser.parseIndex(column.listHeadings().get(0), text));
+  }
+
+  private static void requireEqualCells(
+      List<CsvTable<PointColumn>.Row> rows, PointColumn column, String remedy) {
     for (CsvTable<PointColumn>.Row row : rows) {
       String first = rows.get(0).getText(column);
       if (!row.getText(column).equalsIgnoreCase(first)) {
@@ -196,8 +216,8 @@ public final class PointListReader {
   }
 
   /** Returns the row's point, and its command if the row names one. */
-  private static List<PointDefinition> parseRow(CsvTable<PointColumn>.Row row, CsvNumbers numbers) {
-    int address = parseAddress(row, numbers);
+  private List<PointDefinition> parseRow(CsvTable<PointColumn>.Row row, CsvNumbers numbers) {
+    int address = addOffset(row, parseAddress(row, numbers));
     String name = row.parseCell(PointColumn.NAME, PointCells::parseName);
     boolean hasDescription = !row.getText(PointColumn.DESCRIPTION).isEmpty();
     String description =
@@ -299,11 +319,30 @@ public final class PointListReader {
     return address;
   }
 
-  private static @Nullable Integer findAddress(
+  private @Nullable Integer findAddress(
       CsvTable<PointColumn>.Row row, PointColumn column, CsvNumbers numbers) {
     return PointCells.isAbsent(row.getText(column))
         ? null
-        : row.parseCell(column, text -> numbers.parseInteger(text, MAX_ADDRESS));
+        : addOffset(row, row.parseCell(column, text -> numbers.parseInteger(text, MAX_ADDRESS)));
+  }
+
+  /** Returns the number of the point at {@code address} of the row's common address. */
+  private int addOffset(CsvTable<PointColumn>.Row row, int address) {
+    if (commonAddresses == null || row.getText(PointColumn.COMMON_ADDRESS).isEmpty()) {
+      return address;
+    }
+    Integer number =
+        commonAddresses.findPointNumber(parseIndex(row, PointColumn.COMMON_ADDRESS), address);
+    if (number == null) {
+      throw row.createError(
+          "IOA="
+              + address
+              + " plus its offset reaches the next offset of --common-address "
+              + commonAddresses
+              + ", or exceeds "
+              + MAX_ADDRESS);
+    }
+    return number;
   }
 
   private static double parseNumber(

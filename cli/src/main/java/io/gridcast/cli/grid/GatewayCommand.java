@@ -2,12 +2,14 @@ package io.gridcast.cli.grid;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.cli.csv.CommonAddressConverter;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.GroupClient;
 import io.gridcast.gateway.GatewaySettings;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.gateway.iec104.CommandEncoder;
+import io.gridcast.gateway.iec104.CommonAddresses;
 import io.gridcast.gateway.iec104.LinkParameters;
 import io.gridcast.gateway.process.DirectorySpool;
 import io.gridcast.grid.client.GridClient;
@@ -52,9 +54,11 @@ public final class GatewayCommand extends GridSubcommand {
 
   @Option(
       names = "--common-address",
-      paramLabel = "N",
-      description = "The outstation's common address of ASDU. Default: ${DEFAULT-VALUE}.")
-  private int commonAddress = 1;
+      paramLabel = "N[+OFFSET],...",
+      converter = CommonAddressConverter.class,
+      description =
+          "The outstation's common addresses of ASDU, as in 12,13+100000. A point's number is its IOA plus the offset. Default: ${DEFAULT-VALUE}.")
+  private CommonAddresses commonAddresses = CommonAddresses.ofAddress(1);
 
   @Option(
       names = "--alarm",
@@ -215,7 +219,7 @@ public final class GatewayCommand extends GridSubcommand {
             parseTimer("--t3", t3Seconds),
             sendWindow,
             receiveWindow),
-        new CommandEncoder(commonAddress, format, commandOptions.hasTimeTags(), zone),
+        new CommandEncoder(commonAddresses, format, commandOptions.hasTimeTags(), zone),
         parseAlarmAddresses(),
         parseInterval("--interrogation-interval", interrogationSeconds),
         commandOptions.parseSettings(),

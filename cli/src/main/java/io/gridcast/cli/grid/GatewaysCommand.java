@@ -5,6 +5,7 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.GroupClient;
+import io.gridcast.gateway.iec104.CommonAddresses;
 import io.gridcast.json.Values;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
@@ -219,7 +220,9 @@ public final class GatewaysCommand implements Callable<Integer> {
   }
 
   private String readValue(TomlSection section, String key, Class<?> type) {
-    if (type == int.class || type == Integer.class) {
+    if (type == int.class
+        || type == Integer.class
+        || (type == CommonAddresses.class && !section.isString(key))) {
       return Integer.toString(section.getInt(key, 0, Integer.MAX_VALUE));
     } else if (type == double.class) {
       return Values.formatNumber(section.getDouble(key, 0, Integer.MAX_VALUE));

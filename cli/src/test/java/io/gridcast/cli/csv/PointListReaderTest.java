@@ -87,6 +87,24 @@ class PointListReaderTest {
     assertThat(points.get(4).feedbackAddress()).isEqualTo(501);
   }
 
+  @Test
+  void addsTheOffsetOfEachCommonAddress() throws IOException {
+    String text =
+        "Common address,IOA,Name,Type,Feedback IOA\n12,501,A,3,\n13,501,B,3,\n13,2001,C,46,501\n14,1,D,3,\n";
+    List<PointDefinition> points = readText(text, "--common-address=13+100000,12");
+    assertThat(points).map(PointDefinition::address).containsExactly(501, 100_501, 102_001);
+    assertThat(points.get(2).feedbackAddress()).isEqualTo(100_501);
+    assertThat(notices).singleElement().asString().contains("skipping 1 rows");
+    assertThatThrownBy(() -> readText(text, "--common-address=12,13+501"))
+        .hasMessageContaining("row 2: IOA=501 plus its offset reaches");
+    assertThatThrownBy(() -> readText(text, "--common-address=12,13"))
+        .hasMessageContaining("give each its own");
+    String export = PointListWriter.formatList(new PointList(points));
+    assertThat(readText(export)).isEqualTo(points);
+    assertThatThrownBy(() -> readText(export, "--common-address=12,13+100000"))
+        .hasMessageContaining("no column Common address");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -147,12 +165,12 @@ class PointListReaderTest {
     names.forEach(
         name -> points.add(new PointDefinition(3000 + points.size(), name, IecType.M_SP_NA_1)));
 
-    points.add(new PointDefinition(4000, "x;=1;'=2", IecType.M_SP_NA_1));
+    points.add(new PointDefinition(4000, "x;=1;'=2; =3;\"=4;' @5", IecType.M_SP_NA_1));
 
     String text = PointListWriter.formatList(new PointList(points));
 
     assertThat(names).allMatch(name -> text.contains(",'" + name + ","));
-    assertThat(text).doesNotContain(";=");
+    assertThat(text).doesNotContainPattern(";[\" ]*[=@]");
     assertThat(readText(text)).isEqualTo(points);
   }
 

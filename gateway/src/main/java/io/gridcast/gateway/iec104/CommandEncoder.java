@@ -15,7 +15,10 @@ import java.util.Arrays;
  * @param timeTagged whether to use the types with a time tag, whose age the outstation can check
  */
 public record CommandEncoder(
-    int commonAddress, SetPointFormat setPointFormat, boolean timeTagged, ZoneId zone) {
+    CommonAddresses commonAddresses,
+    SetPointFormat setPointFormat,
+    boolean timeTagged,
+    ZoneId zone) {
   private static final int TYPE_SINGLE_COMMAND = 45;
   private static final int TYPE_DOUBLE_COMMAND = 46;
   private static final int TYPE_STEP_COMMAND = 47;
@@ -37,10 +40,9 @@ public record CommandEncoder(
     }
   }
 
-  public CommandEncoder {
-    if (commonAddress < 1 || commonAddress > 65_534) {
-      throw new IllegalArgumentException("commonAddress=" + commonAddress + " is outside 1..65534");
-    }
+  public CommandEncoder(
+      int commonAddress, SetPointFormat setPointFormat, boolean timeTagged, ZoneId zone) {
+    this(CommonAddresses.ofAddress(commonAddress), setPointFormat, timeTagged, zone);
   }
 
   /**
@@ -49,11 +51,12 @@ public record CommandEncoder(
    * @throws IllegalArgumentException if IEC 104 cannot represent its point or value
    */
   public Asdu encodeCommand(Command command, Instant timeTag) {
-    int address = command.point().number();
-    if (address < 1 || address > Asdu.MAX_OBJECT_ADDRESS) {
+    CommonAddresses.Location location = commonAddresses.findLocation(command.point().number());
+    if (location == null || location.objectAddress() < 1) {
       throw new IllegalArgumentException(
           "the point is not an information object address in 1.." + Asdu.MAX_OBJECT_ADDRESS);
     }
+    int address = location.objectAddress();
     boolean cancel = command.action() == Command.Action.CANCEL;
     int qualifier = cancel || command.action() == Command.Action.SELECT ? SELECT_BIT : 0;
     CommandBinding binding = command.binding();
@@ -87,7 +90,11 @@ public record CommandEncoder(
     }
     int cause = cancel ? Asdu.CAUSE_DEACTIVATION : Asdu.CAUSE_ACTIVATION;
     return new Asdu(
-        typeId, 1, cause, commonAddress, Arrays.copyOf(object.array(), object.position()));
+        typeId,
+        1,
+        cause,
+        location.commonAddress(),
+        Arrays.copyOf(object.array(), object.position()));
   }
 
   /** Encodes a test command, which operates nothing. Its address and its counter are 0. */
@@ -97,10 +104,14 @@ public record CommandEncoder(
         ByteBuffer.allocate(timeOffset + TimeTag.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     TimeTag.writeTime(object.position(timeOffset), timeTag, zone);
     return new Asdu(
-        Asdu.TYPE_TEST_COMMAND, 1, Asdu.CAUSE_ACTIVATION, commonAddress, object.array());
+        Asdu.TYPE_TEST_COMMAND,
+        1,
+        Asdu.CAUSE_ACTIVATION,
+        commonAddresses.listAddresses().get(0),
+        object.array());
   }
 
-  public Asdu encodeClockSynchronization(Instant time) {
+  public Asdu encodeClockSynchronization(int commonAddress, Instant time) {
     ByteBuffer object =
         ByteBuffer.allocate(Asdu.ADDRESS_BYTES + TimeTag.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     TimeTag.writeTime(object.position(Asdu.ADDRESS_BYTES), time, zone);
