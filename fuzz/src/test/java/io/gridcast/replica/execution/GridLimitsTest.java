@@ -9,6 +9,7 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.application.GridStateMachine;
+import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.ConnectionAppend;
 import io.gridcast.grid.message.ConnectionRecord;
@@ -18,10 +19,18 @@ import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.IecType;
+import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointLimits;
+import io.gridcast.grid.message.PointListUpdate;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Pulse;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.Scaling;
+import io.gridcast.grid.message.SwitchState;
+import io.gridcast.grid.message.TagSet;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
@@ -35,6 +44,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the grid application under the executor's real quotas, prices and roster. */
 class GridLimitsTest {
@@ -45,17 +56,46 @@ class GridLimitsTest {
   private final GridStateMachine application = new GridStateMachine();
   private byte[] result;
 
-  @Test
-  void mostExpensiveAppendStaysWithinWorkLimitOfCall() {
-    for (int number = 0; number < 80; number++) { // A seek has a price above 4 MiB.
-      applyUpdate(SUBSTATION, new RecordWrite(number, new byte[64 * 1024]));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mostExpensiveAppendStaysWithinWorkLimitOfCall(boolean hasList) {
+    enablePricesOfSeeks();
+    if (hasList) {
+      importList(createScatteredList(ConnectionAppend.MAX_OBJECT_COUNT, 0));
     }
+
     acquireLease();
     long nextIndex = 0;
     for (PointType type : List.of(PointType.SINGLE, PointType.FLOAT, PointType.PROTECTION_OUTPUT)) {
       nextIndex = applyUpdate(SUBSTATION, createFullAppend(nextIndex, type)).nextIndex();
     }
     assertThat(nextIndex).isEqualTo(3L * ConnectionAppend.MAX_RECORD_COUNT);
+  }
+
+  @Test
+  void importsStayWithinWorkLimitOfCallBesideTheMostTagsAndNamedAlarms() {
+    enablePricesOfSeeks();
+    int tagCount = Quotas.MAX_TAGS_PER_SUBSTATION;
+    List<PointDefinition> definitions = createScatteredList(tagCount + 500, 0);
+    for (int index = 0; index < definitions.size(); index++) {
+      PointDefinition point = definitions.get(index);
+      PointId name = PointId.parse(point.name());
+      if (index < tagCount) {
+        applyUpdate(
+            ClientId.ofConsole(0),
+            new TagSet(3, index % 2 == 0 ? name : point.getPoint(), "crew", ""));
+      } else {
+        applyUpdate(SUBSTATION, new PointUpdate(name, 0).withAlarm(true));
+      }
+    }
+    importList(definitions);
+
+    List<PointDefinition> shifted = new ArrayList<>(definitions.subList(0, tagCount));
+    shifted.addAll(
+        createScatteredList(definitions.size(), 1).subList(tagCount, definitions.size()));
+    assertThat(importList(shifted).revision()).isEqualTo(2);
+    assertThatThrownBy(() -> importList(shifted.subList(0, tagCount - 1)))
+        .hasMessageContaining("is tagged");
   }
 
   @Test
@@ -145,6 +185,54 @@ class GridLimitsTest {
     assertThat(applyUpdate(ClientId.ofConsole(1), select).commandNumber()).isEqualTo(2);
   }
 
+  /** A seek has a price above 4 MiB. */
+  private void enablePricesOfSeeks() {
+    for (int number = 0; number < 80; number++) {
+      applyUpdate(SUBSTATION, new RecordWrite(number, new byte[64 * 1024]));
+    }
+  }
+
+  /** Each point is monitored, and has the longest texts. */
+  private static List<PointDefinition> createScatteredList(int pointCount, int firstIndex) {
+    return IntStream.range(0, pointCount)
+        .mapToObj(
+            index ->
+                new PointDefinition(
+                    (firstIndex + index) << 15,
+                    ("P" + index + "x".repeat(80)).substring(0, PointDefinition.MAX_NAME_BYTES),
+                    "x".repeat(PointDefinition.MAX_DESCRIPTION_BYTES),
+                    IecType.M_SP_TB_1,
+                    Scaling.IDENTITY,
+                    "",
+                    SwitchState.OFF,
+                    PointLimits.NONE,
+                    1,
+                    null,
+                    false,
+                    Pulse.DEFAULT))
+        .toList();
+  }
+
+  private PointListUpdate.Receipt importList(List<PointDefinition> definitions) {
+    ClientId administrator = new ClientId(Role.ADMINISTRATOR, 0);
+    applyUpdate(administrator, new PointListUpdate.Begin(3, 1));
+    for (int index = 0; index < definitions.size(); index += 128) {
+      applyUpdate(
+          administrator,
+          new PointListUpdate.Stage(
+              3, 1, index, definitions.subList(index, Math.min(definitions.size(), index + 128))));
+    }
+    PointListUpdate.Receipt receipt;
+    do {
+      receipt =
+          applyUpdate(administrator, new PointListUpdate.Activate(3, 1, definitions.size(), ""));
+    } while (receipt.isImporting());
+    while (receipt.needsSweep()) {
+      receipt = applyUpdate(administrator, new PointListUpdate.Sweep(3));
+    }
+    return receipt;
+  }
+
   private void expireLease() {
     fixture.nowMicros += GatewayLeaseState.DURATION_MICROS;
     fixture.timerHandler = application::applyTimer;
@@ -171,6 +259,9 @@ class GridLimitsTest {
   }
 
   private <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
+    if (update instanceof PointListUpdate || update instanceof TagSet) {
+      fixture.nowMicros += 200_000; // Repays the backlog of the most expensive call.
+    }
     Outcome outcome =
         fixture.commitUpdate(
             sender,

@@ -89,18 +89,29 @@ final class AlarmList {
   }
 
   /**
-   * Makes the entry of a point that is about to be deleted inactive, and returns whether it was
-   * active.
+   * Moves an entry along with its value. An unacknowledged entry prevails over an acknowledged one,
+   * and its number exceeds the other's, so that no earlier acknowledgement covers it.
+   *
+   * @param keepsValue whether {@code target} keeps its own value
    */
-  static boolean endEntry(int substation, PointId point, Message message, Transaction transaction) {
-    AlarmRow row = readRow(substation, point, transaction);
-    boolean wasActive = hasOccurrence(row) && row.readEntry(message, transaction::get).isActive();
-    if (hasOccurrence(row)) {
-      writeRow(
-          new AlarmRow(row.entry().withOccurrence(row.entry().lastOccurrence(), false), 0),
-          transaction);
+  static void moveEntry(
+      int substation, PointId source, PointId target, boolean keepsValue, Transaction transaction) {
+    AlarmRow moved = readRow(substation, source, transaction);
+    if (!hasOccurrence(moved)) {
+      return;
     }
-    return wasActive;
+    AlarmRow present = readRow(substation, target, transaction);
+    boolean keepsEntry =
+        moved.entry().isAcknowledged() == present.entry().isAcknowledged()
+            ? keepsValue && hasOccurrence(present)
+            : moved.entry().isAcknowledged();
+    AlarmRow kept = keepsEntry ? present : moved;
+    long otherNumber = (keepsEntry ? moved : present).entry().lastOccurrence().number();
+    long minNumber = kept.entry().isAcknowledged() ? otherNumber : otherNumber + 1;
+    writeRow(
+        kept.withIdentity(target, Math.max(minNumber, kept.entry().lastOccurrence().number())),
+        transaction);
+    writeRow(moved.createRemainder(), transaction);
   }
 
   static AlarmEntry acknowledgeAlarm(
@@ -162,12 +173,9 @@ final class AlarmList {
     return hasOccurrence(row) ? readEntry(row, message, state).encode() : null;
   }
 
-  /** An entry from before the list keeps its name until it is acknowledged. */
+  /** An address means the entry that the alarm list shows there, also before the sweep. */
   static PointId resolvePoint(int substation, PointId point, ListedPoints list, StateReader state) {
-    PointId address = list.resolvePoint(point);
-    return address.equals(point) || readRow(substation, point, state).entry().isAcknowledged()
-        ? address
-        : point;
+    return point.hasNumber() ? point : NamedValues.locateValue(substation, point, list, state);
   }
 
   static Page<AlarmEntry> listAlarms(

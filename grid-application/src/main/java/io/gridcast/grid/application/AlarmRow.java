@@ -92,6 +92,38 @@ public record AlarmRow(
         entry.withOccurrence(entry.lastOccurrence(), isActive), 0, false, newVerdict);
   }
 
+  /** Returns this row for another point, and with another number of its last occurrence. */
+  AlarmRow withIdentity(PointId point, long number) {
+    AlarmEntry.Occurrence last = entry.lastOccurrence();
+    return withEntry(
+        new AlarmEntry(
+            entry.substation(),
+            point,
+            new AlarmEntry.Occurrence(
+                number,
+                last.timestampMicros(),
+                last.value(),
+                last.type(),
+                last.quality(),
+                last.sourceTimeMicros(),
+                last.possibleRepeat(),
+                last.disconnectCause()),
+            entry.isActive(),
+            entry.isAcknowledged() ? number : entry.acknowledgedOccurrence(),
+            entry.acknowledgedBy(),
+            entry.shelving()));
+  }
+
+  /** Returns what a moved entry leaves: its number, which no list shows. */
+  AlarmRow createRemainder() {
+    AlarmEntry.Occurrence last = entry.lastOccurrence();
+    return new AlarmRow(
+        new AlarmEntry(entry.substation(), entry.point(), last, false, last.number(), null, null),
+        0,
+        false,
+        Verdict.NORMAL);
+  }
+
   AlarmCondition getCondition() {
     return verdict == null ? AlarmCondition.NORMAL : verdict.condition;
   }

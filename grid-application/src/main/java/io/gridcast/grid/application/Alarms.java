@@ -115,34 +115,27 @@ final class Alarms {
 
   /** Brings a point's entry into line with a new list. */
   void checkStoredValue(ListedPoints list, PointRow row, GatewayLease lease) {
-    PointState state = row.getState(lease);
+    if (row.state().point().hasNumber()) {
+      checkStoredState(
+          list.findDefinition(row.state().point()), row.getState(lease), row.getOrder());
+    }
+  }
+
+  /** Unless {@code definition} is monitored, it ends the alarm that an earlier list has raised. */
+  void checkStoredState(
+      @Nullable PointDefinition definition, PointState state, ConditionCheck.Order order) {
     PointUpdate raw = createUpdate(state);
-    PointDefinition definition = list.findDefinition(state.point());
     if (definition != null && definition.isMonitored()) {
-      ConditionCheck.Order order =
-          row.source() == PointRow.Source.UNVERIFIED_READING
-              ? ConditionCheck.Order.UNCERTAIN
-              : ConditionCheck.Order.NEWEST;
       applyCheck(checkValue(definition, raw, order, false), raw, state);
       return;
     }
     AlarmRow entry = AlarmList.readRow(substation, state.point(), transaction);
-    if (state.point().hasNumber() && entry.verdict() != null && entry.entry().isActive()) {
+    if (entry.verdict() != null && entry.entry().isActive()) {
       AlarmList.writeRow(entry.withVerdict(AlarmRow.Verdict.NORMAL), transaction);
       raiseAlarm(
           createAlarm(
               PointLabels.labelUpdate(raw.withAlarm(true), definition, AlarmCondition.NORMAL),
               state.version()));
-    }
-  }
-
-  /** {@code wasActive} is whether the value had an active alarm under its name. */
-  void checkMovedValue(PointDefinition definition, PointState moved, boolean wasActive) {
-    PointUpdate raw = createUpdate(moved);
-    if (definition.isMonitored()) {
-      applyCheck(checkValue(definition, raw, ConditionCheck.Order.NEWEST, false), raw, moved);
-    } else if (wasActive) {
-      raisePointAlarm(raw.withAlarm(true), definition, moved.version(), AlarmRow.PointChange.NONE);
     }
   }
 

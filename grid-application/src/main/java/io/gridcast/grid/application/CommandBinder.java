@@ -26,14 +26,14 @@ final class CommandBinder {
     ListedPoints list = ListedPoints.readActive(state, substation);
     ListedPoint listed = list.requirePoint(command.point());
     if (listed == null) {
-      Tags.requireUntagged(substation, command.point(), null, state);
+      Tags.requireUntagged(substation, command.point(), null, list, state);
       return command.binding() == null
           ? command
           : command.withBinding(command.point(), command.type(), null);
     }
     PointDefinition definition = listed.definition();
     Integer feedbackAddress = definition.feedbackAddress();
-    Tags.requireUntagged(substation, definition.getPoint(), feedbackAddress, state);
+    Tags.requireUntagged(substation, definition.getPoint(), feedbackAddress, list, state);
     Command.Type type = requireType(command, listed);
     double rawValue =
         type == Command.Type.SET_POINT

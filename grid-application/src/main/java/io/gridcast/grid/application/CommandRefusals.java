@@ -40,15 +40,14 @@ final class CommandRefusals {
         (first, second) -> Arrays.compareUnsigned(first.encode(), second.encode()));
   }
 
-  /** Stops the commands that address or move one of the points of {@code refusals}. */
-  static TagSet.Receipt refusePoints(
+  /** Stops the commands for which {@code refusalFinder} returns a refusal. */
+  static TagSet.Receipt refuseCommands(
       int substation,
-      Map<PointId, String> refusals,
-      ListedPoints list,
+      Function<Command, @Nullable String> refusalFinder,
       long tagNumber,
       Message message,
       Transaction transaction) {
-    Function<Command, @Nullable String> refusalFinder = createRefusalFinder(refusals, list);
+
     int refusedCount = 0;
     StandingClaimRow standing = new StandingClaimRow(transaction, substation, message);
     List<GridEvent.CommandIssued> claimed = new ArrayList<>();
@@ -60,7 +59,9 @@ final class CommandRefusals {
             Quotas.RETAINED_COMMANDS_PER_SUBSTATION)) {
       CommandState state = GridFormat.decode(row, CommandState::readFrom);
       String refusal =
-          state.result() == null || mayStillOperate(state, message)
+          mayStillOperate(state, message)
+                  || Commands.decideClaim(state, message, transaction)
+                      == CommandClaim.Status.GRANTED
               ? refusalFinder.apply(state.issued().command())
               : null;
       if (refusal == null) {
@@ -69,7 +70,7 @@ final class CommandRefusals {
       if (mayStillOperate(state, message)) {
         claimed.add(state.issued());
         standing.tryRecordRefusal(state.issued().commandNumber(), refusal);
-      } else if (Commands.decideClaim(state, message, transaction) == CommandClaim.Status.GRANTED) {
+      } else {
         storeRefusal(state, refusal, transaction);
         refusedCount++;
       }
@@ -129,9 +130,10 @@ final class CommandRefusals {
   }
 
   /**
-   * A command from before the list may have a name, and one from an earlier list another feedback.
+   * Covers the commands that address or move one of the points of {@code refusals}. A command from
+   * before the list may have a name, and one from an earlier list another feedback.
    */
-  private static Function<Command, @Nullable String> createRefusalFinder(
+  static Function<Command, @Nullable String> createRefusalFinder(
       Map<PointId, String> refusals, ListedPoints list) {
     Map<PointId, PointId> addresses = createPointMap();
     return command -> {

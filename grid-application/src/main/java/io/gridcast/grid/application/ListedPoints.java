@@ -10,6 +10,7 @@ import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class ListedPoints {
   /** 0 without a list. */
   private final int generation;
 
+  /** The replaced list, until the sweep has moved the values and tags. */
+  private @Nullable ListedPoints predecessor;
+
   ListedPoints(StateReader state, int substation, PointListRow.@Nullable Generation generation) {
     this.state = state;
     this.substation = substation;
@@ -35,7 +39,15 @@ final class ListedPoints {
   }
 
   static ListedPoints readActive(StateReader state, int substation) {
-    return new ListedPoints(state, substation, new PointListRow(state, substation).active);
+    return createActive(state, substation, new PointListRow(state, substation));
+  }
+
+  static ListedPoints createActive(StateReader state, int substation, PointListRow header) {
+    ListedPoints list = new ListedPoints(state, substation, header.active);
+    if (header.hasUncheckedValues) {
+      list.predecessor = new ListedPoints(state, substation, header.spare);
+    }
+    return list;
   }
 
   /** Returns a reader of active lists, for a scan that passes the substations in order. */
@@ -52,6 +64,35 @@ final class ListedPoints {
 
   boolean isPresent() {
     return generation != 0;
+  }
+
+  /** Returns whether values and tags may still be stored where the replaced list had them. */
+  boolean isUnswept() {
+    return predecessor != null;
+  }
+
+  ListedPoints getPredecessor() {
+    return Objects.requireNonNullElse(predecessor, this);
+  }
+
+  /** Returns whether {@code row} is at an address that its published name has lost. */
+  boolean isOutdated(PointRow row) {
+    if (!isUnswept() || row.publishedName().isEmpty()) {
+      return false;
+    }
+    PointDefinition definition = findDefinition(row.state().point());
+    return definition == null || !definition.name().equals(row.publishedName());
+  }
+
+  /** Returns the definition that labels {@code row}. An outdated row keeps its former one. */
+  @Nullable PointDefinition findLabel(PointRow row) {
+    return (isOutdated(row) ? getPredecessor() : this).findDefinition(row.state().point());
+  }
+
+  /** The same for the alarm entry of {@code point}. */
+  @Nullable PointDefinition findLabel(PointId point) {
+    PointRow row = isUnswept() ? PointRow.readRow(state, substation, point) : null;
+    return row == null ? findDefinition(point) : findLabel(row);
   }
 
   /** Finds a point by its address or its name. */

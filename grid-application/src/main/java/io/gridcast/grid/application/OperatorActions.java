@@ -12,10 +12,12 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.ListedPoint;
 import io.gridcast.grid.message.OperatorUpdate;
+import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.Tag;
 import io.gridcast.grid.message.TagClear;
 import io.gridcast.grid.message.TagSet;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a console's {@link OperatorUpdate}, and records it in the substation's history. */
 final class OperatorActions {
@@ -26,9 +28,12 @@ final class OperatorActions {
     SubstationMarkers.requireSubstation(transaction, request.substation());
     ListedPoints list = ListedPoints.readActive(transaction, request.substation());
     PointId point = resolvePoint(request, list, transaction);
-    ListedPoint listed = point.hasNumber() ? list.findPoint(point) : null;
+    PointDefinition definition = findDefinition(request, point, list);
+    if (definition != null && list.isUnswept() && isTagUpdate(request)) {
+      Tags.moveTags(request.substation(), new PointId(-1, definition.name()), point, transaction);
+    }
     OperatorUpdate<?> update =
-        request.withPoint(point, listed == null ? "" : listed.definition().name());
+        request.withPoint(point, definition == null ? "" : definition.name());
     if (!point.equals(request.point()) || !update.name().equals(request.name())) {
       transaction.setStreamPayload(update.encode());
     }
@@ -59,10 +64,23 @@ final class OperatorActions {
     return result;
   }
 
-  /** A command or an alarm from before the list keeps its name. */
+  private static boolean isTagUpdate(OperatorUpdate<?> update) {
+    return update instanceof TagSet || update instanceof TagClear;
+  }
+
+  private static @Nullable PointDefinition findDefinition(
+      OperatorUpdate<?> update, PointId point, ListedPoints list) {
+    if (update instanceof AlarmAcknowledgement || update instanceof AlarmShelving) {
+      return list.findLabel(point);
+    }
+    ListedPoint listed = point.hasNumber() ? list.findPoint(point) : null;
+    return listed == null ? null : listed.definition();
+  }
+
+  /** A command from before the list keeps its name. */
   private static PointId resolvePoint(
       OperatorUpdate<?> update, ListedPoints list, StateReader state) {
-    if (!list.isPresent() || update instanceof TagSet || update instanceof TagClear) {
+    if (isTagUpdate(update)) {
       return list.resolvePoint(update.point());
     }
     if (update instanceof CommandCancellation cancellation) {

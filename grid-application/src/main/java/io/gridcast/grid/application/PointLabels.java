@@ -27,8 +27,7 @@ final class PointLabels {
         : applyDefinition(definition, raw.type(), raw.value(), condition, raw::withLabel);
   }
 
-  static PointState labelState(PointState raw, ListedPoints list) {
-    PointDefinition definition = list.findDefinition(raw.point());
+  static PointState labelState(PointState raw, @Nullable PointDefinition definition) {
     return definition == null
         ? raw
         : applyDefinition(definition, raw.type(), raw.value(), null, raw::withLabel);
@@ -39,7 +38,7 @@ final class PointLabels {
     AlarmEntry.Occurrence last = entry.lastOccurrence();
     AlarmRow.Verdict verdict = row.verdict();
     AlarmCondition condition = verdict == null ? null : verdict.condition();
-    PointDefinition definition = list.findDefinition(entry.point());
+    PointDefinition definition = list.findLabel(entry.point());
     if (definition != null) {
       return applyDefinition(definition, last.type(), last.value(), condition, entry::withLabel);
     }

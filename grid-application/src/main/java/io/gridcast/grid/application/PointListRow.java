@@ -47,6 +47,12 @@ final class PointListRow implements Encodable {
 
   @Nullable PointId lastCheckedPoint;
 
+  /** Whether a value has moved since the last step, so that snapshots must restart. */
+  boolean hasUnreportedMove;
+
+  /** The tags up to this number have no conflict with the staged list. */
+  long lastCheckedTagNumber;
+
   PointListRow(StateReader state, int substation) {
     byte[] stored = state.get(Table.POINT_LISTS.createKey(substation));
     if (stored != null) {
@@ -59,6 +65,8 @@ final class PointListRow implements Encodable {
       deletionAddress = decoder.getInt();
       hasUncheckedValues = decoder.getBoolean();
       lastCheckedPoint = decoder.getBoolean() ? PointId.readFrom(decoder) : null;
+      hasUnreportedMove = decoder.getBoolean();
+      lastCheckedTagNumber = decoder.getCounter();
     }
   }
 
@@ -75,6 +83,8 @@ final class PointListRow implements Encodable {
     GridFormat.putOptional(GridFormat.putOptional(GridFormat.putVersion(encoder), active), spare);
     encoder.putLong(revision).putInt(lastGenerationNumber).putLong(importId);
     encoder.putInt(deletionAddress).putBoolean(hasUncheckedValues);
-    GridFormat.putOptional(encoder, lastCheckedPoint);
+    GridFormat.putOptional(encoder, lastCheckedPoint)
+        .putBoolean(hasUnreportedMove)
+        .putLong(lastCheckedTagNumber);
   }
 }

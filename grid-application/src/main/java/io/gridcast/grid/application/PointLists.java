@@ -19,7 +19,6 @@ import io.gridcast.grid.message.PointListPage;
 import io.gridcast.grid.message.PointListPermission;
 import io.gridcast.grid.message.PointListStatus;
 import io.gridcast.grid.message.PointListUpdate;
-import io.gridcast.grid.message.PointState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ import java.util.TreeMap;
 /** Applies the steps of a point list's import, and answers the reads of a list. */
 final class PointLists {
   private static final int DELETED_ROWS_PER_SWEEP = 1024;
+  private static final int MOVED_ROWS_PER_SWEEP = 128;
 
   /** Leaves room for the page's header. */
   private static final int MAX_PAGE_BYTES = StateMachine.MAX_QUERY_RESULT_BYTES - 256;
@@ -37,7 +37,6 @@ final class PointLists {
   private final Message message;
   private final int substation;
   private final PointListRow header;
-  private boolean hasMovedValue;
 
   private PointLists(Transaction transaction, Message message, int substation) {
     this.transaction = transaction;
@@ -100,11 +99,13 @@ final class PointLists {
   private PointListUpdate.Receipt applyStep(PointListUpdate update, CommandHooks hooks) {
     if (update instanceof PointListUpdate.Begin begin) {
       header.importId = begin.importId();
+      header.lastCheckedTagNumber = 0;
       if (header.spare != null && header.deletionAddress == PointListRow.NOT_DELETING) {
         header.deletionAddress = 0;
       }
     } else if (update instanceof PointListUpdate.Stage stage) {
       stageDefinitions(stage);
+      header.lastCheckedTagNumber = 0;
     } else if (update instanceof PointListUpdate.Activate activate) {
       activateList(activate, hooks);
     } else if (header.hasUncheckedValues) {
@@ -112,17 +113,20 @@ final class PointLists {
     } else if (header.spare != null && header.deletionAddress != PointListRow.NOT_DELETING) {
       deleteRows(header.spare);
     }
-    transaction.put(Table.POINT_LISTS.createKey(substation), header.encode());
     transaction.setStreamPayload(createStatus(update).encode());
-    return new PointListUpdate.Receipt(header.revision, header.needsSweep());
+    header.hasUnreportedMove = false;
+    transaction.put(Table.POINT_LISTS.createKey(substation), header.encode());
+    return new PointListUpdate.Receipt(header.revision, header.needsSweep(), header.importId != 0);
   }
 
   private PointListStatus createStatus(PointListUpdate update) {
     String operator =
-        update instanceof PointListUpdate.Activate activate ? activate.operator() : null;
+        update instanceof PointListUpdate.Activate activate && header.importId == 0
+            ? activate.operator()
+            : null;
     return new PointListStatus(
         substation,
-        operator != null || hasMovedValue,
+        operator != null || header.hasUnreportedMove,
         header.revision,
         header.getPointCount(),
         Objects.requireNonNullElse(operator, ""));
@@ -212,7 +216,13 @@ final class PointLists {
                 + ", which the new list changes; change the extension first");
       }
     }
-    Tags.transferTags(substation, previousList, nextList, message, transaction);
+    TagTransfer tags = new TagTransfer(transaction, substation, nextList);
+    if (!tags.checkTags(previousList, header)) {
+      return;
+    }
+    tags.refuseCommands(message);
+    new Selections(transaction, substation, message).requireUnchanged(nextList);
+
     header.active = header.spare;
     header.spare = previous;
     header.deletionAddress = previous == null ? PointListRow.NOT_DELETING : 0;
@@ -228,56 +238,36 @@ final class PointLists {
 
   /** A contact that has failed before the import reports no further change. */
   private void checkValues() {
-    ListedPoints list = new ListedPoints(transaction, substation, header.active);
+    ListedPoints list = ListedPoints.createActive(transaction, substation, header);
+    if (Tags.moveNamedTags(substation, list, MOVED_ROWS_PER_SWEEP, transaction)) {
+      return;
+    }
     Alarms alarms = new Alarms(transaction, substation, message, true);
+    NamedValues values = new NamedValues(transaction, substation, list, alarms);
     GatewayLease lease = new GatewayLease(transaction, substation, message);
     List<byte[]> rows = Telemetry.scanRows(substation, header.lastCheckedPoint, transaction);
+    boolean hasNewName = false; // A move to a name adds a row that the scan lacks.
+    boolean isComplete = rows.size() < GridQuery.ListPoints.PAGE_SIZE;
     for (byte[] stored : rows) {
       PointRow row = PointRow.decode(stored);
-      header.lastCheckedPoint = row.state().point();
-      PointDefinition named =
-          row.state().point().hasNumber()
-              ? null
-              : list.findDefinition(list.resolvePoint(row.state().point()));
-      if (named != null && row.source() == PointRow.Source.PUBLISHER) {
-        moveValue(row.state(), named, alarms);
+      PointId point = row.state().point();
+      if (values.getMoveCount() == MOVED_ROWS_PER_SWEEP || (hasNewName && !point.hasNumber())) {
+        isComplete = false;
+        break;
+      }
+      header.lastCheckedPoint = point;
+      if (values.tryMoveRow(row)) {
+        hasNewName |= point.hasNumber();
       } else {
         alarms.checkStoredValue(list, row, lease);
       }
     }
     alarms.saveAccount();
-    if (rows.size() < GridQuery.ListPoints.PAGE_SIZE) {
+    header.hasUnreportedMove |= values.getMoveCount() > 0;
+    if (isComplete && !hasNewName) {
       header.hasUncheckedValues = false;
       header.lastCheckedPoint = null;
     }
-  }
-
-  /** A value that was published under a listed name continues at the address, with its alarm. */
-  private void moveValue(PointState named, PointDefinition definition, Alarms alarms) {
-    boolean wasActive = AlarmList.endEntry(substation, named.point(), message, transaction);
-    hasMovedValue = true;
-    byte[] namedKey = Table.POINTS.createKey(substation, named.point());
-    transaction.delete(namedKey);
-    transaction.creditUsage(
-        ClientId.ofSubstation(substation), namedKey.length + named.encode().length);
-    byte[] key = Table.POINTS.createKey(substation, definition.getPoint());
-    PointRow present = PointRow.readRow(transaction, key);
-    if (present != null && present.state().timestampMicros() >= named.timestampMicros()) {
-      return;
-    }
-    long version = Math.max(named.version(), present == null ? 0 : present.state().version() + 1);
-    PointState moved =
-        new PointState(
-            definition.getPoint(),
-            named.value(),
-            named.quality(),
-            named.sourceTimeMicros(),
-            named.timestampMicros(),
-            version,
-            named.type());
-    ReadingHistory history = present == null ? ReadingHistory.EMPTY : present.history();
-    transaction.put(key, new PointRow(moved, PointRow.Source.PUBLISHER, false, history).encode());
-    alarms.checkMovedValue(definition, moved, wasActive);
   }
 
   private void deleteRows(PointListRow.Generation generation) {

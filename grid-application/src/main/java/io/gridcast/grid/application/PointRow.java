@@ -3,18 +3,26 @@ package io.gridcast.grid.application;
 import io.gridcast.api.StateReader;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stored point. One that no gateway has published encodes as its {@code state} alone.
+ * A stored point. One with neither readings nor a published name encodes as its {@code state}
+ * alone.
  *
  * @param state has the publisher's own quality; {@link #getState} adds the group's
  * @param isTypeConfirmed see {@link PointMapper}; it concerns the newest connection
+ * @param publishedName the listed name by which a value at an address was published, or empty
  */
-record PointRow(PointState state, Source source, boolean isTypeConfirmed, ReadingHistory history) {
+record PointRow(
+    PointState state,
+    Source source,
+    boolean isTypeConfirmed,
+    ReadingHistory history,
+    String publishedName) {
   /** Where {@code state} is from. The ordinal is the stored code. */
   enum Source {
     /** A {@link PointUpdate}. */
@@ -27,6 +35,21 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
 
   private static final int EXPECTED_GATEWAY_ROW_BYTES = 160;
 
+  PointRow(PointState state, Source source, boolean isTypeConfirmed, ReadingHistory history) {
+    this(state, source, isTypeConfirmed, history, "");
+  }
+
+  /** A program's value keeps the readings of {@code previous}. */
+  static PointRow createPublished(
+      PointState state, @Nullable PointRow previous, String publishedName) {
+    return new PointRow(
+        state,
+        Source.PUBLISHER,
+        false,
+        previous == null ? ReadingHistory.EMPTY : previous.history,
+        publishedName);
+  }
+
   static PointRow decode(byte[] bytes) {
     Decoder decoder = new Decoder(bytes);
     PointState state = PointState.readFrom(decoder);
@@ -37,12 +60,17 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
         state,
         decoder.getEnum(Source.values()),
         decoder.getBoolean(),
-        ReadingHistory.readFrom(decoder));
+        ReadingHistory.readFrom(decoder),
+        decoder.getRemaining() == 0 ? "" : PointId.readFrom(decoder).name());
   }
 
   static @Nullable PointRow readRow(StateReader reader, byte[] key) {
     byte[] stored = reader.get(key);
     return stored == null ? null : decode(stored);
+  }
+
+  static @Nullable PointRow readRow(StateReader reader, int substation, PointId point) {
+    return readRow(reader, Table.POINTS.createKey(substation, point));
   }
 
   /** Returns the state that {@code update} gives a point whose row is {@code previous}. */
@@ -59,11 +87,13 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
   }
 
   byte[] encode() {
-    if (history.readings().isEmpty()) {
+    if (history.readings().isEmpty() && publishedName.isEmpty()) {
       return state.encode();
     }
     Encoder encoder = new Encoder(EXPECTED_GATEWAY_ROW_BYTES).put(state).putEnum(source);
-    return encoder.putBoolean(isTypeConfirmed).put(history).toBytes();
+    encoder.putBoolean(isTypeConfirmed).put(history);
+    return (publishedName.isEmpty() ? encoder : encoder.put(new PointId(-1, publishedName)))
+        .toBytes();
   }
 
   PointRow withSource(Source newSource) {
@@ -71,7 +101,7 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
   }
 
   PointRow withHistory(ReadingHistory newHistory) {
-    return new PointRow(state, source, isTypeConfirmed, newHistory);
+    return new PointRow(state, source, isTypeConfirmed, newHistory, publishedName);
   }
 
   /** Returns whether it is verified, with no disconnection or data loss before {@code next}. */
@@ -105,6 +135,12 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
         .withQuality(state.quality().withFlag(Quality.Flag.NOT_TOPICAL))
         .withSourceTime(state.sourceTimeMicros())
         .withType(state.type());
+  }
+
+  ConditionCheck.Order getOrder() {
+    return source == Source.UNVERIFIED_READING
+        ? ConditionCheck.Order.UNCERTAIN
+        : ConditionCheck.Order.NEWEST;
   }
 
   boolean isCoveredBy(GatewayLease lease) {

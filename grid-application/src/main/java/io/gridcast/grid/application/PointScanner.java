@@ -53,7 +53,8 @@ final class PointScanner {
     if (!hasNames && !filter.acceptsPoint(substation, row.state().point())) {
       return List.of();
     }
-    PointState labelled = PointLabels.labelState(row.state(), lists.apply(substation));
+    PointState labelled =
+        PointLabels.labelState(row.state(), lists.apply(substation).findLabel(row));
     return filter.acceptsState(substation, labelled)
         ? List.of(
             converter.apply(

@@ -56,6 +56,23 @@ final class Selections {
     removeSelections(selection -> filter.test(selection.command()));
   }
 
+  /** Rejects a list under which another console could reach a selected point by its name. */
+  void requireUnchanged(ListedPoints next) {
+    for (GridEvent.CommandIssued selection : selections) {
+      Command command = selection.command();
+      PointId name =
+          command.binding() == null ? command.point() : new PointId(-1, command.binding().name());
+      if (!next.resolvePoint(name).equals(command.point())) {
+        throw new RejectedMessageException(
+            "point="
+                + name
+                + " is selected by "
+                + selection.describeIssuer()
+                + ", and the new list changes its address; repeat the import once that selection has ended");
+      }
+    }
+  }
+
   /** An empty row stays, since its key is in the usage of a console that it does not name. */
   void save() {
     if (changed) {

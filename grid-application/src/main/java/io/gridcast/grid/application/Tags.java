@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tags of points. A point's tags share a row, so that a command checks them with one get. */
 final class Tags {
-  private static final String REFUSAL_PREFIX = "the point is tagged: ";
+  static final String REFUSAL_PREFIX = "the point is tagged: ";
 
   private Tags() {}
 
@@ -35,10 +35,14 @@ final class Tags {
    * is cut.
    */
   static void requireUntagged(
-      int substation, PointId point, @Nullable Integer feedbackAddress, StateReader state) {
-    List<Tag> tags = new ArrayList<>(readTags(substation, point, state));
+      int substation,
+      PointId point,
+      @Nullable Integer feedbackAddress,
+      ListedPoints list,
+      StateReader state) {
+    List<Tag> tags = readListedTags(substation, point, list, state);
     if (feedbackAddress != null) {
-      tags.addAll(readTags(substation, PointId.ofNumber(feedbackAddress), state));
+      tags.addAll(readListedTags(substation, PointId.ofNumber(feedbackAddress), list, state));
     }
     if (!tags.isEmpty()) {
       throw new RejectedMessageException(REFUSAL_PREFIX + describeTags(tags));
@@ -71,51 +75,59 @@ final class Tags {
     writeTags(update.substation(), update.point(), tags, transaction);
     Map<PointId, String> refusals = CommandRefusals.createPointMap();
     addRefusals(refusals, update.point(), listed, update.reason());
-    return CommandRefusals.refusePoints(
-        update.substation(), refusals, list, number, message, transaction);
+    return CommandRefusals.refuseCommands(
+        update.substation(),
+        CommandRefusals.createRefusalFinder(refusals, list),
+        number,
+        message,
+        transaction);
   }
 
-  /**
-   * Rejects the message unless each tag protects the same equipment under {@code next}. A tag on
-   * one of its names moves to the address.
-   */
-  static void transferTags(
-      int substation,
-      ListedPoints previous,
-      ListedPoints next,
-      Message message,
-      Transaction transaction) {
-    Map<PointId, String> refusals = CommandRefusals.createPointMap();
-    for (byte[] row :
-        Table.TAGS.scanValues(
-            transaction,
-            substation,
-            Table.TAGS.createKey(substation),
-            Quotas.MAX_TAGS_PER_SUBSTATION)) {
-      List<Tag> tags = decodeRow(row);
-      PointId point = tags.get(0).point();
-      ListedPoint listed = next.findPoint(point);
-      String conflict = ListedPoint.findTagConflict(point, previous.findPoint(point), listed);
-      if (listed == null || !conflict.isEmpty()) {
-        throw new RejectedMessageException(conflict);
-      }
-      PointId address = listed.definition().getPoint();
-      if (!point.hasNumber()) {
-        List<Tag> merged = new ArrayList<>(readTags(substation, address, transaction));
-        tags.forEach(tag -> merged.add(tag.withPoint(address, "")));
-        if (merged.size() > Quotas.MAX_TAGS_PER_POINT) {
-          throw new RejectedMessageException(
-              "point=" + address + " would exceed its quota of tags with those of " + point);
-        }
-        merged.sort(Comparator.comparingLong(Tag::number));
-        writeTags(substation, point, List.of(), transaction);
-        writeTags(substation, address, merged, transaction);
-      }
-      addRefusals(refusals, address, listed, tags.get(0).reason());
+  /** Moves up to {@code maxCount} rows to their addresses, and returns whether there were any. */
+  static boolean moveNamedTags(
+      int substation, ListedPoints list, int maxCount, Transaction transaction) {
+    // Without a list the names stay, and with one no tag has an unlisted name.
+    List<List<Tag>> rows =
+        list.isPresent()
+            ? scanRows(substation, PointId.ofNumber(Integer.MAX_VALUE), maxCount, transaction)
+            : List.of();
+    for (List<Tag> tags : rows) {
+      PointId name = tags.get(0).point();
+      moveTags(substation, name, list.resolvePoint(name), transaction);
     }
-    if (!refusals.isEmpty()) { // A tag may now block a command that is already waiting.
-      CommandRefusals.refusePoints(substation, refusals, next, 0, message, transaction);
+    return !rows.isEmpty();
+  }
+
+  static void moveTags(int substation, PointId name, PointId address, Transaction transaction) {
+    List<Tag> named = readTags(substation, name, transaction);
+    if (!named.isEmpty()) {
+      writeTags(substation, name, List.of(), transaction);
+      List<Tag> merged = new ArrayList<>(readTags(substation, address, transaction));
+      named.forEach(tag -> merged.add(tag.withPoint(address, "")));
+      merged.sort(Comparator.comparingLong(Tag::number));
+      writeTags(substation, address, merged, transaction);
     }
+  }
+
+  /** Returns the rows after {@code afterPoint}, or from the first if that is null. */
+  static List<List<Tag>> scanRows(
+      int substation, @Nullable PointId afterPoint, int maxCount, StateReader state) {
+    return Table.TAGS
+        .scanValues(state, substation, Table.TAGS.createKeyAfter(substation, afterPoint), maxCount)
+        .stream()
+        .map(Tags::decodeRow)
+        .toList();
+  }
+
+  /** Until the sweep, a tag from before the first list may still have the point's name. */
+  private static List<Tag> readListedTags(
+      int substation, PointId point, ListedPoints list, StateReader state) {
+    List<Tag> tags = new ArrayList<>(readTags(substation, point, state));
+    ListedPoint listed = list.isUnswept() ? list.findPoint(point) : null;
+    if (listed != null) {
+      tags.addAll(readTags(substation, new PointId(-1, listed.definition().name()), state));
+    }
+    return tags;
   }
 
   private static void addRefusals(
@@ -162,7 +174,7 @@ final class Tags {
         stored -> {
           List<Tag> tags = decodeRow(stored);
           ListedPoint listed = lists.apply(tags.get(0).substation()).findPoint(tags.get(0).point());
-          return listed == null
+          return listed == null || !tags.get(0).point().hasNumber()
               ? tags
               : tags.stream()
                   .map(tag -> tag.withPoint(tag.point(), listed.definition().name()))

@@ -40,12 +40,16 @@ final class Telemetry {
       throw new RejectedMessageException(
           "point=" + update.point() + " is reserved for the group's own alarms: use another name");
     }
+    Alarms alarms = new Alarms(transaction, substation, message, true);
+    if (list.isUnswept()) {
+      settlePoint(substation, request.point(), list, alarms, transaction);
+    }
     byte[] key = Table.POINTS.createKey(substation, update.point());
     PointRow previous = PointRow.readRow(transaction, key);
     PointState next = PointRow.createState(previous, update, message.timestampMicros());
-    ReadingHistory history = previous == null ? ReadingHistory.EMPTY : previous.history();
-    transaction.put(key, new PointRow(next, PointRow.Source.PUBLISHER, false, history).encode());
-    Alarms alarms = new Alarms(transaction, substation, message, true);
+    String publishedName = definition == null ? "" : request.point().name();
+    transaction.put(key, PointRow.createPublished(next, previous, publishedName).encode());
+
     if (previous == null) {
       alarms.getAccount().addPoint();
     }
@@ -74,13 +78,22 @@ final class Telemetry {
         previous == null ? PointType.UNSPECIFIED : previous.state().type());
   }
 
+  private static void settlePoint(
+      int substation, PointId point, ListedPoints list, Alarms alarms, Transaction transaction) {
+    NamedValues values = new NamedValues(transaction, substation, list, alarms);
+    values.settlePoint(point);
+    if (values.getMoveCount() > 0) {
+      PointListRow header = new PointListRow(transaction, substation);
+      header.hasUnreportedMove = true;
+      transaction.put(Table.POINT_LISTS.createKey(substation), header.encode());
+    }
+  }
+
   static List<byte[]> readPoint(GridQuery.ReadPoint query, Message message, StateReader state) {
     int substation = query.substation();
     ListedPoints list = ListedPoints.readActive(state, substation);
-    byte[] row = state.get(Table.POINTS.createKey(substation, list.resolvePoint(query.point())));
-    if (row == null && list.isPresent()) { // The sweep may not have moved it from its name yet.
-      row = state.get(Table.POINTS.createKey(substation, query.point()));
-    }
+    PointId point = NamedValues.locateValue(substation, query.point(), list, state);
+    byte[] row = state.get(Table.POINTS.createKey(substation, point));
     return row == null ? List.of() : encodeStates(List.of(row), substation, list, message, state);
   }
 
@@ -125,13 +138,17 @@ final class Telemetry {
     for (byte[] stored : rows) {
       PointRow row = PointRow.decode(stored);
       if (row.history().readings().isEmpty()) {
-        states.add(list.isPresent() ? PointLabels.labelState(row.state(), list).encode() : stored);
+        PointDefinition definition = list.findLabel(row);
+        states.add(
+            definition == null && row.publishedName().isEmpty()
+                ? stored
+                : PointLabels.labelState(row.state(), definition).encode());
         continue;
       }
       if (lease == null) {
         lease = new GatewayLease(state, substation, message);
       }
-      states.add(PointLabels.labelState(row.getState(lease), list).encode());
+      states.add(PointLabels.labelState(row.getState(lease), list.findLabel(row)).encode());
     }
     return states;
   }

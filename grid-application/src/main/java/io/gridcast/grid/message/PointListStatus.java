@@ -7,7 +7,7 @@ import io.gridcast.base.Encoder;
  * Represents a {@link PointListUpdate} in the group stream, without its definitions.
  *
  * @param isChanged whether this step has put the list with {@code revision} in force, or has moved
- *     values from their names to their addresses
+ *     values that were published by name
  * @param pointCount that of the list in force
  * @param operator the name that the sender gave with a change, or empty
  */

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A step of the import of a point list, which exceeds what one message may hold or do. The steps
  * are {@link Begin}, {@link Stage} and {@link Activate}, and only the last has a visible effect.
- * {@code GridClient.importPointList} sends them.
+ * {@code PointListClient.importPointList} sends them.
  */
 public sealed interface PointListUpdate extends GridUpdate<PointListUpdate.Receipt> {
   int substation();
@@ -17,11 +17,15 @@ public sealed interface PointListUpdate extends GridUpdate<PointListUpdate.Recei
    *
    * @param revision that of the list in force, or 0 if the substation has never had one
    * @param needsSweep whether {@link Sweep} has work left
+   * @param isImporting whether an import has begun, and its list is not yet in force
    */
-  record Receipt(long revision, boolean needsSweep) implements Encodable {
+  record Receipt(long revision, boolean needsSweep, boolean isImporting) implements Encodable {
     @Override
     public void writeTo(Encoder encoder) {
-      GridFormat.putVersion(encoder).putLong(revision).putBoolean(needsSweep);
+      GridFormat.putVersion(encoder)
+          .putLong(revision)
+          .putBoolean(needsSweep)
+          .putBoolean(isImporting);
     }
   }
 
@@ -65,7 +69,10 @@ public sealed interface PointListUpdate extends GridUpdate<PointListUpdate.Recei
     }
   }
 
-  /** Puts the {@code pointCount} staged definitions in force. With none, it removes the list. */
+  /**
+   * Puts the {@code pointCount} staged definitions in force. With none, it removes the list. It
+   * checks a limited number of tags, so the sender repeats it while {@link Receipt#isImporting}.
+   */
   record Activate(int substation, long importId, int pointCount, String operator)
       implements PointListUpdate {
     public Activate {
@@ -84,6 +91,9 @@ public sealed interface PointListUpdate extends GridUpdate<PointListUpdate.Recei
     return GridFormat.decode(
         bytes,
         decoder ->
-            new Receipt(GridFormat.checkVersion(decoder).getCounter(), decoder.getBoolean()));
+            new Receipt(
+                GridFormat.checkVersion(decoder).getCounter(),
+                decoder.getBoolean(),
+                decoder.getBoolean()));
   }
 }

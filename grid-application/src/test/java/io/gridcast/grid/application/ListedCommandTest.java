@@ -2,6 +2,7 @@ package io.gridcast.grid.application;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.extension.GridContext;
@@ -16,6 +17,7 @@ import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointLimits;
+import io.gridcast.grid.message.PointListUpdate;
 import io.gridcast.grid.message.PointRange;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Pulse;
@@ -136,6 +138,48 @@ class ListedCommandTest extends PointListFixture {
     assertThat(List.of(claimCommand(1), claimCommand(2)))
         .allMatch(claim -> claim.refusal().contains("tagged: crew"));
     assertRejected(CONSOLE, createSwitching("2001"), "tagged: crew");
+  }
+
+  @Test
+  void aTagFromBeforeTheListBlocksAndIsClearedBeforeTheSweep() {
+    group.applyUpdate(CONSOLE, createTag("Q0"));
+    group.applyUpdate(ADMINISTRATOR, stageList(DEFINITIONS));
+    assertRejected(CONSOLE, createSwitching("2001"), "tagged: crew");
+    group.applyUpdate(CONSOLE, new TagClear(INDEX, BREAKER.getPoint(), 0, "crew", ""));
+    assertThat(listTags()).isEmpty();
+  }
+
+  @Test
+  void anActivationInSeveralStepsChecksTheTagsThatChangeBetweenThem() {
+    List<PointDefinition> definitions = new ArrayList<>();
+    for (int address = 0; address < 300; address++) {
+      definitions.add(new PointDefinition(address, "P" + address, IecType.M_SP_NA_1));
+      group.applyUpdate(CONSOLE, createTag("" + address));
+    }
+    PointListUpdate.Activate activation = stageList(definitions);
+    assertThat(group.applyUpdate(ADMINISTRATOR, activation).isImporting()).isTrue();
+    group.applyUpdate(CONSOLE, createTag("9000"));
+    assertThat(group.applyUpdate(ADMINISTRATOR, activation).isImporting()).isTrue();
+    assertRejected(ADMINISTRATOR, activation, "point=9000 is tagged");
+    assertThat(readList().revision()).isZero();
+
+    group.applyUpdate(CONSOLE, new TagClear(INDEX, PointId.parse("9000"), 0, "crew", ""));
+    group.applyUpdate(CONSOLE, new TagSet(INDEX, PointId.parse("0"), "second", ""));
+    assertRejected(ADMINISTRATOR, stageList(definitions.subList(1, 300)), "point=0 is tagged");
+  }
+
+  @Test
+  void refusesAListThatChangesTheAddressOfASelectedName() {
+    Command select = createSwitching("Q0.CMD").withAction(Command.Action.SELECT);
+    group.applyUpdate(CONSOLE, select);
+    assertRejected(ADMINISTRATOR, stageList(DEFINITIONS), "Q0.CMD is selected by console-0");
+    group.applyUpdate(CONSOLE, select.withAction(Command.Action.CANCEL));
+    importList(DEFINITIONS);
+
+    group.applyUpdate(CONSOLE, select);
+    assertRejected(ADMINISTRATOR, stageList(List.of()), "Q0.CMD is selected by console-0");
+    importList(List.of(BREAKER, BREAKER_COMMAND));
+    assertRejected(ClientId.ofConsole(1), createSwitching("Q0.CMD"), "is selected by console-0");
   }
 
   @Test

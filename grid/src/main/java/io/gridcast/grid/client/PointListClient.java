@@ -36,6 +36,9 @@ public final class PointListClient {
   private static final int MAX_STAGE_BYTES = 60 * 1024;
   private static final long RETRY_DELAY_MILLIS = 20;
 
+  /** Four times the steps that the most tags need. */
+  private static final int MAX_ACTIVATION_COUNT = 128;
+
   /**
    * The list that is in force.
    *
@@ -99,7 +102,7 @@ public final class PointListClient {
       staging = staging.thenCompose(unused -> submitStep(stage));
     }
     return staging
-        .thenCompose(unused -> submitStep(activation))
+        .thenCompose(unused -> activateList(activation, MAX_ACTIVATION_COUNT))
         .thenCompose(receipt -> sweepList(substation, receipt).exceptionally(failure -> receipt));
   }
 
@@ -120,6 +123,21 @@ public final class PointListClient {
     return stages;
   }
 
+  private CompletableFuture<PointListUpdate.Receipt> activateList(
+      PointListUpdate activation, int remainingCount) {
+    if (remainingCount == 0) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "the list is not in force: consoles set tags faster than the import checks them"));
+    }
+    return submitStep(activation)
+        .thenCompose(
+            receipt ->
+                receipt.isImporting()
+                    ? activateList(activation, remainingCount - 1)
+                    : CompletableFuture.completedFuture(receipt));
+  }
+
   private CompletableFuture<PointListUpdate.Receipt> sweepList(
       int substation, PointListUpdate.Receipt last) {
     return last.needsSweep()
@@ -128,7 +146,7 @@ public final class PointListClient {
                 next ->
                     sweepList(
                         substation,
-                        new PointListUpdate.Receipt(last.revision(), next.needsSweep())))
+                        new PointListUpdate.Receipt(last.revision(), next.needsSweep(), false)))
         : CompletableFuture.completedFuture(last);
   }
 
