@@ -220,6 +220,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../d
 
 ### Ordering, links and limits
 
+- [An import detached a name from its value, version, alarm and selection](bugs/import-detaches-named-values.md)
 - [Two censoring members made a console's commands late](bugs/censors-delay-shared-console.md)
 - [A client got correct proposers excluded](bugs/client-gets-correct-proposers-accused.md)
 - [A CPU weight above 10,000 stopped the updates of all shares](bugs/cpu-weight-out-of-range.md)
