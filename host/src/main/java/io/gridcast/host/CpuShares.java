@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.base.BootClock;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
 
 /**
  * Gives a replica CPU shares in proportion to the groups of its shard, one on average. See
- * journal/shard-placement.md. A shard well above the mean load gets shares in proportion to that
+ * journal/shard-placement.md. A shard well above the median load gets shares in proportion to that
  * load instead. See journal/cpu-of-a-cell.md.
  *
  * <p>A suspect gets an eighth of a share, since its rebuild can wait long for the cell's budget. A
@@ -119,7 +120,7 @@ final class CpuShares {
     long nowNanos = BootClock.getNanos();
     loads.addSample(
         status.shards().stream()
-            .collect(Collectors.toMap(ShardStatus::shard, ShardStatus::lastIndex)),
+            .collect(Collectors.toMap(ShardStatus::shard, CpuShares::getTotals)),
         nowNanos);
     updateShares(
         status.shards().stream().map(shard -> createObservation(bundle, shard)).toList(), nowNanos);
@@ -178,6 +179,13 @@ final class CpuShares {
                 observation.shard, unused -> nowNanos + startingNanos);
     hasStartingJoiner |= isStarting;
     return isStarting;
+  }
+
+  private static ShardLoads.Totals getTotals(ShardStatus shard) {
+    List<Long> counters = shard.local().counters();
+    int index = ReplicaCounter.APPLIED_MESSAGES.ordinal();
+    return new ShardLoads.Totals(
+        shard.lastIndex(), index < counters.size() ? counters.get(index) : 0);
   }
 
   private static Observation createObservation(HostBundle bundle, ShardStatus shard) {

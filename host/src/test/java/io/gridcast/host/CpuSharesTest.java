@@ -72,25 +72,49 @@ class CpuSharesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 1", "500, 3", "250, 2.333", "1000000, 3", "-500, 1"})
-  void givesAShardAboveTheMeanLoadABoundedMultipleAndTheOthersNoLess(
-      long entryCount, double expectedShare) throws IOException {
-    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
-    CpuShares cpuShares = new CpuShares(shares::put, DEADLINE);
-    Map<Integer, Long> lastIndexes = new HashMap<>();
-    List<Observation> observations = new ArrayList<>();
-    for (int shard = 0; shard < 5; shard++) {
-      lastIndexes.put(shard, 1000L);
-      observations.add(new Observation(shard, 1, 0, Member.State.MEMBER, "", -1, false, false));
-    }
-    cpuShares.getLoads().addSample(lastIndexes, 0);
-    lastIndexes.put(2, 1000 + entryCount);
-    cpuShares.getLoads().addSample(lastIndexes, TimeUnit.SECONDS.toNanos(1));
-    cpuShares.updateShares(observations, TimeUnit.SECONDS.toNanos(1));
+  @CsvSource({
+    "20, 20, 1",
+    "200, 0, 2",
+    "20, 200, 2",
+    "1000000, 0, 3",
+    "0, 9223372036854775807, 3",
+    "-500, -9223372036854775808, 1"
+  })
+  void givesAShardAboveTheMedianLoadABoundedMultipleAndTheOthersNoLess(
+      long entryCount, long messageCount, double expectedShare) throws IOException {
+    Map<ReplicaEndpoint, Double> shares =
+        computeSharesAfter(Map.of(2, new ShardLoads.Totals(entryCount, messageCount)));
 
     assertThat(shares.getOrDefault(new ReplicaEndpoint(2, 0), 1.0))
         .isCloseTo(expectedShare, within(0.001));
     assertThat(shares.keySet()).isSubsetOf(new ReplicaEndpoint(2, 0), new ReplicaEndpoint(2, 1));
+  }
+
+  @Test
+  void keepsTheShareOfABusyShardBesideAnInflatedReport() throws IOException {
+    Map<ReplicaEndpoint, Double> shares =
+        computeSharesAfter(
+            Map.of(1, new ShardLoads.Totals(0, Long.MAX_VALUE), 2, new ShardLoads.Totals(0, 200)));
+
+    assertThat(shares).containsEntry(new ReplicaEndpoint(2, 0), 2.0);
+  }
+
+  /** Returns the changed shares of 5 shards, after 2 s in which only {@code busyShards} worked. */
+  private static Map<ReplicaEndpoint, Double> computeSharesAfter(
+      Map<Integer, ShardLoads.Totals> busyShards) throws IOException {
+    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
+    CpuShares cpuShares = new CpuShares(shares::put, DEADLINE);
+    Map<Integer, ShardLoads.Totals> totals = new HashMap<>();
+    List<Observation> observations = new ArrayList<>();
+    for (int shard = 0; shard < 5; shard++) {
+      totals.put(shard, new ShardLoads.Totals(0, 0));
+      observations.add(new Observation(shard, 1, 0, Member.State.MEMBER, "", -1, false, false));
+    }
+    cpuShares.getLoads().addSample(totals, 0);
+    totals.putAll(busyShards);
+    cpuShares.getLoads().addSample(totals, TimeUnit.SECONDS.toNanos(2));
+    cpuShares.updateShares(observations, TimeUnit.SECONDS.toNanos(2));
+    return shares;
   }
 
   @Test
