@@ -65,9 +65,20 @@ final class FaultContinuity {
           MAX_IDLE_ARRIVALS / (share * workload.getShardRate(getVictim(strike).shard()));
     }
     double idleSeconds = RunClock.toSeconds(strike.maxIdleMicros());
-    if (idleSeconds > maxIdleSeconds) {
+    if (idleSeconds > maxIdleSeconds && !isThrottledForFlooding(strike)) {
       interruptions.add(strike.target() + ": no action for " + idleSeconds + " s");
     }
+  }
+
+  /**
+   * A host throttles a flooder, which then falls behind the log. It has no vote or reply to falsify
+   * until its rebuild, while its flood must go on.
+   */
+  private boolean isThrottledForFlooding(Strike strike) {
+    return (fault.kind() == FaultKind.EQUIVOCATE || fault.kind() == FaultKind.LIE)
+        && workload.faults().stream()
+            .filter(other -> other.kind() == FaultKind.FLOOD)
+            .anyMatch(other -> workload.listShards(other).contains(getVictim(strike).shard()));
   }
 
   private void checkIncarnations() {

@@ -309,6 +309,26 @@ class ReportBuilderTest extends RunFixture {
     buildReport(SILENT_FAULT, Kind.INEFFECTIVE_FAULT);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "equivocate, flood, 8, 0, true",
+    "equivocate, flood, 0, 8, false",
+    "equivocate, slow, 8, 0, false",
+    "silent, flood, 8, 0, false"
+  })
+  void excusesOnlyThePausesThatTheThrottleOfAFlooderCauses(
+      String firstKind, String secondKind, int firstIdleS, int secondIdleS, boolean passes)
+      throws IOException {
+    addStrike(0, 2, 1, 1, 10, 5, firstIdleS);
+    addStrike(1, 2, 1, 1, 10, 5, secondIdleS);
+
+    buildReport(
+        ("fault = [{kind = '%s', at_s = 1, replicas = [2]},"
+                + " {kind = '%s', at_s = 1, replicas = [2]}]\n")
+            .formatted(firstKind, secondKind),
+        passes ? new Kind[0] : new Kind[] {Kind.INEFFECTIVE_FAULT});
+  }
+
   @Test
   void failsAttackThatDidNotReinfect() throws IOException {
     durationSeconds = 20;

@@ -141,11 +141,22 @@ abstract class RunFixture {
       int endSecond,
       long actionCount,
       int idleSeconds) {
+    addStrike(0, slot, incarnation, startSecond, endSecond, actionCount, idleSeconds);
+  }
+
+  void addStrike(
+      int faultIndex,
+      int slot,
+      long incarnation,
+      int startSecond,
+      int endSecond,
+      long actionCount,
+      int idleSeconds) {
     hosts
         .get(slot)
         .add(
             new HostRecord.Strike(
-                0,
+                faultIndex,
                 "group 0 slot " + slot,
                 List.of(new IncarnationId(0, slot, incarnation)),
                 RunClock.toMicros(startSecond),
