@@ -155,6 +155,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Starting and stopping hosts](host-lifecycle.md)
 - [Monitoring](monitoring.md)
 - [Health from progress](group-health.md)
+- [Sites, and what a cell can still survive](sites.md)
 - [What status and the dashboard can know](unknown-health.md)
 - [What commands read and write](command-input-and-output.md)
 - [A log that never blocks its writer](non-blocking-log.md)
@@ -503,6 +504,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../d
 - [`start` printed `ready` while none of its replicas was a member](bugs/ready-before-members.md)
 - [A host with a hung disk reported an old status as current](bugs/stale-host-hides-outage.md)
 - [`status` said `healthy` while the cell committed nothing](bugs/status-healthy-while-log-disks-hang.md)
+- [Hosts that heard no control frame counted as active members](bugs/one-way-control-fault-reads-healthy.md)
 - [`cold-start --accept-data-loss` truncated a log without saying so](bugs/truncation-is-not-printed.md)
 - [`watch --acknowledge` removed commands that it never printed](bugs/watch-acknowledges-unprinted.md)
 - [`watch` omitted outbox events without a `gap` line if they were removed after its start](bugs/watch-omits-gap-after-start.md)

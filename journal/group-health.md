@@ -46,7 +46,7 @@ orders a rebuild or a replay, pins an image, forces a cold start, truncates a lo
 | alarm | meaning |
 | --- | --- |
 | `NO_COORDINATOR` | this host hears no coordinator, or has known of a record for 3 s without applying it; its status is then not current |
-| `HOST_UNREACHABLE` | for 3 s a host has been silent, in one sync, or behind the log; no pin waits for it, but only silence removes its replicas |
+| `HOST_UNREACHABLE` | for 3 s a host has been silent, in one sync, behind the log, or [without control links](sites.md#tolerable-faults); no pin waits for it, but only silence removes its replicas |
 | `CLOCK_SKEW`, `FORK` | see the cell log above |
 | `OVERDUE` | a rebuild or restart has taken longer than the deadline |
 | `DIVERGED` | no 4 votes for the next checkpoint match, and 3 or more differ from the most frequent; clears at a checkpoint or a replay. Or 3 hosts report that their replicas, none rebuilt since, contradict one committed checkpoint; that clears at an activation or a replay |

@@ -45,6 +45,21 @@ tests:
           - {labels: '{alertname="GridcastRebuildDeadlineMissed",group="2"}', value: 1}
           - {labels: '{alertname="GridcastNoFaultToSpare",group="0"}', value: 1}
 
+  - name: a site that the cell depends on, by one host's word, and dropped control frames
+    interval: 15s
+    input_series:
+      - {series: 'gridcast_site_loss_members{cell="0",site="north",host="a"}', values: 4x4 3x8}
+      - {series: 'gridcast_site_loss_members{cell="0",site="north",host="b"}', values: 4x12}
+      - {series: 'gridcast_site_loss_members{cell="1",site="north",host="c"}', values: 4x12}
+      - {series: 'gridcast_control_dropped_frames_total{cell="0"}', values: 0x4 9x8}
+      - {series: 'gridcast_control_dropped_frames_total{cell="1"}', values: 9x12}
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="GridcastSiteLossWouldStopCell",cell="0"}', value: 1}
+          - {labels: '{alertname="GridcastControlFramesDropped",cell="0"}', value: 1}
+
   - name: a stall and a halted rollout
     interval: 15s
     input_series:
@@ -89,6 +104,7 @@ tests:
           - {labels: '{alertname="GridcastWormholeLate",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastChannelBudget",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastNoCoordinator",cell="0"}', value: 1}
+          - {labels: '{alertname="GridcastHostCutOff",cell="1"}', value: 1}
           - {labels: '{alertname="GridcastHostDown",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastCellDown",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastSafetyAlarm",cell="0"}', value: 1}

@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} tolerates no further fault.
 
+      - alert: GridcastSiteLossWouldStopCell
+        expr: min by (cell, site) (gridcast_site_loss_members) < 4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of site {{ $labels.site }} would stop cell {{ $labels.cell }}, which would have {{ $value }} of the 4 working members that it needs.
+
       - alert: GridcastMissingBatch
         expr: sum by (cell, group) (gridcast_replica_missing_batch) >= 3
         for: 30s
@@ -70,6 +77,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Cell {{ $labels.cell }} has no coordinator, so its groups commit nothing.
+
+      - alert: GridcastHostCutOff
+        expr: >-
+          gridcast_wormhole_has_coordinator == 0
+          and on (cell) max by (cell) (gridcast_wormhole_has_coordinator) == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: The wormhole on {{ $labels.host }} does not follow its cell's coordinator; check both directions of its control link.
+
+      - alert: GridcastControlFramesDropped
+        expr: increase(gridcast_control_dropped_frames_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The control socket of {{ $labels.host }} drops frames; raise net.core.rmem_max and wmem_max to 4194304, and check its CPU and link.
 
       - alert: GridcastHostDown
         expr: up{job="gridcast"} == 0 or gridcast_wormhole_up == 0

@@ -121,13 +121,18 @@ public final class AuditCommand {
               names = "--negative-control",
               description = "Have 3 replicas lie instead. The check must fail.")
           boolean negativeControl,
+      @Option(
+              names = "--separate-wormholes",
+              description = "Give each wormhole its own bundle, and a TCP link to its host.")
+          boolean hasSeparateWormholes,
       @Mixin LoadOptions load)
       throws IOException, InterruptedException {
     load.checkRate();
     Path directory = Files.createTempDirectory(dataDirectory, "gridcast-audit");
     System.err.println("seed=" + load.seed + " directory=" + directory);
     Scenario.Outcome outcome =
-        Scenario.runScenario(directory, load.ratePerSecond, load.seed, negativeControl);
+        Scenario.runScenario(
+            directory, load.ratePerSecond, load.seed, negativeControl, hasSeparateWormholes);
     int exitCode = printVerdict(load.saveHistory(outcome.history()), outcome.failures());
     if (exitCode == 0) {
       FileTrees.deleteTree(directory);

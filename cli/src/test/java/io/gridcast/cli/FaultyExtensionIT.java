@@ -58,7 +58,7 @@ class FaultyExtensionIT {
         Deployment.createDevelopment(
             directory.resolve("cell"),
             local.withClients(8, 8, 2).withRecovery(local.recovery().withInterval(0)),
-            writeJar());
+            writeJar(directory, "*"));
     try (LocalCell cell =
             LocalCell.start(deployment, LaunchOptions.DEFAULT, Isolation.createLocal());
         ClientRuntime runtime = ClientRuntime.start()) {
@@ -111,7 +111,10 @@ class FaultyExtensionIT {
     HostBundle host = deployment.getHostBundles().get(0);
     ImageStore images = host.getImageStore();
     Digest plainVersion = images.listApplications(host.image()).get(0);
-    assertThat(images.listApplications(deployment.buildImage(writeJar(), List.of())).get(0))
+    assertThat(
+            images
+                .listApplications(deployment.buildImage(writeJar(directory, "*"), List.of()))
+                .get(0))
         .isNotEqualTo(plainVersion);
     assertThatThrownBy(() -> deployment.buildImage(null, List.of()))
         .hasMessageContaining("--application");
@@ -122,7 +125,7 @@ class FaultyExtensionIT {
   @Test
   void backupAndMoveIdentifyAnExtensionByItsOwnJar() throws Exception {
     Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
-    Path jar = writeJar();
+    Path jar = writeJar(directory, "*");
     Deployment deployment = Deployment.createDevelopment(directory.resolve("cell"), local, jar);
     Encoder content = new Encoder(256);
     Jars.readEntries(jar)
@@ -149,10 +152,11 @@ class FaultyExtensionIT {
     return new GridClient(runtime.connect(deployment.getClientBundle(client), group), OPTIONS);
   }
 
-  private Path writeJar() throws IOException {
+  static Path writeJar(Path directory, String substations) throws IOException {
     String className = FaultyExtension.class.getName();
     String classFile = className.replace('.', '/') + ".class";
-    String manifest = "name=faulty\nsubstations=*\nwatch=*\nvalidate=*\nclass=" + className;
+    String manifest =
+        "name=faulty\nsubstations=" + substations + "\nwatch=*\nvalidate=*\nclass=" + className;
     Path jar = directory.resolve("faulty.jar");
     try (InputStream input = FaultyExtension.class.getResourceAsStream("/" + classFile)) {
       Jars.writeEntries(

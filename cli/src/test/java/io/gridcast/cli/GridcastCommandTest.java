@@ -8,6 +8,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.growth.GroupMover;
 import io.gridcast.worker.ExecutionMode;
@@ -251,6 +252,53 @@ class GridcastCommandTest {
   }
 
   @Test
+  void planNamesASiteWhoseLossStopsACellAndPredictsTheLatency() throws IOException {
+    Path file = writeSiteInventory("aaaabbc");
+    Installation.Outcome refused = runCommand("plan --inventory " + file);
+    assertThat(refused.exitCode()).isEqualTo(1);
+    assertThat(refused.output()).contains("refused: site=a holds 4 of the 7 hosts of cell=0");
+
+    writeSiteInventory("aaaabbbbccccdd");
+    Installation.Outcome feasible =
+        runCommand("plan --round-trip-ms 10 --client-round-trip-ms 80 --inventory " + file);
+    assertThat(feasible.exitCode()).isZero();
+    assertThat(feasible.output())
+        .contains("cell 1 without site a (2 of its hosts) has 5 working members")
+        .contains("about 101 ms until", "202 ms (LATE) without a standing claim");
+    assertThat(runCommand("plan --inventory " + writeSiteInventory("aaaaaaa")).exitCode()).isZero();
+  }
+
+  @Test
+  void initSpreadsOnlyNewCellsOverTheSites() throws IOException {
+    assertThat(runCommand("init --dir D " + writeSiteInventory("-".repeat(14))).exitCode())
+        .isZero();
+
+    Installation.Outcome outcome =
+        runCommand("init --offline --dir D " + writeSiteInventory("aaaabbbbccccdd".repeat(2)));
+
+    assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
+    assertThat(outcome.errors()).contains("existing hosts keep their cells", "site=a holds 4");
+    assertThat(Deployment.openHostBundles(directory.resolve("hosts/host-0")).get(0).host().site())
+        .isEqualTo("a");
+    assertThat(SiteLoss.listPlannedLosses(Deployment.open(directory).getInventory()))
+        .filteredOn(loss -> loss.hostCount() > 2)
+        .extracting(SiteLoss::cell)
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void okToStopRefusesWhileTheCellIsUnknown() throws IOException {
+    Deployment.createDevelopment(directory, Inventory.createLocal(1, 9000), null);
+
+    Installation.Outcome outcome = runCommand("host ok-to-stop --dir D host-1");
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(outcome.output()).startsWith("NOT ok to stop host-1");
+    assertThat(runCommand("host ok-to-stop --dir D host-7").errors())
+        .contains("not in the inventory");
+  }
+
+  @Test
   void planRefusesALoadAboveAHostsCoresOrMemory() {
     String command = "plan --state-mib 64 --groups-per-host 500";
     Installation.Outcome refused = runCommand(command + " --memory-gib 8");
@@ -293,6 +341,18 @@ class GridcastCommandTest {
     assertThat(runCommand(command + 100).output())
         .contains("6.83 TB a day for 100 updates/s", "25.54 TB a day with planned rebuilds");
     assertThat(runCommand(command + -1).exitCode()).isEqualTo(2);
+  }
+
+  /** {@code sites} has one character for each host: its site, or '-' for none. */
+  private Path writeSiteInventory(String sites) throws IOException {
+    StringBuilder text = new StringBuilder("groups = 2\n");
+    for (int index = 0; index < sites.length(); index++) {
+      text.append(
+          "[[host]]\naddress = '127.0.1.%s'\ncontrol_address = '127.0.2.%<s'\n"
+              .formatted(index + 1));
+      text.append(sites.charAt(index) == '-' ? "" : "site = '" + sites.charAt(index) + "'\n");
+    }
+    return Files.writeString(directory.resolve("sites.toml"), text);
   }
 
   private void checkHelp(CommandLine command, String prefix) {

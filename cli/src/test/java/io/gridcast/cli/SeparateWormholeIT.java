@@ -3,6 +3,7 @@ package io.gridcast.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridcast.base.Digest;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
@@ -65,7 +66,7 @@ class SeparateWormholeIT {
 
   @Test
   @SuppressWarnings("try") // The load only runs.
-  void servesThroughConversionKeyRotationAndReinstallation() throws Exception {
+  void servesThroughConversionKeyRotationReinstallationAndRollout() throws Exception {
     Isolation isolation = Isolation.createWithSharedNetwork();
     assumeTrue(isolation.getMissingGuards().size() == 1, "lacks " + isolation.getMissingGuards());
     gridcast = Installation.unpackHostArchive(scratch);
@@ -86,7 +87,9 @@ class SeparateWormholeIT {
       convertHost();
       rotateWormholeKey(CONVERTED_HOST);
       checkOrdersNeedTheWormhole();
+      checkMaintenance();
       reinstallHost(2);
+      rollOutImage();
     }
     checkSecondFormatErasesNothing();
   }
@@ -157,6 +160,41 @@ class SeparateWormholeIT {
         () -> Files.readString(auditLog).contains("event=REBUILD_FINISHED shard=0 slot=1"));
   }
 
+  /** A host has no key, and asks its wormhole's machine. */
+  private void checkMaintenance() throws Exception {
+    Installation.waitUntil(
+        "a safe stop",
+        () ->
+            gridcast.runCommand("host", "ok-to-stop", "--dir", getHost(0), "host-3").exitCode()
+                == 0);
+    Outcome refused =
+        gridcast.runCommand("host", "ok-to-stop", "--dir", getHost(0), "host-3", "host-4");
+    assertThat(refused.exitCode()).as(refused.toString()).isEqualTo(1);
+    assertThat(refused.output()).contains("without site site-0", "service stops");
+  }
+
+  private void rollOutImage() throws Exception {
+    Digest oldVersion = getShard().applications().get(0);
+    Path jar = FaultyExtensionIT.writeJar(scratch, "9"); // The load's substation is 0.
+    String image = gridcast.getOutput("image", "build", "--dir", fleet, "--application", jar);
+    Path source = fleet.resolve("hosts/host-0/images/" + image);
+    FileTrees.copyTree(source, getHost(CONVERTED_HOST).resolve("images/" + image));
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      FileTrees.copyTree(source, getWormhole(host).resolve("images/" + image));
+    }
+    gridcast.getOutput("image", "prepare", "--dir", getHost(CONVERTED_HOST), image);
+
+    gridcast.getOutput("image", "pin", "--dir", getWormhole(0), image);
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      gridcast.getOutput("rebuild", "--dir", getWormhole(0), "--group", 0, "--slot", slot);
+    }
+
+    assertThat(getShard().slots()).allMatch(slot -> slot.image().toString().equals(image));
+    Installation.waitUntil(
+        "the activation",
+        () -> getShard().applications().stream().anyMatch(version -> !version.equals(oldVersion)));
+  }
+
   /** The first run of the fence command fails. */
   private void reinstallHost(int host) throws Exception {
     Path plantedFile = Files.createFile(getHost(host).resolve("state/planted"));
@@ -166,12 +204,14 @@ class SeparateWormholeIT {
     Outcome failed = gridcast.runCommand("host", "reimage", "--dir", getWormhole(host));
     assertThat(failed.exitCode()).as(failed.toString()).isEqualTo(1);
     Installation.waitUntil(
-        "the alarm",
+        "the alarm in the host's status",
         () ->
             gridcast
-                .runCommand("status", "--dir", getWormhole(host))
+                .runCommand("status", "--dir", getHost(host))
                 .output()
                 .contains("the host stays fenced"));
+    assertThat(gridcast.runCommand("status", "--dir", getWormhole(host)).output())
+        .contains("the host stays fenced");
     assertThat(getShard().view().isMember(host)).isFalse();
     assertThat(plantedFile).exists();
 
@@ -229,6 +269,8 @@ class SeparateWormholeIT {
     for (int host = 0; host < separateCount; host++) {
       hosts.set(host, hosts.get(host).withWormhole("127.1.0." + (host + 1), "127.0.0.1"));
     }
+    hosts.replaceAll(
+        host -> host.withSite("site-" + local.getSlot(local.getHost(host.name())) / 2));
     IsolationSpec isolation =
         new IsolationSpec(
             "unused",

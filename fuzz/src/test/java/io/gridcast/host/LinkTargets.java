@@ -5,6 +5,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
+import io.gridcast.monitoring.status.LauncherReport;
 import io.gridcast.protocol.Placement;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
@@ -47,6 +48,7 @@ public final class LinkTargets {
             offered -> Decoder.decode(offered, Placement::readFrom).encode(),
             mirror,
             counters::acceptReport,
+            () -> new LauncherReport(List.of(), 0),
             () -> new byte[1]);
     List<byte[]> seeds =
         List.of(
@@ -54,6 +56,7 @@ public final class LinkTargets {
                 LinkRequests.PLACEMENT_REQUEST, Samples.createSample(Placement.class).encode()),
             LinkRequests.encodeRequest(LinkRequests.AUDIT_REQUEST, mirror.createRequest()),
             LinkRequests.encodeRequest(LinkRequests.COUNTERS_REQUEST, report),
+            LinkRequests.encodeRequest(LinkRequests.REPORT_REQUEST, new byte[0]),
             LinkRequests.encodeMessages(
                 new AdminRequest(AdminRequest.Operation.SET_FENCE, 0, 0, true, Image.NONE)));
     return List.of(

@@ -3,8 +3,12 @@ package io.gridcast.host;
 import io.gridcast.base.BootClock;
 import io.gridcast.host.agent.LinkConnector;
 import io.gridcast.monitoring.status.HostCounters;
+import io.gridcast.monitoring.status.LauncherReport;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
+import io.gridcast.wormhole.tools.AdminDecoder;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Channels;
@@ -21,6 +25,8 @@ final class LinkClient {
 
   /** It leaves half of the server's rate to the readers of the status. */
   private static final int MAX_REPORTS_PER_POLL = 8;
+
+  private static final int MAX_REPORT_BYTES = 1 << 20;
 
   private final Queue<byte[]> unsentReports = new ArrayDeque<>();
   private final HostPlacement placement;
@@ -64,6 +70,10 @@ final class LinkClient {
         sendRequest(
             LinkRequests.AUDIT_REQUEST, auditMirror.createRequest(), AuditMirror.MAX_ANSWER_BYTES));
     sendCounters();
+    byte[] report = sendRequest(LinkRequests.REPORT_REQUEST, new byte[0], MAX_REPORT_BYTES);
+    AdminDecoder.readMessage(
+            new DataInputStream(new ByteArrayInputStream(report)), LauncherReport.class)
+        .publishReport(placement.getBundle());
   }
 
   /** `cold-start` runs beside the wormhole, and must know which shard has a moved group's rows. */

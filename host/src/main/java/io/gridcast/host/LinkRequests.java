@@ -2,6 +2,7 @@ package io.gridcast.host;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
+import io.gridcast.monitoring.status.LauncherReport;
 import io.gridcast.protocol.Placement;
 import io.gridcast.replica.process.GroupCountersFile;
 import io.gridcast.wormhole.admin.AdminCodec;
@@ -20,11 +21,13 @@ record LinkRequests(
     PlacementExchange placements,
     AuditMirror auditMirror,
     Consumer<byte[]> onCounters,
+    Supplier<LauncherReport> launcherReport,
     Supplier<byte[]> statusAnswer) {
   // The first byte of a request. That of an admin request, which starts with its length, is 0.
   static final int PLACEMENT_REQUEST = 1;
   static final int AUDIT_REQUEST = 2;
   static final int COUNTERS_REQUEST = 3;
+  static final int REPORT_REQUEST = 4;
 
   static final int MAX_REQUEST_BYTES =
       Math.max(Placement.MAX_ENCODED_BYTES, GroupCountersFile.MAX_FILE_BYTES + 16);
@@ -69,6 +72,10 @@ record LinkRequests(
     if (type == COUNTERS_REQUEST) {
       onCounters.accept(readMessage(input, MAX_REQUEST_BYTES));
       return new Encoder(4).putBytes(new byte[0]).toBytes();
+    }
+    if (type == REPORT_REQUEST) {
+      readMessage(input, 0);
+      return new Encoder(256).putBytes(encodeMessages(launcherReport.get())).toBytes();
     }
     input.reset();
     AdminRequest request = AdminCodec.readRequest(new DataInputStream(input));

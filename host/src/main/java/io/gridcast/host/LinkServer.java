@@ -3,6 +3,7 @@ package io.gridcast.host;
 import io.gridcast.base.BootClock;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.base.TokenBucket;
+import io.gridcast.monitoring.status.LauncherReport;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -16,9 +17,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * What a separate wormhole's launcher offers its untrusted host: the status, the audit log, an
- * exchange of signed placements, and the publication of the replicas' counters. It serves one
- * request at a time, and passes none to the wormhole.
+ * What a separate wormhole's launcher offers its untrusted host: the status, its own alarms, the
+ * audit log, an exchange of signed placements, and the publication of the replicas' counters. It
+ * serves one request at a time, and passes none to the wormhole.
  */
 final class LinkServer implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -46,6 +47,7 @@ final class LinkServer implements AutoCloseable {
             placement::exchangePlacement,
             new AuditMirror(bundle.getLogDirectory()),
             counters::acceptReport,
+            () -> LauncherReport.createCopy(bundle),
             this::getStatusAnswer);
     InetSocketAddress address = bundle.host().resolveLauncherAddress();
     listener = ServerSocketChannel.open();

@@ -1,5 +1,6 @@
 package io.gridcast.host;
 
+import io.gridcast.monitoring.status.LauncherReport;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.process.AuditLog;
@@ -25,6 +26,7 @@ final class WormholeLauncher {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
   private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
   private static final long MAX_LOG_BYTES = 8 << 20;
 
   private final HostBundle bundle;
@@ -59,6 +61,7 @@ final class WormholeLauncher {
   void startTasks(PeriodicTasks tasks) {
     tasks.repeatTask(ActiveKeys.POLL_INTERVAL, () -> activeKeys.updateKeys(adminClient));
     tasks.repeatTask(WormholeSandbox.POLL_INTERVAL, this::restoreWormholeDirectories);
+    tasks.repeatTask(REPORT_INTERVAL, this::publishReport);
   }
 
   /** Starts the wormhole unless it is running, and returns at once. */
@@ -152,6 +155,14 @@ final class WormholeLauncher {
 
   Path getLogFile() {
     return bundle.getLogDirectory().resolve("wormhole.log");
+  }
+
+  private void publishReport() throws IOException {
+    Optional<ProcessHandle> process = findProcess();
+    if (process.isPresent()) {
+      new LauncherReport(List.of(), UdpDrops.readDropCount(process.get().pid()))
+          .publishReport(bundle);
+    }
   }
 
   private void restoreWormholeDirectories() throws IOException {

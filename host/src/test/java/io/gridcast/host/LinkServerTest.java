@@ -3,7 +3,9 @@ package io.gridcast.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.monitoring.status.HostAlarms;
 import io.gridcast.monitoring.status.HostCounters;
+import io.gridcast.monitoring.status.LauncherReport;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.provisioning.bundle.Deployment;
@@ -12,6 +14,8 @@ import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.CellStatus.Alarm;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.process.AuditLog;
@@ -25,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,8 @@ class LinkServerTest {
     wormholeBundle = deployment.getWormholeBundle(hostBundle.host());
     Files.createDirectories(hostBundle.getLogDirectory());
     Files.createDirectories(wormholeBundle.getLogDirectory());
+    Files.createDirectories(hostBundle.getRunDirectory());
+    Files.createDirectories(wormholeBundle.getRunDirectory());
     hostPlacement = new HostPlacement(hostBundle, line -> {});
     wormholePlacement = new HostPlacement(wormholeBundle, line -> {});
     wormholeCounters = new CounterCollector(wormholeBundle, line -> {});
@@ -115,8 +122,6 @@ class LinkServerTest {
 
   @Test
   void publishesTheCountersOfTheCellsShardsBesideTheWormhole() throws IOException {
-    Files.createDirectories(hostBundle.getRunDirectory());
-    Files.createDirectories(wormholeBundle.getRunDirectory());
     List<GroupCounters> counters = List.of(new GroupCounters(0, 1, 2, 3, 4, 5, "failure"));
     ReplicaEndpoint endpoint = new ReplicaEndpoint(0, 1);
     new HostCounters(Map.of(endpoint, counters, new ReplicaEndpoint(999, 0), counters))
@@ -127,6 +132,32 @@ class LinkServerTest {
 
     assertThat(HostCounters.readCounters(wormholeBundle))
         .isEqualTo(new HostCounters(Map.of(endpoint, counters)));
+  }
+
+  @Test
+  void copiesTheAlarmsAndDropCountOfTheWormholesMachineUntilTheyEnd() throws IOException {
+    AtomicLong nowNanos = new AtomicLong();
+    HostAlarms alarms = new HostAlarms(wormholeBundle, nowNanos::get);
+    alarms.raiseAlarm(AlarmType.EXPOSURE_EXCEEDED, -1, "overdue", Duration.ofNanos(1));
+    alarms.publishAlarms();
+    new LauncherReport(List.of(), 7).publishReport(wormholeBundle);
+
+    pollServer();
+
+    LauncherReport copy = LauncherReport.readReport(hostBundle);
+    assertThat(copy.receiveDropCount()).isEqualTo(7);
+    assertThat(copy.alarms())
+        .contains(
+            new Alarm(
+                AlarmType.EXPOSURE_EXCEEDED,
+                -1,
+                0,
+                "on the wormhole's machine of host-0: overdue"));
+    nowNanos.set(1);
+    alarms.publishAlarms();
+    pollServer();
+    assertThat(LauncherReport.readReport(hostBundle).alarms())
+        .noneMatch(alarm -> alarm.type() == AlarmType.EXPOSURE_EXCEEDED);
   }
 
   @Test

@@ -48,6 +48,9 @@ final class StatusFixtures {
   static final int REBUILDING_GROUP = 7;
   static final int STALLED_GROUP = 300;
 
+  private static final List<String> SITES =
+      List.of("north", "north", "north", "east", "east", "south", "west");
+
   private StatusFixtures() {}
 
   static Inventory createInventory(int groupCount, int cellCount) {
@@ -57,11 +60,12 @@ final class StatusFixtures {
             .mapToObj(
                 index ->
                     new HostSpec(
-                        "host-" + index,
-                        index / Thresholds.SLOT_COUNT,
-                        "127.0.0.1",
-                        "127.0.0.1",
-                        7400))
+                            "host-" + index,
+                            index / Thresholds.SLOT_COUNT,
+                            "127.0.0.1",
+                            "127.0.0.1",
+                            7400)
+                        .withSite(SITES.get(index % Thresholds.SLOT_COUNT)))
             .toList();
     return new Inventory(groupCount, 0, 0, 1, 1, local.recovery(), local.isolation(), hosts)
         .withShardsPerCell(groupCount);
@@ -164,6 +168,7 @@ final class StatusFixtures {
             cell,
             List.of(),
             new WormholeExport.Channel(0, 0, 0, 0, 0, 1000),
+            0,
             new WormholeExport.Lateness(0, 0, 0),
             1000),
         "",

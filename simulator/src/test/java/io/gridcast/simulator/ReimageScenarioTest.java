@@ -128,6 +128,24 @@ class ReimageScenarioTest extends GrowthFixture {
     scenario.assertTimely();
   }
 
+  @Test
+  void fencesNoHostWhileThreeOthersCannotHearTheControlChannel() {
+    Launcher launcher = startLaunchers(NO_SCHEDULE, List.of());
+    Faults.blockTraffic(
+        scenario.environment.getControlChannel().getConditions(),
+        Faults.ALL_HOSTS,
+        List.of(1, 2, 3));
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    launcher.state = launcher.state.withPhase(Phase.REQUESTED, "");
+    long endNanos = scenario.environment.getNowNanos() + 30 * Nanos.SECOND;
+
+    runUntil(
+        () -> {
+          assertThat(launcher.state.phase()).isEqualTo(Phase.REQUESTED);
+          return scenario.environment.getNowNanos() > endNanos;
+        });
+  }
+
   /** The last commits are on this host's disk and 3 others, of which 2 may be hostile. */
   @Test
   void keepsTheDisksUntilOtherMembersHaveTheirCommits() {

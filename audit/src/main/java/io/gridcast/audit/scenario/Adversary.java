@@ -62,7 +62,8 @@ final class Adversary {
       Path marker =
           cell.getHosts()
               .get(slot)
-              .getBundle()
+              .findWormholeBundle()
+              .orElseThrow()
               .getLogDirectory()
               .resolve(IsolatedWormholeMain.MARKER_FILE);
       if (slots.contains(slot)) {

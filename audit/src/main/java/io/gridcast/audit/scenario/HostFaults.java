@@ -81,7 +81,7 @@ final class HostFaults {
   /** Flips a bit in the middle of the written part of each cell log segment of a stopped host. */
   static void corruptCellLog(Host host) throws IOException {
     List<Path> segments =
-        FileTrees.listDirectory(host.getBundle().getWormholeDataDirectory()).stream()
+        FileTrees.listDirectory(getCellLogDirectory(host)).stream()
             .filter(file -> file.getFileName().toString().startsWith("segment-"))
             .toList();
     if (segments.isEmpty()) {
@@ -124,8 +124,11 @@ final class HostFaults {
   }
 
   private static List<Path> listDataDirectories(Host host) {
-    return List.of(
-        host.getBundle().getWormholeDataDirectory(), host.getBundle().getReplicasDirectory());
+    return List.of(getCellLogDirectory(host), host.getBundle().getReplicasDirectory());
+  }
+
+  private static Path getCellLogDirectory(Host host) {
+    return host.findWormholeBundle().orElseThrow().getWormholeDataDirectory();
   }
 
   private static void runCommand(List<String> command) throws IOException, InterruptedException {

@@ -33,6 +33,7 @@ import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -101,13 +102,24 @@ public final class Scenario {
    * @param negativeControl instead has 3 replicas lie, which must make the checker fail
    */
   public static Outcome runScenario(
-      Path directory, double groupRatePerSecond, long seed, boolean negativeControl)
+      Path directory,
+      double groupRatePerSecond,
+      long seed,
+      boolean negativeControl,
+      boolean hasSeparateWormholes)
       throws IOException, InterruptedException {
     Inventory inventory =
         Inventory.createLocal(
                 GROUP_COUNT, Ports.findFreeRange(Inventory.getLocalPortCount(GROUP_COUNT)))
             .withRecovery(
                 RecoverySpec.DEFAULT.withInterval(REBUILD_INTERVAL_SECONDS).withStateMib(0));
+    if (hasSeparateWormholes) {
+      List<HostSpec> hosts = new ArrayList<>();
+      for (HostSpec host : inventory.hosts()) {
+        hosts.add(host.withWormhole("127.1.0." + (hosts.size() + 1), host.controlAddress()));
+      }
+      inventory = inventory.withHosts(hosts);
+    }
     Deployment deployment = Deployment.createDevelopment(directory, inventory, null);
     LaunchOptions options =
         LaunchOptions.DEFAULT.withMainClasses(

@@ -16,8 +16,14 @@ import picocli.CommandLine.Option;
 /** Takes a host's replicas out of the cell, while its wormhole keeps its part in the cell log. */
 @Command(
     name = "host",
-    description = "Stop, resume or reinstall one host. Run it beside that host's wormhole.",
-    subcommands = {HostCommand.Fence.class, HostCommand.Unfence.class, HostCommand.Reimage.class})
+    description =
+        "Check a host's maintenance, or stop, resume or reinstall it beside its wormhole.",
+    subcommands = {
+      OkToStopCommand.class,
+      HostCommand.Fence.class,
+      HostCommand.Unfence.class,
+      HostCommand.Reimage.class
+    })
 public final class HostCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final long POLL_INTERVAL_MILLIS = 200;

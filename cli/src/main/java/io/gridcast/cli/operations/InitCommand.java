@@ -19,6 +19,7 @@ import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.config.RecoveryPlan;
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,9 +65,9 @@ public final class InitCommand extends OperatorCommand {
   @Override
   @SuppressWarnings("try") // The locks are only held.
   public Integer call() throws IOException, InterruptedException {
-    Inventory inventory = InventoryFile.read(inventoryFile);
-    RecoveryPlan.compute(inventory).checkFeasible();
     Path directory = deployment.getDirectory();
+    Inventory inventory = readInventory(directory);
+    RecoveryPlan.compute(inventory).checkFeasible();
     SubstationList list =
         substationFile == null
             ? null
@@ -127,6 +128,25 @@ public final class InitCommand extends OperatorCommand {
             + directory
             + " offline, and back it up.");
     return 0;
+  }
+
+  /** Sites decide only the cells of new hosts. Two sites allow no safe layout, so it only warns. */
+  private Inventory readInventory(Path directory) {
+    Path storedFile = directory.resolve(Deployment.INVENTORY_FILE);
+    Inventory inventory = InventoryFile.read(inventoryFile);
+    if (Deployment.isDeployment(directory)) {
+      Inventory merged = InventoryFile.read(inventoryFile, InventoryFile.read(storedFile).hosts());
+      if (!merged.equals(inventory)) {
+        printNote(
+            "the existing hosts keep their cells, which %s does not state; give %s to plan, status and dashboard"
+                .formatted(inventoryFile, storedFile));
+      }
+      inventory = merged;
+    }
+    SiteLoss.listPlannedLosses(inventory).stream()
+        .filter(SiteLoss::stopsCell)
+        .forEach(loss -> printNote("warning: " + loss.describeViolation()));
+    return inventory;
   }
 
   private void publishAddresses(

@@ -6,11 +6,13 @@ import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.LatencyPlan;
 import io.gridcast.provisioning.config.LoadPlan;
 import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.config.ReimageSpec;
 import io.gridcast.provisioning.config.ShardLayout;
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.provisioning.config.StoragePlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Option;
     },
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
-      "0:Rebuilds meet their deadline, and a host carries the updates.",
+      "0:Rebuilds meet their deadline, a host carries the updates, and no site's loss stops a cell.",
       "1:One of those fails. `init`, `start` and `dev` refuse late rebuilds.",
       "2:The command could not run."
     })
@@ -68,6 +70,24 @@ public final class PlanCommand extends OperatorCommand {
       paramLabel = "MS",
       description = "A disk's latency for one read. Default: ${DEFAULT-VALUE}.")
   private double readMillis = 1;
+
+  @Option(
+      names = "--sync-ms",
+      paramLabel = "MS",
+      description = "A disk's latency for one sync. Default: ${DEFAULT-VALUE}.")
+  private double syncMillis = 1;
+
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "MS",
+      description = "The longest round trip between two hosts. Default: 1.")
+  private @Nullable Double hostRoundTripMillis;
+
+  @Option(
+      names = "--client-round-trip-ms",
+      paramLabel = "MS",
+      description = "The round trip between a client and the hosts. Default: as between hosts.")
+  private @Nullable Double clientRoundTripMillis;
 
   @Option(
       names = "--groups-per-host",
@@ -152,7 +172,14 @@ public final class PlanCommand extends OperatorCommand {
       printRootExposure(inventory);
     }
     printStorage(storage);
+    printLatency(inventory);
     List<String> violations = new ArrayList<>(plan.violations());
+    if (inventory != null) {
+      printSites(inventory);
+      SiteLoss.listPlannedLosses(inventory).stream()
+          .filter(SiteLoss::stopsCell)
+          .forEach(loss -> violations.add(loss.describeViolation()));
+    }
     violations.addAll(load.listViolations(coreCount, memoryGib, plan.concurrentTransfers()));
     violations.addAll(
         storage.listViolations(
@@ -173,6 +200,41 @@ public final class PlanCommand extends OperatorCommand {
     return violations.isEmpty() ? 0 : 1;
   }
 
+  private void printLatency(@Nullable Inventory inventory) {
+    double hostMillis =
+        Objects.requireNonNullElse(
+            hostRoundTripMillis,
+            inventory == null ? Inventory.DEFAULT_ROUND_TRIP_MILLIS : inventory.roundTripMillis());
+    LatencyPlan latency =
+        new LatencyPlan(
+            hostMillis, Objects.requireNonNullElse(clientRoundTripMillis, hostMillis), syncMillis);
+    printFormatted(
+        "round trips          %.1f ms between hosts, %.1f ms to a client",
+        latency.hostRoundTripMillis(), latency.clientRoundTripMillis());
+    printFormatted(
+        "command latency      about %s until its substation may act, and %s without a standing claim",
+        formatLatency(latency.getCommandMillis()),
+        formatLatency(latency.getClaimedCommandMillis()));
+  }
+
+  private static String formatLatency(double millis) {
+    return Math.round(millis) + (millis > LatencyPlan.DEADLINE_MILLIS ? " ms (LATE)" : " ms");
+  }
+
+  private void printSites(Inventory inventory) {
+    List<SiteLoss> losses = SiteLoss.listPlannedLosses(inventory);
+    if (losses.isEmpty()) {
+      printLine("sites                fewer than 2 are named, so no site's loss is checked");
+      return;
+    }
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      printFormatted(
+          "cell %-15d hosts %s",
+          cell, inventory.getCellHosts(cell).stream().map(HostSpec::name).toList());
+    }
+    losses.forEach(loss -> printLine(loss.formatLine()));
+  }
+
   private void printRootExposure(Inventory inventory) {
     long boundMillis = inventory.getRootExposureBound(0).toMillis();
     String bound = "none, without a fence_command and a reimage_period_s";
@@ -191,9 +253,10 @@ public final class PlanCommand extends OperatorCommand {
     checkRange("--link-mbit", linkMbitPerSecond, 1, RecoverySpec.MAX_LINK_MBIT_PER_SECOND);
     checkRange("--disk-mb", diskMbPerSecond, 1, 1_000_000);
     checkRange("--disk-gb", diskGb, 1, 1_000_000_000);
-    if (!(readMillis >= 0 && readMillis <= 1000)) {
-      throw new ConfigurationException("--read-ms=" + readMillis + ": expected 0 to 1000");
-    }
+    checkMillis("--read-ms", readMillis);
+    checkMillis("--sync-ms", syncMillis);
+    checkMillis("--round-trip-ms", hostRoundTripMillis);
+    checkMillis("--client-round-trip-ms", clientRoundTripMillis);
     checkRange("--update-rate", updatesPerSecond, 0, 1_000_000);
     checkRange("--update-bytes", updateBytes, 0, 16 << 20);
     checkRange("--groups-per-host", groupsPerHost, 1, Inventory.MAX_GROUPS_PER_CELL);
@@ -294,6 +357,12 @@ public final class PlanCommand extends OperatorCommand {
     printFormatted(
         "with no file reused  %.2f TB a day with planned rebuilds, up to %.2f TB with reactive ones",
         updateTerabytes + plannedTerabytes, updateTerabytes + plannedTerabytes + reactiveTerabytes);
+  }
+
+  private static void checkMillis(String option, @Nullable Double value) {
+    if (value != null && !(value >= 0 && value <= 1000)) {
+      throw new ConfigurationException(option + "=" + value + ": expected 0 to 1000");
+    }
   }
 
   private static void checkRange(String option, @Nullable Long value, long minimum, long maximum) {

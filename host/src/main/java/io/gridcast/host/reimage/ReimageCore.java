@@ -192,6 +192,7 @@ public final class ReimageCore {
     return cell.log().isCurrent() && cell.log().voter();
   }
 
+  /** A member on a host that cannot vote may stay in its view. */
   private int countOtherMembers(CellStatus cell) {
     return cell.shards().stream()
         .mapToInt(
@@ -199,6 +200,7 @@ public final class ReimageCore {
                 (int)
                     IntStream.range(0, Thresholds.SLOT_COUNT)
                         .filter(other -> other != slot && shard.view().isMember(other))
+                        .filter(other -> !cell.diagnostics().unreachableHosts().containsKey(other))
                         .count())
         .min()
         .orElse(0);

@@ -13,6 +13,9 @@ import io.gridcast.wormhole.tools.AuditParser;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.SocketOption;
+import java.net.StandardSocketOptions;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,6 +95,23 @@ class HostFaultTest {
     long elapsedMillis = (BootClock.getNanos() - startNanos) / 1_000_000;
 
     assertThat(channel.getStatus().sentFrameCount()).isBetween(1L, 5 + elapsedMillis / 100);
+  }
+
+  @Test
+  void reportsTheBufferSizeThatTheKernelGranted() throws Exception {
+    int expectedBytes = 4 << 20;
+    try (DatagramChannel reference = DatagramChannel.open()) {
+      for (SocketOption<Integer> option :
+          List.of(StandardSocketOptions.SO_RCVBUF, StandardSocketOptions.SO_SNDBUF)) {
+        expectedBytes =
+            Math.min(expectedBytes, reference.setOption(option, 4 << 20).getOption(option));
+      }
+    }
+
+    ControlChannel channel =
+        new ControlChannel(cell.configs.get(0), List.of(new byte[32]), host -> true);
+
+    assertThat(channel.getStatus().bufferBytes()).isEqualTo(expectedBytes);
   }
 
   @Test

@@ -43,6 +43,7 @@ final class OverviewJson {
             .map(OverviewJson::getDisplayedHealth)
             .reduce(status.getHealth(), Health::getWorse)
             .getLabel());
+    StatusJson.writeSiteLosses(status, root);
     ArrayNode alarms = root.putArray("alarms");
     for (DeploymentStatus.CellAlarm alarm : status.getAlarms()) {
       // One line for a whole shard, unlike in the status.

@@ -8,6 +8,7 @@ import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.Placement;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
@@ -44,6 +45,13 @@ final class HostMetrics {
     addAlarms(metrics, labels, host);
     if (wormhole != null) {
       addWormhole(metrics, labels, wormhole);
+      for (SiteLoss loss : status.listSiteLosses()) {
+        metrics.addGauge(
+            "site_loss_members",
+            "Working members that the site's loss would leave in the weakest shard, which needs 4.",
+            labels.add("site", loss.site()),
+            loss.memberCount());
+      }
       for (GroupReport group : status.groups()) {
         Labels groupLabels =
             labels
@@ -117,19 +125,7 @@ final class HostMetrics {
         "The measured rate at which the host can receive and store state.",
         labels,
         (double) status.transferBytesPerSecond());
-    WormholeExport.Channel channel = status.channel();
-    metrics.addCounter(
-        "control_sent_bytes", "Bytes sent on the control channel.", labels, channel.sentBytes());
-    metrics.addCounter(
-        "control_rejected_frames",
-        "Malformed, unauthenticated or replayed control frames.",
-        labels,
-        channel.rejectedFrameCount());
-    metrics.addGauge(
-        "control_budget_bytes_per_second",
-        "What the host may send on the control channel.",
-        labels,
-        (double) channel.budgetBytesPerSecond());
+    addChannel(metrics, labels, status);
     metrics.addGauge(
         "rebuild_deadline_seconds",
         "The longest that a rebuild may take.",
@@ -140,6 +136,38 @@ final class HostMetrics {
         "The longest that a compromise lasts; 0 without a schedule.",
         labels,
         status.cell().exposureBoundMillis() / 1e3);
+  }
+
+  private static void addChannel(MetricsBuilder metrics, Labels labels, WormholeStatus status) {
+    WormholeExport.Channel channel = status.channel();
+    metrics.addCounter(
+        "control_sent_bytes", "Bytes sent on the control channel.", labels, channel.sentBytes());
+    metrics.addCounter(
+        "control_rejected_frames",
+        "Malformed, unauthenticated or replayed control frames.",
+        labels,
+        channel.rejectedFrameCount());
+    String dropsHelp = "Control frames that did not fit a buffer of the wormhole's socket.";
+    metrics.addCounter(
+        "control_dropped_frames",
+        dropsHelp,
+        labels.add("direction", "receive"),
+        status.receiveDropCount());
+    metrics.addCounter(
+        "control_dropped_frames",
+        dropsHelp,
+        labels.add("direction", "send"),
+        channel.unsentFrameCount());
+    metrics.addGauge(
+        "control_buffer_bytes",
+        "The smaller of that socket's buffers: 4 MiB, unless net.core.rmem_max or wmem_max is less.",
+        labels,
+        channel.bufferBytes());
+    metrics.addGauge(
+        "control_budget_bytes_per_second",
+        "What the host may send on the control channel.",
+        labels,
+        (double) channel.budgetBytesPerSecond());
   }
 
   /** Without a wormhole, a type that has no alarm is unknown and gets no series. */

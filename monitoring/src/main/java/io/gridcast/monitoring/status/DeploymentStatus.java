@@ -2,15 +2,21 @@ package io.gridcast.monitoring.status;
 
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The status of the hosts on this machine and of all groups in their cells.
@@ -104,6 +110,53 @@ public record DeploymentStatus(
         .orElse(0);
   }
 
+  /** Returns what the loss of each site would now leave of each cell whose log is current. */
+  public List<SiteLoss> listSiteLosses() {
+    return cells.keySet().stream()
+        .flatMap(cell -> listSiteLosses(cell, Set.of()).stream())
+        .toList();
+  }
+
+  /** Like {@link #listSiteLosses()}, for one cell whose {@code stoppedSlots} are down too. */
+  List<SiteLoss> listSiteLosses(int cell, Set<Integer> stoppedSlots) {
+    if (!isLogCurrent(cell)) {
+      return List.of();
+    }
+    List<FaultTolerance> shards = listTolerances(cell);
+    List<SiteLoss> losses = new ArrayList<>();
+    getInventory()
+        .getSiteSlots(cell)
+        .forEach(
+            (site, slots) -> {
+              Set<Integer> lostSlots = new HashSet<>(slots);
+              lostSlots.addAll(stoppedSlots);
+              int memberCount =
+                  shards.stream()
+                      .mapToInt(shard -> shard.countWorkingMembers(lostSlots))
+                      .min()
+                      .orElse(0);
+              losses.add(new SiteLoss(cell, site, slots.size(), memberCount));
+            });
+    return losses;
+  }
+
+  public Inventory getInventory() {
+    return hosts.get(0).bundle().inventory();
+  }
+
+  boolean isLogCurrent(int cell) {
+    return hosts.stream().anyMatch(host -> host.getCell() == cell && host.hasCoordinator());
+  }
+
+  /** Returns one for each shard of {@code cell}, also for those without a group. */
+  List<FaultTolerance> listTolerances(int cell) {
+    Map<Integer, CellStatus> statuses = StatusCollector.collectStatuses(hosts, cell);
+    return Stream.ofNullable(cells.get(cell))
+        .flatMap(status -> status.shards().stream())
+        .map(shard -> FaultTolerance.mergeStatuses(shard.shard(), statuses))
+        .toList();
+  }
+
   public Health getHealth() {
     return groups.stream().map(GroupReport::getHealth).reduce(getHostHealth(), Health::getWorse);
   }
@@ -145,7 +198,17 @@ public record DeploymentStatus(
   static List<CellAlarm> collectAlarms(List<HostReport> hosts) {
     Map<List<Object>, CellAlarm> alarms = new LinkedHashMap<>();
     for (HostReport host : hosts) {
+      // A host that is cut off from a working cell would name the working hosts as unreachable.
+      boolean isCutOff =
+          !host.hasCoordinator()
+              && hosts.stream()
+                  .anyMatch(other -> other.getCell() == host.getCell() && other.hasCoordinator());
       for (CellStatus.Alarm alarm : host.alarms()) {
+        if (isCutOff
+            && alarm.type() == CellStatus.AlarmType.HOST_UNREACHABLE
+            && alarm.slot() != host.bundle().getSlot()) {
+          continue;
+        }
         List<Integer> groups = host.listAffectedGroups(alarm);
         alarms.putIfAbsent(
             List.of(host.getCell(), alarm.type(), alarm.shard(), alarm.slot(), groups),

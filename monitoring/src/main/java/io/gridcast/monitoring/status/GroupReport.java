@@ -6,10 +6,10 @@ import io.gridcast.replica.GroupCounters;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.ShardStatus;
-import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,7 @@ public record GroupReport(
     int group,
     ShardStatus committed,
     CellLogState logState,
+    FaultTolerance tolerance,
     List<ReplicaReport> replicas,
     List<CellStatus.Alarm> alarms,
     Map<Integer, GroupCounters> countersBySlot) {
@@ -96,25 +97,12 @@ public record GroupReport(
 
   /** Returns how many more members may stop before the group does. */
   public int getSpareMemberCount() {
-    return isCurrent() ? Math.max(0, getActiveMemberCount() - Thresholds.QUORUM) : 0;
+    return Math.max(0, tolerance.countWorkingMembers(Set.of()) - Thresholds.QUORUM);
   }
 
-  /**
-   * Returns how many more members may turn hostile. A slot that is out of the view uses the
-   * allowance for one rebuild until it is overdue, and then counts as one of the f faults. So does
-   * a member that is suspected, silent or blocked.
-   */
+  /** Returns how many more members may fail or turn hostile. */
   public int getTolerableFaultCount() {
-    long faultyCount =
-        replicas.stream()
-            .map(ReplicaReport::committed)
-            .filter(
-                slot ->
-                    slot.overdue()
-                        || (slot.state() == Member.State.MEMBER
-                            && (!slot.suspicion().isEmpty() || slot.progress() != Progress.ACTIVE)))
-            .count();
-    return (int) Math.max(0, Math.min(getSpareMemberCount(), Thresholds.MAX_HOSTILE - faultyCount));
+    return isShardStopped() ? 0 : tolerance.countTolerableFaults();
   }
 
   /** Like {@link #getTolerableFaultCount}, but null if the group's state is unknown. */

@@ -94,7 +94,9 @@ public final class StatusCollector {
                   .filter(host -> host.status() != null)
                   .max(Comparator.comparing(HostReport::hasCoordinator))
                   .orElseThrow();
+          Map<Integer, CellStatus> statusesBySlot = collectStatuses(hosts, cell);
           for (ShardStatus shard : status.shards()) {
+            FaultTolerance tolerance = FaultTolerance.mergeStatuses(shard.shard(), statusesBySlot);
             List<ReplicaReport> replicas =
                 shard.slots().stream()
                     .map(slot -> describeReplica(shard.shard(), slot, hostsBySlot.get(slot.slot())))
@@ -106,6 +108,7 @@ public final class StatusCollector {
                       group,
                       shard,
                       logState,
+                      tolerance,
                       replicas,
                       alarms.stream()
                           .filter(alarm -> alarm.groups().contains(group))
@@ -133,6 +136,18 @@ public final class StatusCollector {
         throw new IOException("shard=" + shard.shard() + " has slotCount=" + shard.slots().size());
       }
     }
+  }
+
+  /** Returns the answers of the hosts of {@code cell}, by slot. */
+  static Map<Integer, CellStatus> collectStatuses(List<HostReport> hosts, int cell) {
+    Map<Integer, CellStatus> statuses = new HashMap<>();
+    for (HostReport host : hosts) {
+      WormholeStatus status = host.status();
+      if (status != null && host.getCell() == cell) {
+        statuses.put(host.bundle().getSlot(), status.cell());
+      }
+    }
+    return statuses;
   }
 
   private static Map<Integer, GroupCounters> collectCounters(
@@ -197,6 +212,10 @@ public final class StatusCollector {
       status = Alarms.addAlarms(status, counters.listMissingAlarms(status, bundle.getShards()));
       status = Alarms.addAlarms(status, counters.listPauseAlarms(status, bundle.getPlacement()));
       status = DiskAlarms.addAlarms(bundle, status);
+      LauncherReport launcher = LauncherReport.readReport(bundle);
+      status =
+          Alarms.addAlarms(status, launcher.alarms())
+              .withReceiveDropCount(launcher.receiveDropCount());
       return new HostReport(
           bundle, status.pid(), status, "", status.cell().alarms(), bundle.getShards(), counters);
     } catch (IOException | RefusedException e) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LocalStatus;
@@ -50,11 +51,23 @@ public final class StatusJson {
         .forEach(
             (index, cellStatus) ->
                 writeRollout(cellStatus.rollout(), cells.addObject().put("cell", index)));
+    writeSiteLosses(status, root);
     ArrayNode wormholes = root.putArray("wormholes");
     status.hosts().forEach(host -> writeWormhole(host, wormholes.addObject()));
     ArrayNode groups = root.putArray("groups");
     status.groups().forEach(group -> writeGroup(group, groups.addObject()));
     return root;
+  }
+
+  public static void writeSiteLosses(DeploymentStatus status, ObjectNode root) {
+    ArrayNode losses = root.putArray("site_losses");
+    for (SiteLoss loss : status.listSiteLosses()) {
+      ObjectNode node = losses.addObject().put("cell", loss.cell()).put("site", loss.site());
+      node.put("hosts", loss.hostCount()).put("members", loss.memberCount());
+      node.put("available", !loss.stopsCell());
+      node.put("tolerable_faults", loss.getTolerableFaultCount());
+      node.put("outcome", SiteLoss.describeOutcome(loss.memberCount()));
+    }
   }
 
   static String formatLabel(Enum<?> value) {
@@ -91,6 +104,7 @@ public final class StatusJson {
     node.put("host", bundle.getSlot())
         .put("name", bundle.host().name())
         .put("cell", host.getCell());
+    node.put("site", bundle.host().site().isEmpty() ? null : bundle.host().site());
     node.put("state", host.describeState()).put("pid", host.pid());
     node.put("coordinator", host.isCoordinator());
     node.put("data_directory", formatDirectory(bundle.getWormholeDataDirectory()));
@@ -104,6 +118,9 @@ public final class StatusJson {
     node.put("commit_index", status.cell().log().commitIndex());
     node.put("control_sent_bytes", status.channel().sentBytes());
     node.put("control_rejected_frames", status.channel().rejectedFrameCount());
+    node.put("control_receive_drops", status.receiveDropCount());
+    node.put("control_send_drops", status.channel().unsentFrameCount());
+    node.put("control_buffer_bytes", status.channel().bufferBytes());
     node.put("max_lateness_ms", status.lateness().maxMicros() / 1e3);
     node.put("transfer_bytes_per_s", status.transferBytesPerSecond());
     node.put("max_sync_ms", status.lateness().maxSyncMicros() / 1e3);

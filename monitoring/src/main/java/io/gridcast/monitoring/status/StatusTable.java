@@ -39,6 +39,7 @@ public final class StatusTable {
         .cells()
         .forEach(
             (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
+    status.listSiteLosses().forEach(loss -> lines.add(loss.formatLine()));
     lines.add(formatRootExposure(status));
     for (Waiver waiver : Waiver.values()) {
       if (status.hasWaiver(waiver)) {
@@ -89,7 +90,7 @@ public final class StatusTable {
           .map(group -> formatGroup(group, timeline))
           .forEach(lines::add);
       lines.add(
-          "FAULTS: how many more members may turn hostile or fail without harm."
+          "FAULTS: how many more members may turn hostile or fail without harm, undetected ones included."
               + " A failed slot shows how long it has failed.");
     }
     return lines;

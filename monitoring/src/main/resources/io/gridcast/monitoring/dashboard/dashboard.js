@@ -124,8 +124,22 @@ function renderHosts(hosts) {
       ? createBadge("degraded", `${host.name}: ${host.state}`)
       : createElement("div", { className: "muted host-error" }, createBadge("unavailable", `${host.name}: no answer`), ` ${host.error}`)),
     ...healthyHosts.map((host) =>
-      createBadge("healthy", host.coordinator ? `${host.name} (coordinator)` : host.name, `cell ${host.cell}, slot ${host.host}`)),
+      createBadge("healthy", host.coordinator ? `${host.name} (coordinator)` : host.name, `${describeLocation(host, ["site", "cell"])}, slot ${host.host}`)),
   );
+}
+
+function renderSites(losses) {
+  getElement("site-section").hidden = losses.length === 0;
+  updateChildren(getElement("sites"), ...[...losses].sort((first, second) => first.members - second.members).map((loss) =>
+    createElement(
+      "tr",
+      {},
+      createElement("th", { scope: "row" }, loss.site),
+      createNumberCell(loss.cell),
+      createNumberCell(loss.hosts),
+      createNumberCell(loss.members, !loss.available),
+      createElement("td", {}, loss.outcome),
+    )));
 }
 
 function formatSchedule(overview) {
@@ -146,6 +160,7 @@ function renderOverview(overview) {
   renderEvents(overview);
   getElement("event-kind").onchange = () => renderEvents(overview);
   renderHosts(overview.wormholes);
+  renderSites(overview.site_losses);
   renderGroups(overview);
 }
 

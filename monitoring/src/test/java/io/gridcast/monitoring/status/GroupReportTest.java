@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,8 @@ class GroupReportTest {
   @CsvSource({
     "MMMMMMM, true, HEALTHY, 3, 2",
     "MMMRMMM, true, REBUILDING, 2, 2",
-    "MMMSMMM, true, DEGRADED, 3, 1",
+    "MMMSMMM, true, DEGRADED, 2, 1",
+    "MDMSMDM, true, DEGRADED, 0, 0",
     "MMMBMMM, true, DEGRADED, 2, 1",
     "MMMBBBB, true, UNAVAILABLE, 0, 0",
     "MMMDMMM, true, DEGRADED, 2, 2",
@@ -86,6 +88,7 @@ class GroupReportTest {
                     0,
                     remote.committed(),
                     CellLogState.CURRENT,
+                    remote.tolerance(),
                     List.of(local),
                     List.of(),
                     Map.of())))
@@ -105,7 +108,14 @@ class GroupReportTest {
     }
     GroupReport group =
         new GroupReport(
-            0, 0, remote.committed(), CellLogState.CURRENT, replicas, List.of(), Map.of());
+            0,
+            0,
+            remote.committed(),
+            CellLogState.CURRENT,
+            remote.tolerance(),
+            replicas,
+            List.of(),
+            Map.of());
 
     GroupReport other = createReport(1, "MMMMMMM", true);
     assertThat(new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group, other)).isReady())
@@ -137,9 +147,7 @@ class GroupReportTest {
               0,
               Optional.empty()));
     }
-    return new GroupReport(
-        0,
-        group,
+    ShardStatus shard =
         new ShardStatus(
             group,
             View.INITIAL,
@@ -152,8 +160,13 @@ class GroupReportTest {
             0,
             slots,
             null,
-            Optional.empty()),
+            Optional.empty());
+    return new GroupReport(
+        0,
+        group,
+        shard,
         current ? CellLogState.CURRENT : CellLogState.STOPPED,
+        new FaultTolerance(current ? List.of(shard) : List.of(), Set.of()),
         slots.stream().map(slot -> new ReplicaReport(slot, null, null, null, null)).toList(),
         List.of(),
         Map.of());

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * each client. In a development deployment, any client gets its bundle on first use.
  */
 public final class Deployment {
-  static final String INVENTORY_FILE = "deployment.toml";
+  public static final String INVENTORY_FILE = "deployment.toml";
   static final String AUTHORITY_FILE = "authority.key";
   static final String NEXT_AUTHORITY_FILE = "authority.key.next";
   static final String DEVELOPMENT_MARKER = "development";

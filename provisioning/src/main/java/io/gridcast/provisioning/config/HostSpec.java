@@ -17,6 +17,8 @@ import java.util.List;
  * @param basePort its control port; endpoint 0 of each group uses two of the ports that follow
  * @param wormholeAddress where the host reaches the machine of its wormhole, which then has {@code
  *     controlAddress}; empty if the wormhole runs on the host
+ * @param site the failure domain of the host and its wormhole, or empty in an inventory without
+ *     sites
  */
 public record HostSpec(
     String name,
@@ -24,13 +26,14 @@ public record HostSpec(
     String address,
     String controlAddress,
     int basePort,
-    String wormholeAddress) {
+    String wormholeAddress,
+    String site) {
   /** The TCP ports after the base port at {@code wormholeAddress}: agent, replicas and launcher. */
   public static final int LINK_PORT_COUNT = 3;
 
-  /** Creates a host that runs its own wormhole. */
+  /** Creates a host that runs its own wormhole, and has no site. */
   public HostSpec(String name, int cell, String address, String controlAddress, int basePort) {
-    this(name, cell, address, controlAddress, basePort, "");
+    this(name, cell, address, controlAddress, basePort, "", "");
   }
 
   public boolean hasSeparateWormhole() {
@@ -38,7 +41,15 @@ public record HostSpec(
   }
 
   public HostSpec withWormhole(String newWormholeAddress, String newControlAddress) {
-    return new HostSpec(name, cell, address, newControlAddress, basePort, newWormholeAddress);
+    return new HostSpec(name, cell, address, newControlAddress, basePort, newWormholeAddress, site);
+  }
+
+  public HostSpec withSite(String newSite) {
+    return new HostSpec(name, cell, address, controlAddress, basePort, wormholeAddress, newSite);
+  }
+
+  HostSpec withCell(int newCell) {
+    return new HostSpec(name, newCell, address, controlAddress, basePort, wormholeAddress, site);
   }
 
   /** Returns where a separate wormhole accepts the agent. */

@@ -14,6 +14,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -207,7 +211,8 @@ public record Inventory(
               address.getHostString(),
               host.controlAddress(),
               address.getPort(),
-              host.wormholeAddress()));
+              host.wormholeAddress(),
+              host.site()));
     }
     return withHosts(newHosts);
   }
@@ -219,6 +224,17 @@ public record Inventory(
   /** Returns the hosts of {@code cell} in slot order. */
   public List<HostSpec> getCellHosts(int cell) {
     return hosts.stream().filter(host -> host.cell() == cell).toList();
+  }
+
+  /** Returns the slots of {@code cell} in each site, or none unless there are several sites. */
+  public NavigableMap<String, Set<Integer>> getSiteSlots(int cell) {
+    NavigableMap<String, Set<Integer>> siteSlots = new TreeMap<>();
+    if (hosts.stream().anyMatch(host -> !host.site().equals(hosts.get(0).site()))) {
+      for (HostSpec host : getCellHosts(cell)) {
+        siteSlots.computeIfAbsent(host.site(), site -> new TreeSet<>()).add(getSlot(host));
+      }
+    }
+    return siteSlots;
   }
 
   public List<Integer> getCellGroups(int cell) {

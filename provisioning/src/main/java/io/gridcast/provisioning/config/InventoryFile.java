@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
@@ -32,7 +34,12 @@ public final class InventoryFile {
   private InventoryFile() {}
 
   public static Inventory read(Path file) {
-    return TomlSection.read(file, InventoryFile::parseInventory);
+    return read(file, List.of());
+  }
+
+  /** A host with a site and no {@code cell} key keeps the cell that it has in {@code deployed}. */
+  public static Inventory read(Path file, List<HostSpec> deployed) {
+    return TomlSection.read(file, root -> parseInventory(root, deployed));
   }
 
   public static String format(Inventory inventory) {
@@ -110,6 +117,9 @@ public final class InventoryFile {
     if (host.hasSeparateWormhole()) {
       text.append("wormhole_address = \"" + host.wormholeAddress() + "\"\n");
     }
+    if (!host.site().isEmpty()) {
+      text.append("site = \"" + host.site() + "\"\n");
+    }
   }
 
   /** Formats a TOML list of strings. */
@@ -128,15 +138,12 @@ public final class InventoryFile {
     return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
   }
 
-  private static Inventory parseInventory(TomlSection root) {
+  private static Inventory parseInventory(TomlSection root, List<HostSpec> deployed) {
     root.getInt("version", VERSION, VERSION, VERSION);
     int groupCount = root.getInt("groups", 1, Inventory.MAX_GROUPS);
     int basePort = parseBasePort(root, Inventory.DEFAULT_BASE_PORT);
     List<TomlSection> hostSections = root.getSections("host");
-    List<HostSpec> hosts = new ArrayList<>();
-    for (TomlSection section : hostSections) {
-      hosts.add(parseHost(section, hosts.size(), basePort));
-    }
+    List<HostSpec> hosts = parseHosts(hostSections, basePort, deployed);
     Inventory inventory =
         new Inventory(
             groupCount,
@@ -168,6 +175,39 @@ public final class InventoryFile {
     return section.getInt("base_port", Inventory.MIN_PORT, Inventory.MAX_PORT, defaultPort);
   }
 
+  private static List<HostSpec> parseHosts(
+      List<TomlSection> sections, int basePort, List<HostSpec> deployed) {
+    List<HostSpec> hosts = new ArrayList<>();
+    Map<String, Integer> fixedCells = new HashMap<>();
+    deployed.forEach(host -> fixedCells.put(host.name(), host.cell()));
+    for (TomlSection section : sections) {
+      HostSpec host = parseHost(section, hosts.size(), basePort);
+      hosts.add(host);
+      if (section.hasKey("cell")) {
+        fixedCells.put(host.name(), host.cell());
+      }
+    }
+    if (hosts.stream().allMatch(host -> host.site().isEmpty())) {
+      return hosts;
+    }
+    Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (int index = 0; index < hosts.size(); index++) {
+      String site = hosts.get(index).site();
+      if (site.isEmpty()) {
+        throw sections
+            .get(index)
+            .createError("site", "expected a site, since other hosts have one");
+      }
+      // Two spellings would count as two failure domains.
+      if (!spellings.computeIfAbsent(site, key -> site).equals(site)) {
+        throw sections
+            .get(index)
+            .createError("site", "another host spells it " + spellings.get(site));
+      }
+    }
+    return CellAssignment.assignCells(hosts, fixedCells);
+  }
+
   private static HostSpec parseHost(TomlSection section, int index, int basePort) {
     return new HostSpec(
         parseName(section, "name", "host-" + index),
@@ -175,7 +215,8 @@ public final class InventoryFile {
         parseAddress(section, "address"),
         parseAddress(section, "control_address"),
         parseBasePort(section, basePort),
-        section.hasKey("wormhole_address") ? parseAddress(section, "wormhole_address") : "");
+        section.hasKey("wormhole_address") ? parseAddress(section, "wormhole_address") : "",
+        section.hasKey("site") ? parseName(section, "site", "") : "");
   }
 
   private static String parseName(TomlSection section, String key, String defaultName) {

@@ -9,6 +9,7 @@ import java.util.List;
  * Everything that one wormhole process reports. Counts run from the start of the process.
  *
  * @param replicas this host's replica of each shard, followed by its successor if it has one
+ * @param receiveDropCount control frames that the kernel dropped, which the launcher counts
  */
 public record WormholeStatus(
     int host,
@@ -17,5 +18,11 @@ public record WormholeStatus(
     CellStatus cell,
     List<ReplicaProcess> replicas,
     Channel channel,
+    long receiveDropCount,
     Lateness lateness,
-    long transferBytesPerSecond) {}
+    long transferBytesPerSecond) {
+  public WormholeStatus withReceiveDropCount(long count) {
+    return new WormholeStatus(
+        host, pid, dataDirectory, cell, replicas, channel, count, lateness, transferBytesPerSecond);
+  }
+}

@@ -69,6 +69,7 @@ public final class StatusBuilder {
         cell,
         replicas,
         export.channel(),
+        0,
         export.lateness(),
         export.transferBytesPerSecond());
   }
@@ -194,9 +195,19 @@ public final class StatusBuilder {
         slot.overdue,
         slot.current.image.digest(),
         slot.lastKnownGoodImage.digest(),
-        isRetryingJoin(shard, index) ? Progress.BLOCKED : slot.current.progress,
+        getProgress(shard, index),
         slot.current.endpoint,
         Optional.ofNullable(slot.successor).map(this::buildSuccessor));
+  }
+
+  /** The log keeps a member's last report when its host can no longer vote or report. */
+  private Progress getProgress(ShardState shard, int index) {
+    if (export.log().isCurrent()
+        && shard.view.isMember(index)
+        && export.unreachableHosts().containsKey(index)) {
+      return Progress.SILENT;
+    }
+    return isRetryingJoin(shard, index) ? Progress.BLOCKED : shard.slots[index].current.progress;
   }
 
   /** A blocked joiner stays so through its restart after a timeout, so its alarm has no gap. */

@@ -60,6 +60,7 @@ public final class Alarms {
         cell,
         status.replicas(),
         status.channel(),
+        status.receiveDropCount(),
         status.lateness(),
         status.transferBytesPerSecond());
   }

@@ -2,10 +2,14 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.Progress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host whose disk hangs still sends frames. Its status is not current, and it delays no pin. */
 class HungDiskTest {
@@ -48,6 +52,28 @@ class HungDiskTest {
     cell.runTraffic(0, 1500);
     assertThat(host.getLogStatus().isCurrent()).isTrue();
     assertThat(listFailedHosts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostThatCannotHearFailsOnEveryOtherHostUntilItHears(boolean hearsFollowers) {
+    int host = cell.getFollower(1).index;
+    int coordinator = cell.getCoordinator().index;
+    cell.linkFilter =
+        (sender, receiver) -> receiver != host || (hearsFollowers && sender != coordinator);
+    cell.runFor(4000);
+    for (SimulatedHost observer : cell.hosts) {
+      if (observer.index != host) {
+        CellStatus status = observer.getStatus();
+        assertThat(status.diagnostics().unreachableHosts()).containsOnlyKeys(host);
+        assertThat(status.shards().get(0).slots().get(host).progress()).isEqualTo(Progress.SILENT);
+      }
+    }
+
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.runFor(1500);
+    assertThat(cell.hosts)
+        .allMatch(observer -> observer.getStatus().diagnostics().unreachableHosts().isEmpty());
   }
 
   @Test

@@ -31,14 +31,15 @@ public record WormholeExport(
    * The control channel. Bytes are UDP payload, authentication included.
    *
    * @param rejectedFrameCount frames that were malformed, unauthenticated or replayed
-   * @param peakBytesPerSecond the most that was sent in one second, to compare with the budget
+   * @param unsentFrameCount frames that were dropped because the send buffer was full
+   * @param bufferBytes the smaller of the socket's buffers, which the kernel may have capped
    */
   public record Channel(
       long sentBytes,
-      long receivedBytes,
       long sentFrameCount,
       long rejectedFrameCount,
-      long peakBytesPerSecond,
+      long unsentFrameCount,
+      int bufferBytes,
       long budgetBytesPerSecond) {}
 
   /** How late the event loop ran its timers, and its longest log sync. */

@@ -101,6 +101,14 @@ final class LinkMonitor {
     return ping != null && ping.echoNanos() != 0 ? ping : null;
   }
 
+  /** With 5 links, a host still reaches a quorum after 2 more faults. */
+  void checkLinks(int host, boolean lacksCoordinator, long nowNanos) {
+    Ping ping = findRecentPing(host, nowNanos);
+    boolean isLost = lacksCoordinator || ping == null || ping.linkCount() < Math.min(linkCount, 5);
+    Peers.Peer peer = peers.get(host);
+    peer.linksLostAtNanos = isLost ? Math.min(peer.linksLostAtNanos, nowNanos) : Long.MAX_VALUE;
+  }
+
   boolean requestsAcks(int host, long nowNanos) {
     Ping ping = findLastPing(host, nowNanos);
     return ping != null && ping.requestsAcks();

@@ -20,6 +20,7 @@ final class Peers {
     long heardAtNanos;
     long probedAtNanos;
     long reportNumber;
+    long linksLostAtNanos = Long.MAX_VALUE;
     @Nullable Probe probe;
 
     /** From the probes, which may be reordered. */

@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /** The UDP socket on the control network. It has no connections, so it recovers with the link. */
@@ -24,7 +23,6 @@ final class ControlChannel {
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
   private static final int MAX_DATAGRAMS_PER_POLL = 256;
   private static final int CHALLENGES_PER_SECOND = 100;
-  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final WormholeConfig config;
   private final IntPredicate filter;
@@ -33,13 +31,11 @@ final class ControlChannel {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(2 * WormholePorts.MAX_FRAME_BYTES);
   private final TokenBucket[] challengeBudgets = new TokenBucket[Thresholds.SLOT_COUNT];
   private final SilentPeerLimiter limiter = new SilentPeerLimiter(BootClock.getNanos());
+  private final int bufferBytes;
   private long sentBytes;
-  private long receivedBytes;
   private long sentFrameCount;
   private long rejectedFrameCount;
-  private long peakBytesPerSecond;
-  private long secondStartNanos = BootClock.getNanos();
-  private long secondStartBytes;
+  private long unsentFrameCount;
 
   ControlChannel(WormholeConfig config, List<byte[]> keys, IntPredicate filter) throws IOException {
     this.config = config;
@@ -53,6 +49,10 @@ final class ControlChannel {
         DatagramChannel.open(isIpv4 ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6);
     channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
     channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+    bufferBytes =
+        Math.min(
+            channel.getOption(StandardSocketOptions.SO_RCVBUF),
+            channel.getOption(StandardSocketOptions.SO_SNDBUF));
     try {
       channel.bind(address);
     } catch (IOException e) {
@@ -65,8 +65,7 @@ final class ControlChannel {
   }
 
   void sendFrame(int host, byte[] frame) {
-    long nowNanos = BootClock.getNanos();
-    if (!filter.test(host) || !limiter.tryAdmitFrame(host, nowNanos)) {
+    if (!filter.test(host) || !limiter.tryAdmitFrame(host, BootClock.getNanos())) {
       return;
     }
     int byteCount;
@@ -78,22 +77,18 @@ final class ControlChannel {
     } catch (IOException e) {
       return; // An unreachable network is a lost frame, which the protocol repairs.
     }
-    if (nowNanos - secondStartNanos >= SECOND_NANOS) {
-      secondStartNanos = nowNanos;
-      secondStartBytes = sentBytes;
-    }
     sentFrameCount++;
     sentBytes += byteCount;
-    peakBytesPerSecond = Math.max(peakBytesPerSecond, sentBytes - secondStartBytes);
+    unsentFrameCount += byteCount == 0 ? 1 : 0;
   }
 
   WormholeExport.Channel getStatus() {
     return new WormholeExport.Channel(
         sentBytes,
-        receivedBytes,
         sentFrameCount,
         rejectedFrameCount,
-        peakBytesPerSecond,
+        unsentFrameCount,
+        bufferBytes,
         config.core().controlBytesPerSecond());
   }
 
@@ -103,7 +98,6 @@ final class ControlChannel {
         count++) {
       byte[] datagram = new byte[buffer.flip().remaining()];
       buffer.get(datagram);
-      receivedBytes += datagram.length;
       FrameAuthenticator.Opened opened = authenticator.openDatagram(datagram);
       if (opened != null) {
         limiter.recordDatagram(opened.sender(), BootClock.getNanos());
