@@ -33,8 +33,8 @@ public final class DelayLink {
       exec @ARGV or die "$ARGV[0]: $!";
       """;
 
-  /** A delay of 50 ms at 10 Gbit/s. Further packets wait in the device's queue. */
-  private static final int BUFFER_BYTES = 64 << 20;
+  /** A delay of 50 ms at 5 Gbit/s. Further packets wait in the device's queue. */
+  private static final int BUFFER_BYTES = 32 << 20;
 
   /** A packet's delay is off by at most one tick. A wake-up for each would cost twice the CPU. */
   private static final int TICKS_PER_DELAY = 25;

@@ -88,16 +88,15 @@ public final class LocalNetwork implements AutoCloseable {
     if (network.clientRoundTripMillis() == 0 && network.clientLossPercent() == 0) {
       return;
     }
-    int inboundTable = addLink(network.clientRoundTripMillis(), network.clientLossPercent());
-    // An avalanche's copies for all followers exceed what one thread forwards.
-    int outboundTable = 0;
+    // A link's thread also runs the receiver's TCP, so a shared one saturates in an avalanche.
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      if (slot % 3 == 0) {
-        outboundTable = addLink(network.clientRoundTripMillis(), network.clientLossPercent());
-      }
-      addRoute(CLIENT_ADDRESS, getHostAddress(slot), inboundTable);
-      addRoute(getHostAddress(slot), CLIENT_ADDRESS, outboundTable);
+      addRoute(CLIENT_ADDRESS, getHostAddress(slot), addClientLink(network));
+      addRoute(getHostAddress(slot), CLIENT_ADDRESS, addClientLink(network));
     }
+  }
+
+  private int addClientLink(Network network) throws IOException {
+    return addLink(network.clientRoundTripMillis(), network.clientLossPercent());
   }
 
   /** Returns the routing table that leads into the link. */
