@@ -36,7 +36,7 @@ class PagedSubscriptionTest {
     }
     fixture.core.subscribe(StreamId.ROLE, StreamStart.NOW, recorder, recorder::recordFailure);
     fixture.runFor(20 * MILLI);
-    sources = listReplicas(PageMode.WHOLE);
+    sources = listReplicas(PageMode.WHOLE, PageMode.SPARE);
     digestSenders = listReplicas(PageMode.DIGESTS);
     assertThat(List.of(sources.size(), digestSenders.size())).containsExactly(4, 3);
   }
@@ -52,7 +52,7 @@ class PagedSubscriptionTest {
     emitBacklog(5000, 20);
 
     assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 5000));
-    assertThat(listReplicas(PageMode.WHOLE)).isEqualTo(sources);
+    assertThat(listReplicas(PageMode.WHOLE, PageMode.SPARE)).isEqualTo(sources);
   }
 
   @Test
@@ -74,7 +74,9 @@ class PagedSubscriptionTest {
     emitBacklog(3000, 120);
 
     assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 3000));
-    assertThat(listReplicas(PageMode.WHOLE)).hasSize(4).containsAnyElementsOf(digestSenders);
+    assertThat(listReplicas(PageMode.WHOLE, PageMode.SPARE))
+        .hasSize(4)
+        .containsAnyElementsOf(digestSenders);
   }
 
   @Test
@@ -103,7 +105,50 @@ class PagedSubscriptionTest {
       sources.forEach(source -> source.injectFrame(frame));
     }
 
-    assertThat(listReplicas(PageMode.WHOLE)).isEqualTo(sources);
+    assertThat(listReplicas(PageMode.WHOLE, PageMode.SPARE)).isEqualTo(sources);
+  }
+
+  @Test
+  void needsOneWholeCopyOfABusyStream() {
+    List<ScriptedReplica> mainSources = listReplicas(PageMode.WHOLE);
+    sources.forEach(source -> source.isStreamBusy = true);
+
+    emitBacklog(5000, 20);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 5000));
+    assertThat(listReplicas(PageMode.WHOLE)).hasSize(1).isEqualTo(mainSources);
+  }
+
+  /** Each liar confirms the events with its digests, and forges them once it is the main source. */
+  @Test
+  void findsACorrectSourceOfABusyStreamAfterASilentOneAndTwoLiars() {
+    int mainSlot = listReplicas(PageMode.WHOLE).get(0).slot;
+    listReplicas(PageMode.values()).forEach(replica -> replica.isStreamBusy = true);
+    fixture.getReplica(mainSlot).becomeSilent();
+    for (int offset = 1; offset <= Thresholds.MAX_HOSTILE; offset++) {
+      fixture.getReplica((mainSlot + offset) % Thresholds.SLOT_COUNT).outputFilter =
+          frame -> frame instanceof ReplicaFrame.Delivery ? Forgeries.falsifyFrame(frame) : frame;
+    }
+
+    emitBacklog(3000, 720);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 3000));
+  }
+
+  @Test
+  void replacesTheMainSourceOfABusyStreamAtItsSecondTimeoutIfItAdvances() {
+    ScriptedReplica slow = listReplicas(PageMode.WHOLE).get(0);
+    sources.forEach(source -> source.isStreamBusy = true);
+    slow.outputFilter = frame -> null;
+    emitBacklog(500, 0);
+
+    for (int index = 0; index < 7; index++) {
+      assertThat(slow.getPageMode()).isEqualTo(PageMode.WHOLE);
+      fixture.runFor(49 * MILLI);
+      slow.injectFrame(new ReplicaFrame.Delivery(StreamId.ROLE, group.events.get(index)));
+    }
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 500));
   }
 
   @Test
@@ -191,10 +236,10 @@ class PagedSubscriptionTest {
     fixture.runFor(durationMillis * MILLI);
   }
 
-  private List<ScriptedReplica> listReplicas(PageMode mode) {
+  private List<ScriptedReplica> listReplicas(PageMode... modes) {
     return IntStream.range(0, Thresholds.SLOT_COUNT)
         .mapToObj(fixture::getReplica)
-        .filter(replica -> replica.getPageMode() == mode)
+        .filter(replica -> List.of(modes).contains(replica.getPageMode()))
         .toList();
   }
 }

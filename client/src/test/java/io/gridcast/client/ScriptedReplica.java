@@ -35,6 +35,9 @@ final class ScriptedReplica implements LinkListener {
   /** The size of its pages if the client asks for them. With 0 it sends single, whole events. */
   int pageEventCount;
 
+  /** Whether it sends digests as a spare source. */
+  boolean isStreamBusy;
+
   /** Whether a subscription's window limits its bytes, besides the number of events. */
   boolean limitsWindowBytes;
 
@@ -53,7 +56,7 @@ final class ScriptedReplica implements LinkListener {
   Link link;
 
   private final ScriptedGroup group;
-  private final int slot;
+  final int slot;
   private final Set<Long> pendingIds = new HashSet<>();
   private ClientFrame.Subscribe subscription;
   private long nextSequence;
@@ -177,7 +180,8 @@ final class ScriptedReplica implements LinkListener {
       ReplicaFrame frame =
           new ReplicaFrame.Delivery(
               subscription.stream(), group.events.get((int) nextSequence - 1));
-      if (subscription.pageMode() == PageMode.DIGESTS) {
+      if (subscription.pageMode() == PageMode.DIGESTS
+          || (subscription.pageMode() == PageMode.SPARE && isStreamBusy)) {
         frame =
             new ReplicaFrame.DeliveryDigest(
                 subscription.stream(), nextSequence, Fingerprint.compute(frame.encode()));

@@ -42,6 +42,7 @@ final class EncodedPage {
   /** The position after the last event that the frames hold, or 0. */
   long sentEndSequence;
 
+  int sentEventCount;
   int frameBytes;
 
   /** What it takes of its subscriber's byte budget. */
@@ -91,6 +92,7 @@ final class EncodedPage {
               .encode());
     }
     sentEndSequence = event.sequence() + 1;
+    sentEventCount++;
     byte[] frame = new ReplicaFrame.Delivery(key.stream().id(), event).encode();
     boolean isSmall = frame.length < PageMode.MAX_EVENT_BYTES;
     if (frame.length >= key.digestThreshold()

@@ -240,7 +240,7 @@ final class Subscribers {
       return false;
     }
     boolean isShared = subscription.sharesPages() && getFollowers(subscription.stream).size() > 1;
-    EncodedPage page = isShared ? pages.findPage(subscription.createPageKey()) : null;
+    EncodedPage page = isShared ? pages.findPage(subscription.createPageKey(nowNanos)) : null;
     if (page == null) {
       List<Event> events = readEvents(subscription, nowNanos);
       if (events == null) {
@@ -254,9 +254,9 @@ final class Subscribers {
       if (events.isEmpty() || subscription.isWindowFull()) {
         return false;
       }
-      page = subscription.encodePage(events);
+      page = subscription.encodePage(events, nowNanos);
       if (isShared) {
-        pages.addPage(subscription.createPageKey(), page, nowNanos);
+        pages.addPage(subscription.createPageKey(nowNanos), page, nowNanos);
       }
     }
     subscription.sendPage(page, nowNanos);

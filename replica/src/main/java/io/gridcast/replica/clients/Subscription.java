@@ -8,6 +8,7 @@ import io.gridcast.protocol.PageMode;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.transport.BusyMeter;
 import io.gridcast.replica.execution.stream.StreamKey;
 import io.gridcast.storage.NonBlockingReader;
 import java.util.ArrayDeque;
@@ -34,6 +35,7 @@ final class Subscription {
   private StreamFilter filter = StreamFilter.ALL;
   private Digest filterDigest = Digest.ZERO;
   private PageMode pageMode = PageMode.NONE;
+  private final BusyMeter eventMeter = new BusyMeter(PageMode.MAX_SPARE_EVENTS_PER_SECOND);
   private long statedSequence;
   private int windowBytes;
   private final ArrayDeque<PageCosts> unconsumedPages = new ArrayDeque<>(0);
@@ -75,14 +77,16 @@ final class Subscription {
     return pageMode != PageMode.NONE && windowBytes >= MIN_SHARING_WINDOW_BYTES;
   }
 
-  EncodedPage.Key createPageKey() {
-    return new EncodedPage.Key(stream, nextSequence, filterDigest, link.digestThreshold, pageMode);
+  EncodedPage.Key createPageKey(long nowNanos) {
+    PageMode spareMode = eventMeter.isBusy(nowNanos) ? PageMode.DIGESTS : PageMode.WHOLE;
+    PageMode mode = pageMode == PageMode.SPARE ? spareMode : pageMode;
+    return new EncodedPage.Key(stream, nextSequence, filterDigest, link.digestThreshold, mode);
   }
 
   /** {@code events} must start at {@code nextSequence}, and the window must not be full. */
-  EncodedPage encodePage(List<Event> events) {
+  EncodedPage encodePage(List<Event> events, long nowNanos) {
     return new EncodedPage(
-        createPageKey(),
+        createPageKey(nowNanos),
         filter,
         events,
         getEndSequence(),
@@ -95,6 +99,7 @@ final class Subscription {
       sendRun();
       page.frames.forEach(this::sendFrame);
       addRun(page.sentEndSequence, page.costs.getEndSequence());
+      eventMeter.addEvents(page.sentEventCount, nowNanos);
       unconsumedPages.add(page.costs);
       unconsumedBytes += page.costs.sumBytesBefore(Long.MAX_VALUE);
     }

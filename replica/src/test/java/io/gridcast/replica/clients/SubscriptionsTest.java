@@ -130,6 +130,20 @@ class SubscriptionsTest {
   }
 
   @Test
+  void spareSourceSendsDigestsOnlyWhileTheStreamIsBusy() {
+    CountingLink whole = subscribePages(PageMode.WHOLE);
+    CountingLink digests = subscribePages(PageMode.DIGESTS);
+    CountingLink spare = subscribePages(PageMode.SPARE);
+
+    commitUpdates(50, 200);
+    assertThat(spare.frames).singleElement().isSameAs(whole.frames.get(0));
+
+    commitUpdates(100, 200);
+    commitUpdates(5, 200);
+    assertThat(spare.frames).last().isSameAs(digests.frames.get(digests.frames.size() - 1));
+  }
+
+  @Test
   void sendsLargeEventsOutsidePagesWhateverTheMode() {
     CountingLink digests = subscribePages(PageMode.DIGESTS);
 

@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * The 4 members that send a stream's pages whole, while the others send digests. Beside 2 hostile
- * members and a failed one, one of them is correct, so only a slow correct one causes a wait.
+ * members and a failed one, one of them is correct, so only a slow correct one causes a wait. In an
+ * avalanche only the main source does. See journal/avalanche-fan-out.md.
  */
 final class PageSources {
   private static final int SOURCE_COUNT = Thresholds.MAX_HOSTILE + 2;
@@ -23,7 +24,7 @@ final class PageSources {
   private final long[] startSequences = new long[Thresholds.SLOT_COUNT];
 
   private int sourceMask;
-  private int addedSlot;
+  private int mainSlot;
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
   private long resetNanos = Long.MIN_VALUE;
   private long awaitedSequence;
@@ -31,13 +32,16 @@ final class PageSources {
 
   PageSources(int firstSlot) {
     for (int index = 0; index < SOURCE_COUNT; index++) {
-      addedSlot = (firstSlot + index) % Thresholds.SLOT_COUNT;
-      sourceMask |= 1 << addedSlot;
+      mainSlot = (firstSlot + index) % Thresholds.SLOT_COUNT;
+      sourceMask |= 1 << mainSlot;
     }
   }
 
   PageMode getMode(int slot) {
-    return Slots.contains(sourceMask, slot) ? PageMode.WHOLE : PageMode.DIGESTS;
+    if (slot == mainSlot) {
+      return PageMode.WHOLE;
+    }
+    return Slots.contains(sourceMask, slot) ? PageMode.SPARE : PageMode.DIGESTS;
   }
 
   /** Returns when to call {@link #pollSource} again, if the next event still lacks a whole copy. */
@@ -50,7 +54,7 @@ final class PageSources {
    * holderMask} claim to have. It times all events that have digests, so a source cannot lag by
    * sending each one just in time.
    *
-   * @return the slot that has become a source, and must send the events again, or -1
+   * @return the slot that has become the main source, and must send the events again, or -1
    */
   int pollSource(EventTally tally, int holderMask, long nowNanos) {
     if (tally.getNextSequence() >= awaitedSequence) {
@@ -60,8 +64,14 @@ final class PageSources {
     if (nowNanos < dueNanos) {
       return -1;
     }
-    // If a correct source is among those that send, the client or its link is the bottleneck.
-    boolean isSaturated = countAdvancedSources(tally) > Thresholds.MAX_HOSTILE;
+    // If a correct source is among those that send, the client or its link is the bottleneck. A
+    // sole source may be hostile, so it gets only one further timeout.
+    boolean hasSoleSource = (holderMask & sourceMask & ~(1 << mainSlot)) != 0;
+    boolean isSaturated =
+        hasSoleSource
+            ? hasAdvanced(tally, mainSlot) && timeoutNanos == MIN_TIMEOUT_NANOS
+            : streamSources().filter(slot -> hasAdvanced(tally, slot)).count()
+                > Thresholds.MAX_HOSTILE;
     timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
     resetNanos = nowNanos + 2 * MAX_TIMEOUT_NANOS;
     startTimeout(tally, nowNanos);
@@ -69,12 +79,12 @@ final class PageSources {
       return -1;
     }
     do { // The holders take turns, and one of any 3 is correct.
-      addedSlot = (addedSlot + 1) % Thresholds.SLOT_COUNT;
-    } while (!Slots.contains(holderMask, addedSlot));
-    if (!Slots.contains(sourceMask, addedSlot)) {
-      sourceMask ^= 1 << findLastSource(tally) | 1 << addedSlot;
+      mainSlot = (mainSlot + 1) % Thresholds.SLOT_COUNT;
+    } while (!Slots.contains(holderMask, mainSlot));
+    if (!Slots.contains(sourceMask, mainSlot)) {
+      sourceMask ^= 1 << findLastSource(tally) | 1 << mainSlot;
     }
-    return addedSlot;
+    return mainSlot;
   }
 
   /** Forgets the events that are being timed, since the wait for them says nothing of a source. */
@@ -88,9 +98,8 @@ final class PageSources {
     Arrays.setAll(startSequences, tally::getSentSequence);
   }
 
-  private int countAdvancedSources(EventTally tally) {
-    return (int)
-        streamSources().filter(slot -> tally.getSentSequence(slot) > startSequences[slot]).count();
+  private boolean hasAdvanced(EventTally tally, int slot) {
+    return tally.getSentSequence(slot) > startSequences[slot];
   }
 
   private int findLastSource(EventTally tally) {
