@@ -31,6 +31,8 @@ The [bug entries](#bugs) follow the design entries.
 - [Pages of events, and commands in an avalanche](event-pages.md)
 - [Why the avalanche of `grid-shard.toml` takes seconds](wide-area-avalanche.md)
 - [A window on released operations keeps an avalanche out of the log](avalanche-window.md)
+- [One whole copy of an avalanche's alarms](avalanche-fan-out.md)
+- [The gate's window capped a steady load](steady-window.md)
 
 ### Shards
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Cpu;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +17,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FlowControlScenarioTest {
   private static final int CLIENT_COUNT = 60;
   private static final int MESSAGES_PER_SECOND = 2400;
+
+  /** About 200 requests await their commit, which is more than an avalanche's start may release. */
+  @Test
+  void holdsNoSteadyLoadBackWhileTheThreadIsIdle() {
+    Scenario scenario =
+        new Scenario(
+            CellSettings.DEFAULT.withRoundTripMillis(20),
+            1,
+            environment ->
+                environment.setBatchSegmentBytes(SegmentedBatchLog.DEFAULT_SEGMENT_BYTES));
+    AttackedGroup group =
+        new AttackedGroup(scenario, CLIENT_COUNT, 1, AttackedGroup.FirstProposers.ALL_SLOTS);
+    Faults.ALL_HOSTS.forEach(host -> scenario.faults.slowDisk(host, 30 * Nanos.MILLISECOND));
+    long lightNanos =
+        group.measureBurst(MESSAGES_PER_SECOND / 10, Nanos.SECOND).getUpdatePercentile(50);
+    group.measureBurst(MESSAGES_PER_SECOND, 4 * Nanos.SECOND);
+
+    long loadedNanos =
+        group.measureBurst(MESSAGES_PER_SECOND, Nanos.SECOND).getUpdatePercentile(50);
+    assertThat(loadedNanos).isLessThan(lightNanos * 5 / 4);
+  }
 
   /** The hostile members have spare CPU, so they ask for no interval. */
   @ParameterizedTest

@@ -13,7 +13,6 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -48,7 +47,6 @@ class WideAreaAvalancheTest {
   }
 
   @Test
-  @ExpectedFailure("deadline-missed-under-load")
   void noCommandAndNoOtherGroupIsLate() {
     assertThat(runAvalanche()).isLessThan(Scenario.DEADLINE_NANOS);
     assertThat(commandNanos).allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS);

@@ -38,6 +38,16 @@ final class BacklogGate {
    */
   private static final int MAX_WINDOW_REQUESTS = 192;
 
+  /**
+   * Both limits are on top of this share of what was recently released. Otherwise they would cap a
+   * steady load at their size for each commit time, however idle the thread. See
+   * journal/steady-window.md.
+   */
+  private static final double STEADY_SHARE = 0.75;
+
+  /** The time constant of "recently". An avalanche's start is much shorter. */
+  private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** A group with fewer has not filled the window, and must not wait for those that have. */
   private static final int MIN_CONGESTING_REQUESTS = 8;
 
@@ -74,7 +84,7 @@ final class BacklogGate {
         return true;
       }
       if (releasedCount >= MIN_CONGESTING_REQUESTS
-          && releasedRequests.size() >= MAX_WINDOW_REQUESTS) {
+          && releasedRequests.size() >= getRequestLimit()) {
         markCongested(nowNanos);
       }
       boolean isOpen =
@@ -153,6 +163,11 @@ final class BacklogGate {
   private long releasedOperations;
   private long windowOperations;
 
+  // Moving averages of what is released, times STEADY_SHARE.
+  private double steadyRequests;
+  private double steadyOperations;
+  private long averagedAtNanos = Long.MIN_VALUE / 2;
+
   /** When the last group's congestion ends. */
   private long windowEndNanos = Long.MIN_VALUE;
 
@@ -161,6 +176,7 @@ final class BacklogGate {
    * ones. So the groups get equal shares, and the members vote alike.
    */
   @Nullable PendingRequest releaseNext(long nowNanos) {
+    updateAverages(nowNanos);
     if (holdingGroups.isEmpty()) {
       return null;
     }
@@ -185,15 +201,30 @@ final class BacklogGate {
     return !holdingGroups.isEmpty();
   }
 
+  private void updateAverages(long nowNanos) {
+    double weight = Math.min(1, (double) (nowNanos - averagedAtNanos) / STEADY_NANOS);
+    averagedAtNanos = nowNanos;
+    steadyRequests += weight * (STEADY_SHARE * releasedRequests.size() - steadyRequests);
+    steadyOperations += weight * (STEADY_SHARE * releasedOperations - steadyOperations);
+  }
+
+  private int getRequestLimit() {
+    return MAX_WINDOW_REQUESTS + (int) steadyRequests;
+  }
+
+  private long getOperationLimit() {
+    return windowOperations + (long) steadyOperations;
+  }
+
   /** A window that grew while small requests were the limit would admit a flood of large ones. */
   private boolean isLimitedByOperations() {
-    return releasedOperations >= windowOperations * 3 / 4
-        && releasedRequests.size() < MAX_WINDOW_REQUESTS * 3 / 4;
+    return releasedOperations >= getOperationLimit() * 3 / 4
+        && releasedRequests.size() < getRequestLimit() * 3 / 4;
   }
 
   private boolean hasRoom(long nowNanos) {
     while (releasedRequests.size()
-        >= (releasedOperations < windowOperations ? MAX_WINDOW_REQUESTS : MIN_WINDOW_REQUESTS)) {
+        >= (releasedOperations < getOperationLimit() ? getRequestLimit() : MIN_WINDOW_REQUESTS)) {
       PendingRequest oldest = releasedRequests.keySet().iterator().next();
       if (nowNanos - oldest.releaseNanos < MAX_RELEASE_AGE_NANOS) {
         return false;
