@@ -174,6 +174,22 @@ class BatchingTest {
     assertThat(calls).allMatch(call -> call.latencyNanos > 0 && call.latencyNanos < 80 * MILLI);
   }
 
+  /** A request holds the messages of 625 ms, so a window of 2 would carry only 62% of them. */
+  @Test
+  void keepsUpDuringAnIntervalWhileCommitsTakeSeconds() {
+    fixture.submitSpaced(20, 7 * MILLI);
+    setInterval(200);
+    fixture.group.commitNanos = () -> 2 * SECOND;
+    List<CoreFixture.Call> calls = new ArrayList<>();
+    for (int second = 0; second < 30; second++) {
+      setInterval(200);
+      calls.addAll(fixture.submitSpaced(10, 100 * MILLI));
+    }
+    fixture.runFor(15 * SECOND);
+
+    assertThat(calls).allMatch(call -> call.result != null && call.latencyNanos < 5 * SECOND);
+  }
+
   @Test
   void doesNotPaceOccasionalOverlappingMessages() {
     fixture.submitSpaced(20, 7 * MILLI);

@@ -32,6 +32,18 @@ class LaggingMemberTest {
   }
 
   @Test
+  void silentMembersDoNotCountTowardThatQuorum() {
+    fixture.getReplica(5).becomeSilent();
+    fixture.getReplica(6).becomeSilent();
+    fixture.submitSpaced(3, 600 * MILLI);
+    sendNotices(true, 0, 1);
+
+    fixture.submitSpaced(1, 5 * MILLI);
+
+    assertThat(countRequests()).startsWith(4L, 4L);
+  }
+
+  @Test
   void laggingMemberGetsARequestThatStaysUnanswered() {
     sendNotices(true, 0);
     fixture.group.commitNanos = () -> SECOND;

@@ -56,11 +56,11 @@ class LinkEstimateTest {
       addOverlappingSamples(5);
     }
     addOverlappingSamples(2000);
-    assertThat(estimate.getRecipientCount(1000, 16)).as("after one outage").isEqualTo(7);
+    assertThat(estimate.getRecipientCount(1000, 16, false)).as("after one outage").isEqualTo(7);
     addOverlappingSamples(2000);
-    assertThat(estimate.getRecipientCount(1000, 16)).isEqualTo(1);
+    assertThat(estimate.getRecipientCount(1000, 16, false)).isEqualTo(1);
     addOverlappingSamples(5);
-    assertThat(estimate.getRecipientCount(1000, 16)).isEqualTo(7);
+    assertThat(estimate.getRecipientCount(1000, 16, false)).isEqualTo(7);
   }
 
   private void addOverlappingSamples(long latencyMillis) {

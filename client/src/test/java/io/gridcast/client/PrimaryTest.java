@@ -69,6 +69,24 @@ class PrimaryTest {
     assertThat(submitLargeUpdate().latencyNanos).isLessThan(3 * MILLI);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void urgentMessageBehindCoalescedOnesNeedsNoPrimary(int gapMillis) {
+    hostileReplicas.forEach(ScriptedReplica::becomeSilent);
+    for (int count = 0; count < 100; count++) {
+      fixture.submit(new Operation(Operation.Kind.UPDATE, new byte[250]), SendOptions.DEFAULT);
+    }
+    if (gapMillis > 0) {
+      fixture.runFor(gapMillis * MILLI);
+      assertThat(countSubmits()).isEqualTo(1);
+    }
+
+    fixture.submit(SendOptions.DEFAULT.withUrgent(true));
+    fixture.runFor(5 * MILLI);
+
+    assertThat(fixture.group.appliedOperations).hasSize(5 + 100 + 1);
+  }
+
   @Test
   void timeoutNamesMissingWholeCopy() {
     for (ScriptedReplica replica : fixture.group.replicas) {

@@ -27,6 +27,11 @@ public final class LinkEstimate {
    */
   private static final int LARGE_COALESCED_BYTES = 4 * LARGE_FRAME_BYTES;
 
+  /**
+   * A measurement cannot resolve the rates at which the copies of a larger request take seconds.
+   */
+  private static final int MAX_COPIED_BYTES = 4 * LARGE_COALESCED_BYTES;
+
   private static final int MIN_DIGESTED_BYTES = ClientFrame.DigestThreshold.MIN_BYTES;
 
   /** Fewer samples may all come from a cold JVM. */
@@ -285,17 +290,27 @@ public final class LinkEstimate {
   }
 
   /** Returns how many members get a request of {@code frameBytes} at first. */
-  public int getRecipientCount(int frameBytes, int messageCount) {
+  public int getRecipientCount(int frameBytes, int messageCount, boolean isUrgent) {
     boolean isLarge =
         frameBytes >= Math.min(messageCount * LARGE_FRAME_BYTES, LARGE_COALESCED_BYTES);
     // No member can delay a request that all get, so that is preferred while it meets the deadline.
     boolean wouldBeLate = meanNanos + getCopiesNanos(frameBytes, nanosPerByte) > DEADLINE_NANOS;
-    if (!isLarge && !(wouldBeLate && areCopiesSlow(frameBytes))) {
+    // The members' delay causes both the coalescing and the latency, and says nothing of the link.
+    boolean avoidsPrimary = isUrgent || (isCellOverloaded && !isLarge);
+    if ((avoidsPrimary && canCopyToAll(frameBytes, messageCount))
+        || (!isLarge && !(wouldBeLate && areCopiesSlow(frameBytes)))) {
       return Thresholds.SLOT_COUNT;
     }
     boolean isRateKnown =
         sampleCount >= MIN_SAMPLE_COUNT || (hasSample() && meanNanos <= getIdleCellNanos());
     return isRateKnown ? 1 : Thresholds.MATCHING_COPIES; // A hedge needs a known rate.
+  }
+
+  /** Returns whether the messages are small, and the measured link carries 7 copies in time. */
+  public boolean canCopyToAll(int frameBytes, int messageCount) {
+    return frameBytes < Math.min(messageCount * LARGE_FRAME_BYTES, MAX_COPIED_BYTES)
+        && getCopiesNanos(frameBytes, Math.min(nanosPerByte, measuredNanosPerByte))
+            <= hedgeDelayNanos + 2 * MARGIN_NANOS;
   }
 
   /** Returns the size from which only the primary sends a reply or event whole. */

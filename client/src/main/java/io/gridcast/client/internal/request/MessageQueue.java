@@ -8,6 +8,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -186,10 +187,13 @@ final class MessageQueue {
     }
   }
 
-  private boolean hasCommonExpiry() {
+  /** Returns whether the messages that one request could hold may share its expiry. */
+  boolean hasCommonExpiry() {
     long latestExpiryNanos = Long.MAX_VALUE;
     long earliestExpiryNanos = Long.MIN_VALUE;
-    for (PendingMessage message : messages) {
+    Iterator<PendingMessage> iterator = messages.iterator();
+    for (int count = 0; count < Limits.MAX_OPERATIONS_PER_REQUEST && iterator.hasNext(); count++) {
+      PendingMessage message = iterator.next();
       latestExpiryNanos = Math.min(latestExpiryNanos, message.expiryNanos);
       earliestExpiryNanos = Math.max(earliestExpiryNanos, message.getEarliestExpiryNanos());
     }

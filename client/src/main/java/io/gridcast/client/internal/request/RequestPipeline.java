@@ -336,7 +336,8 @@ public final class RequestPipeline {
         estimate.isThin() && estimate.hasSample()
             ? Limits.LARGE_REQUEST_WINDOW
             : Limits.ORDINARY_WINDOW;
-    return intervalNanos == 0
+    // A small window of requests that each span one expiry tolerance would cap the client's rate.
+    return intervalNanos == 0 || !queue.hasCommonExpiry()
         ? window
         : (int) Math.min(window, MIN_WINDOW + estimate.getMinLatencyNanos() / intervalNanos);
   }
@@ -352,7 +353,7 @@ public final class RequestPipeline {
     InFlightRequest request =
         new InFlightRequest(signed, messages, lease.getCommittedIndex(), nowNanos);
     if (request.request.urgent()) { // It cannot apply before its predecessors.
-      session.getRequests().forEach(earlier -> sender.sendSkipped(earlier, ~0, nowNanos));
+      session.getRequests().forEach(earlier -> sender.expediteRequest(earlier, nowNanos));
     }
     session.addRequest(request);
     sentAtNanos = nowNanos;

@@ -74,7 +74,8 @@ public final class RequestSender {
   /** Sends a new request. {@code inFlightBytes} includes it. */
   void sendRequest(InFlightRequest request, long inFlightBytes, long nowNanos) {
     int recipientCount =
-        estimate.getRecipientCount(request.getFrameBytes(), request.messages.size());
+        estimate.getRecipientCount(
+            request.getFrameBytes(), request.messages.size(), request.request.urgent());
     if (Integer.bitCount(links.getActiveMask()) >= Thresholds.QUORUM
         && probe.tryStart(request.id, request.getFrameBytes(), recipientCount, nowNanos)) {
       recipientCount = Thresholds.SLOT_COUNT;
@@ -82,7 +83,8 @@ public final class RequestSender {
           links.getActiveMask(), new ClientFrame.Ping(request.id, true).encode(), true, nowNanos);
       links.flushFrames(); // The pings must leave before all copies, in their own packets.
     }
-    request.primarySlot = links.choosePrimary(getPrimaryCandidates());
+    int answeringMask = getAnsweringMask();
+    request.primarySlot = links.choosePrimary(answeringMask);
     updateTailProbes(nowNanos);
     request.copyCount = recipientCount;
     request.transferNanos = estimate.getTransferNanos(inFlightBytes);
@@ -100,8 +102,10 @@ public final class RequestSender {
       timeoutNanos -= savedNanos;
     }
     int recipientMask = addRecipients(request, recipientCount);
+    // A silent member casts no vote, so the quorum may need a lagging one.
     if (!request.request.urgent()
-        && Integer.bitCount(recipientMask & ~laggingMask) >= Thresholds.QUORUM) {
+        && laggingMask != 0
+        && Integer.bitCount(recipientMask & answeringMask & ~laggingMask) >= Thresholds.QUORUM) {
       request.skippedMask = recipientMask & laggingMask;
     }
     submitRequest(request, recipientMask & ~request.skippedMask, nowNanos);
@@ -112,6 +116,17 @@ public final class RequestSender {
 
   void setLagging(int slot, boolean isLagging) {
     laggingMask = isLagging ? laggingMask | 1 << slot : laggingMask & ~(1 << slot);
+  }
+
+  /** Makes the predecessor of an urgent request independent of any primary or lagging member. */
+  void expediteRequest(InFlightRequest request, long nowNanos) {
+    sendSkipped(request, ~0, nowNanos);
+    if (request.acceptedReply == null
+        && request.copyCount < Thresholds.SLOT_COUNT
+        && estimate.canCopyToAll(request.getFrameBytes(), request.messages.size())) {
+      request.copyCount = Thresholds.SLOT_COUNT;
+      submitRequest(request, addRecipients(request, Thresholds.SLOT_COUNT), nowNanos);
+    }
   }
 
   /** Sends {@code request}, unless it is answered, to the skipped slots in {@code slotMask}. */
@@ -209,7 +224,7 @@ public final class RequestSender {
   }
 
   /** A silent primary would cost the first large request a timeout, and all that follow it too. */
-  private int getPrimaryCandidates() {
+  private int getAnsweringMask() {
     int heardMask = links.getHeardMask(lastSentAtNanos - SILENCE_NANOS);
     return Integer.bitCount(heardMask) >= Thresholds.QUORUM ? heardMask : links.getActiveMask();
   }
