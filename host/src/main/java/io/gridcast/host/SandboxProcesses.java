@@ -84,9 +84,11 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
     Map<Object, UnlinkedFile> files = new HashMap<>();
     for (Path link : links) {
       try {
+        if (!Files.getAttribute(link, "unix:nlink").equals(0)) {
+          continue; // Nearly all of a large state's thousands of files end here, after one call.
+        }
         BasicFileAttributes attributes = Files.readAttributes(link, BasicFileAttributes.class);
         if (attributes.isRegularFile()
-            && Files.getAttribute(link, "unix:nlink").equals(0)
             && !Files.readAttributes(link, "unix:uid,gid").equals(Map.of("uid", 0, "gid", 0))) {
           files.put(
               attributes.fileKey(),

@@ -1,12 +1,14 @@
 package io.gridcast.bench.disk;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.DueTimer;
+import io.gridcast.api.Membership;
+import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
+import io.gridcast.protocol.ForwardingTransaction;
+import io.gridcast.protocol.OverwritingTransaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,67 +20,75 @@ import org.jspecify.annotations.Nullable;
  * index. All groups then have the same keys, so their seeded files can be clones. It sits between
  * the application and its transaction, and is the only difference from an unseeded run.
  *
- * <p>It uses proxies, which also forward the default methods of these interfaces.
+ * <p>It uses no proxy, whose CPU time would count as the replica's.
  */
-record RecordKeyMapper(int groupCount) {
+record RecordKeyMapper(StateMachine application, int groupCount) implements StateMachine {
   // The first byte of a record's keys, which the substation's index follows.
   static final int INDEX_TABLE = 6;
   static final int DATA_TABLE = 7;
 
-  StateMachine wrapApplication(StateMachine application) {
-    return createProxy(
-        StateMachine.class,
-        (proxy, method, arguments) -> {
-          for (int index = 0; arguments != null && index < arguments.length; index++) {
-            if (arguments[index] instanceof StateReader state) {
-              arguments[index] = wrapState(state);
-            }
-          }
-          return invokeMethod(application, method, arguments);
-        });
+  @Override
+  public byte[] applyUpdate(Message message, Transaction transaction) {
+    return application.applyUpdate(message, new MappedTransaction(transaction, this));
   }
 
-  static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  /** A replica gives a query a transaction too. */
+  @Override
+  public byte[] answerQuery(Message message, StateReader state) {
+    return application.answerQuery(message, new MappedTransaction((Transaction) state, this));
   }
 
-  static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
-      throws Throwable {
-    try {
-      return method.invoke(target, arguments);
-    } catch (InvocationTargetException e) {
-      throw e.getCause();
+  @Override
+  public void applyView(Membership membership, Transaction transaction) {
+    application.applyView(membership, new MappedTransaction(transaction, this));
+  }
+
+  @Override
+  public void applyTimer(DueTimer timer, Transaction transaction) {
+    application.applyTimer(timer, new MappedTransaction(transaction, this));
+  }
+
+  @Override
+  public boolean mayFollowGroup(ClientId client) {
+    return application.mayFollowGroup(client);
+  }
+
+  private record MappedTransaction(Transaction delegate, RecordKeyMapper mapper)
+      implements ForwardingTransaction, OverwritingTransaction {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return delegate.get(mapper.mapKey(key));
+    }
+
+    /** A scan of records covers one substation, and ends at the first key of the next index. */
+    @Override
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
+      int shift = mapper.computeShift(fromKey);
+      List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+      delegate
+          .scan(shiftKey(fromKey, shift), shiftKey(toKey, shift), maxCount)
+          .forEach(row -> rows.add(Map.entry(shiftKey(row.getKey(), -shift), row.getValue())));
+      return rows;
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      delegate.put(mapper.mapKey(key), value);
+    }
+
+    @Override
+    public void overwrite(byte[] key, byte[] value, int previousLength) {
+      OverwritingTransaction.overwriteRow(delegate, mapper.mapKey(key), value, previousLength);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      delegate.delete(mapper.mapKey(key));
     }
   }
 
-  private StateReader wrapState(StateReader state) {
-    return createProxy(
-        Transaction.class,
-        (proxy, method, arguments) -> {
-          switch (method.getName()) {
-            case "get", "put", "delete" -> {
-              byte[] key = (byte[]) arguments[0];
-              arguments[0] = shiftKey(key, computeShift(key));
-            }
-            case "scan" -> {
-              return scanRows(
-                  state, (byte[]) arguments[0], (byte[]) arguments[1], (int) arguments[2]);
-            }
-            default -> {}
-          }
-          return invokeMethod(state, method, arguments);
-        });
-  }
-
-  /** A scan of records covers one substation, and ends at the first key of the next index. */
-  private List<Map.Entry<byte[], byte[]>> scanRows(
-      StateReader state, byte[] fromKey, byte[] toKey, int maxCount) {
-    int shift = computeShift(fromKey);
-    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
-    state
-        .scan(shiftKey(fromKey, shift), shiftKey(toKey, shift), maxCount)
-        .forEach(row -> rows.add(Map.entry(shiftKey(row.getKey(), -shift), row.getValue())));
-    return rows;
+  private byte[] mapKey(byte[] key) {
+    return shiftKey(key, computeShift(key));
   }
 
   private int computeShift(byte[] key) {

@@ -6,6 +6,11 @@ import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.process.ReplicaAssembly;
 import io.gridcast.replica.process.ReplicaMain;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import org.jspecify.annotations.Nullable;
 
 /** The replica that the workload would run anyway, with a {@link RecordKeyMapper}. */
 public final class SeededReplicaMain {
@@ -25,7 +30,7 @@ public final class SeededReplicaMain {
   }
 
   private static ReplicaAssembly wrapAssembly(ReplicaAssembly assembly) {
-    return RecordKeyMapper.createProxy(
+    return createProxy(
         ReplicaAssembly.class,
         (proxy, method, arguments) -> {
           for (int index = 0; arguments != null && index < arguments.length; index++) {
@@ -33,17 +38,33 @@ public final class SeededReplicaMain {
               arguments[index] = wrapApplications(applications);
             }
           }
-          return RecordKeyMapper.invokeMethod(assembly, method, arguments);
+          return invokeMethod(assembly, method, arguments);
         });
   }
 
   private static Applications wrapApplications(Applications applications) {
-    RecordKeyMapper mapper = new RecordKeyMapper(Integer.getInteger(GROUP_COUNT_PROPERTY));
-    return RecordKeyMapper.createProxy(
+    int groupCount = Integer.getInteger(GROUP_COUNT_PROPERTY);
+    return createProxy(
         Applications.class,
         (proxy, method, arguments) -> {
-          Object result = RecordKeyMapper.invokeMethod(applications, method, arguments);
-          return result instanceof StateMachine direct ? mapper.wrapApplication(direct) : result;
+          Object result = invokeMethod(applications, method, arguments);
+          return result instanceof StateMachine direct
+              ? new RecordKeyMapper(direct, groupCount)
+              : result;
         });
+  }
+
+  /** A proxy also forwards the default methods of {@code type}. */
+  static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static @Nullable Object invokeMethod(
+      Object target, Method method, Object @Nullable [] arguments) throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
   }
 }

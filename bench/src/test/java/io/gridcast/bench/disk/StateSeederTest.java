@@ -39,11 +39,10 @@ class StateSeederTest {
           """,
           WorkloadReader.Overrides.NONE);
 
-  private final StateMachine application =
-      new RecordKeyMapper(3).wrapApplication(new GridStateMachine());
+  private final StateMachine application = new RecordKeyMapper(new GridStateMachine(), 3);
   private final MemoryStateStore rows = new MemoryStateStore();
   private final Transaction transaction =
-      RecordKeyMapper.createProxy(
+      SeededReplicaMain.createProxy(
           Transaction.class,
           (proxy, method, arguments) ->
               switch (method.getName()) {

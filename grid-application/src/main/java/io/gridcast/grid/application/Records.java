@@ -7,6 +7,7 @@ import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.grid.message.StoredRecord;
+import io.gridcast.protocol.OverwritingTransaction;
 import org.jspecify.annotations.Nullable;
 
 /** Stores records. The index is apart from the data, so that no write or listing reads old data. */
@@ -47,7 +48,11 @@ final class Records {
     RecordInfo info = new RecordInfo(recordNumber, version, write.data().length, timestampMicros);
 
     transaction.put(Table.RECORD_INDEX.createKey(substation, recordNumber), info.encode());
-    transaction.put(Table.RECORD_DATA.createKey(substation, recordNumber), write.data());
+    OverwritingTransaction.overwriteRow(
+        transaction,
+        Table.RECORD_DATA.createKey(substation, recordNumber),
+        write.data(),
+        previous == null ? OverwritingTransaction.NO_ROW : previous.byteCount());
     return info;
   }
 

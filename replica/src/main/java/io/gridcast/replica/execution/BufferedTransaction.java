@@ -6,9 +6,9 @@ import io.gridcast.api.Enrollment;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
-import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.protocol.GroupOrigin;
+import io.gridcast.protocol.OverwritingTransaction;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.session.Roster;
 import io.gridcast.replica.execution.snapshot.AdoptionState;
@@ -31,7 +31,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the effects of one call of the application, and enforces the call's limits. */
-public final class BufferedTransaction implements Transaction {
+public final class BufferedTransaction implements OverwritingTransaction {
   static final int MAX_EFFECT_BYTES = 8 << 20;
   private static final int EFFECT_OVERHEAD_BYTES = 64;
 
@@ -177,6 +177,20 @@ public final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public void overwrite(byte[] key, byte[] value, int previousLength) {
+    checkLength("valueLength", value.length, MAX_VALUE_BYTES);
+    byte[] storeKey = getStoreKey(key);
+    countEffect(key.length + value.length);
+    if (!effects.writes.containsKey(storeKey) && !Arrays.equals(storeKey, lastReadKey)) {
+      chargeSeek(storeKey);
+      lastReadKey = null; // As after a read, which the write then hides.
+    }
+    meter.chargeRead(Math.max(0, previousLength));
+    checkLimits();
+    recordWrite(storeKey, value.clone(), previousLength);
+  }
+
+  @Override
   public void delete(byte[] key) {
     writeValue(key, Effects.DELETED);
   }
@@ -319,9 +333,14 @@ public final class BufferedTransaction implements Transaction {
   private void writeValue(byte[] key, byte[] value) {
     byte[] storeKey = getStoreKey(key);
     countEffect(key.length + value.length);
+    byte[] previous = readValue(storeKey);
+    recordWrite(storeKey, value, previous == null ? NO_ROW : previous.length);
+  }
+
+  private void recordWrite(byte[] storeKey, byte[] value, int previousLength) {
     effects.growthBytes +=
         StateQuota.getRowBytes(storeKey, value == Effects.DELETED ? null : value)
-            - StateQuota.getRowBytes(storeKey, readValue(storeKey));
+            - (previousLength == NO_ROW ? 0 : StateQuota.getRowBytes(storeKey, previousLength));
     if (effects.growthBytes != 0 && !hasLoadedUsage) {
       loadUsage();
     }

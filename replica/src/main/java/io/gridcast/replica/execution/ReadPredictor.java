@@ -7,6 +7,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.OverwritingTransaction;
 import io.gridcast.protocol.SignedRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,7 +71,7 @@ public final class ReadPredictor {
     return List.copyOf(state.readKeys);
   }
 
-  private static final class EmptyState implements Transaction {
+  private static final class EmptyState implements OverwritingTransaction {
     /** A set, since a call usually writes a key that it has read. */
     final Set<byte[]> readKeys = new TreeSet<>(Arrays::compareUnsigned);
 
@@ -96,6 +97,11 @@ public final class ReadPredictor {
     @Override
     public void put(byte[] key, byte[] value) {
       recordKey(key); // A write reads the size of the value that it replaces.
+    }
+
+    @Override
+    public void overwrite(byte[] key, byte[] value, int previousLength) {
+      countAccess();
     }
 
     @Override

@@ -94,7 +94,11 @@ public final class StateQuota {
 
   /** Returns what a row counts as, or 0 if {@code value} is null. */
   public static int getRowBytes(byte[] storeKey, byte @Nullable [] value) {
-    return value == null ? 0 : ROW_OVERHEAD_BYTES + storeKey.length + value.length;
+    return value == null ? 0 : getRowBytes(storeKey, value.length);
+  }
+
+  static int getRowBytes(byte[] storeKey, int valueLength) {
+    return ROW_OVERHEAD_BYTES + storeKey.length + valueLength;
   }
 
   /**

@@ -7,11 +7,15 @@ import io.gridcast.api.Message;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.OverwritingTransaction;
 import io.gridcast.replica.execution.stream.Outbox;
 import io.gridcast.storage.CacheMissException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** A replica whose every row misses once computes the results, rows and debts of a warm one. */
 class ColdReadTest {
+  private static final long SEED = 1;
   private static final ClientId SENDER = ClientId.ofConsole(0);
   private static final ClientId RECIPIENT = ClientId.ofSubstation(0);
 
@@ -91,6 +96,65 @@ class ColdReadTest {
           assertThat(fixture.store.get(StateKeys.getApplicationKey(toBytes(1)))).containsExactly(2);
           return List.of(outcome);
         });
+  }
+
+  /** Each call ends at its work budget, so the number of its writes shows their price. */
+  @Test
+  void overwriteHasTheEffectsAndThePriceOfPut() {
+    assertThat(describeRun(new ExecutorFixture(), fixture -> replaceRows(fixture, true)))
+        .isEqualTo(describeRun(new ExecutorFixture(), fixture -> replaceRows(fixture, false)));
+  }
+
+  @Test
+  void overwriteDoesNotReadItsRow() {
+    ExecutorFixture fixture = new ExecutorFixture();
+    fixture.commitUpdate(SENDER, (message, state) -> state.put(toBytes(1), new byte[5]));
+    fixture.store.isCold = true;
+    fixture.commitUpdate(SENDER, (message, state) -> {});
+    int missCount = fixture.store.missCount;
+
+    fixture.commitUpdate(
+        SENDER,
+        (message, state) -> OverwritingTransaction.overwriteRow(state, toBytes(1), new byte[5], 5));
+    assertThat(fixture.store.missCount).isEqualTo(missCount);
+
+    fixture.commitUpdate(SENDER, (message, state) -> state.put(toBytes(2), new byte[5]));
+    assertThat(fixture.store.missCount).isGreaterThan(missCount);
+  }
+
+  /** Alternates calls that commit 500 writes with calls that write until they are rejected. */
+  private static List<Outcome> replaceRows(ExecutorFixture fixture, boolean overwrites) {
+    Random random = new Random(SEED);
+    Map<Integer, Integer> storedLengths = new HashMap<>();
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int call = 0; call < 30; call++) {
+      int maxWriteCount = call % 2 == 0 ? 500 : Integer.MAX_VALUE;
+      Map<Integer, Integer> lengths = new HashMap<>(storedLengths);
+      BiConsumer<Message, Transaction> writeRows =
+          (message, state) -> {
+            for (int count = 0; count < maxWriteCount; count++) {
+              int row = random.nextInt(4000);
+              byte[] key = {(byte) row, (byte) (row >> 8), 0};
+              byte[] value = new byte[random.nextInt(4000)];
+              if (random.nextBoolean()) {
+                state.get(random.nextBoolean() ? key : new byte[] {(byte) random.nextInt(3), 0, 0});
+              }
+              if (overwrites) {
+                OverwritingTransaction.overwriteRow(
+                    state, key, value, lengths.getOrDefault(row, OverwritingTransaction.NO_ROW));
+              } else {
+                state.put(key, value);
+              }
+              lengths.put(row, value.length);
+            }
+          };
+      fixture.nowMicros += 1_000_000; // The sender's debt is repaid.
+      Outcome outcome = fixture.commitUpdate(SENDER, writeRows);
+      assertThat(outcome.succeeded()).isEqualTo(call % 2 == 0);
+      storedLengths.putAll(outcome.succeeded() ? lengths : Map.of());
+      outcomes.add(outcome);
+    }
+    return outcomes;
   }
 
   private static void assertColdRunMatches(Function<ExecutorFixture, List<Outcome>> script) {

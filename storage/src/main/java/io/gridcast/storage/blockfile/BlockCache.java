@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockCache implements RangeReader {
   private static final int MISS_TABLE_SIZE = 1024;
+  private static final int MAX_SCANNED_RANGE_COUNT = 4096;
 
   /** A key, its map entry and an array's header. */
   private static final int ENTRY_OVERHEAD_BYTES = 96;
@@ -62,9 +63,14 @@ public final class BlockCache implements RangeReader {
     return ranges.get(new Key(file.getDigest(), position, length));
   }
 
-  /** Drops the ranges of deleted files, which would otherwise fill even a small state's cache. */
+  /**
+   * Drops the ranges of deleted files, which would otherwise fill even a small state's cache. A
+   * large cache evicts them in turn, since the ordering thread would wait for a scan of it.
+   */
   public synchronized void removeFiles(Set<Digest> digests) {
-    evictRanges(key -> digests.contains(key.file), 0);
+    if (ranges.size() <= MAX_SCANNED_RANGE_COUNT) {
+      evictRanges(key -> digests.contains(key.file), 0);
+    }
   }
 
   public int getMaxBytes() {
